@@ -1,0 +1,1 @@
+"""The site's and the operator's side of the protocol."""

@@ -1,0 +1,1 @@
+"""The round logic that runs on the elected replica."""

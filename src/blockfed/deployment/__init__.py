@@ -1,0 +1,1 @@
+"""The directories that `blockfed init` writes and that nodes start from."""

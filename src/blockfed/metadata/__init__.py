@@ -1,0 +1,1 @@
+"""The etcd client, member supervision and leader election."""

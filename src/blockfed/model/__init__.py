@@ -1,0 +1,1 @@
+"""Configuration, schema, chunk layout and version records. No I/O."""

@@ -1,0 +1,117 @@
+"""The content of `federation.toml`."""
+
+import tomllib
+from collections import Counter
+from typing import Annotated, Literal, Self
+
+from pydantic import Field, ValidationError, model_validator
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import (
+    Count,
+    Name,
+    PositiveCount,
+    PositiveNumber,
+    Record,
+    describe_validation_error,
+)
+
+MAX_STALENESS_LIMIT = 1000
+MAX_BLOCK_COUNT = 4096
+MAX_CHUNK_BYTES = 16 << 20
+
+Fraction = Annotated[float, Field(ge=0, lt=1)]
+
+
+class RoundConfig(Record):
+    duration_seconds: PositiveNumber = 600
+    min_contributors: PositiveCount = 3
+    max_staleness: Annotated[Count, Field(le=MAX_STALENESS_LIMIT)] = 12
+    close_when_complete: bool = False
+    max_norm_ratio: Annotated[float, Field(gt=1)] = 100
+
+
+class ModalityConfig(Record):
+    min_contributors: PositiveCount | None = None
+
+
+class RetentionConfig(Record):
+    recent_versions: PositiveCount | None = None  # None: max_staleness + 1
+    daily_versions: Count = 30
+
+
+class Settings(Record):
+    """The part of the configuration that an operator can change while the cluster runs."""
+
+    rounds: RoundConfig = RoundConfig()
+    modalities: dict[Name, ModalityConfig] = {}
+    retention: RetentionConfig = RetentionConfig()
+
+    def get_min_contributors(self, block: "BlockConfig") -> int:
+        """Return K for `block`: the largest K of its modalities."""
+        default = self.rounds.min_contributors
+        configs = (self.modalities.get(name, ModalityConfig()) for name in block.modalities)
+        return max((config.min_contributors or default for config in configs), default=default)
+
+
+class BlockConfig(Record):
+    name: Name
+    tensors: Annotated[tuple[str, ...], Field(min_length=1)]
+    modalities: tuple[Name, ...] = ()
+    private: bool = False
+    learning_rate: PositiveNumber = 1
+    optimizer: Literal["none", "nesterov", "adam"] = "none"
+    momentum: Fraction = 0.5
+    adam_betas: tuple[Fraction, Fraction] = (0.9, 0.99)
+    adam_epsilon: PositiveNumber = 1e-3
+
+
+class ModelConfig(Record):
+    """Glob patterns for the floating-point tensors that are not parameters."""
+
+    buffers: tuple[str, ...] = ()  # in addition to *.running_mean and *.running_var
+    constants: tuple[str, ...] = ()
+
+
+class ClusterConfig(Record):
+    chunk_bytes: Annotated[Count, Field(ge=512, le=MAX_CHUNK_BYTES, multiple_of=512)] = 1 << 20
+    batch_size: PositiveCount = 25
+    batch_delay_seconds: PositiveNumber = 2
+    worker_timeout_seconds: PositiveNumber = 6
+    leader_timeout_seconds: PositiveNumber = 3
+    upload_stall_seconds: PositiveNumber = 30
+
+
+class FederationConfig(Settings):
+    name: Annotated[str, Field(min_length=1, max_length=64)]
+    blocks: Annotated[tuple[BlockConfig, ...], Field(min_length=1, max_length=MAX_BLOCK_COUNT)]
+    model: ModelConfig = ModelConfig()
+    cluster: ClusterConfig = ClusterConfig()
+
+    @property
+    def settings(self) -> Settings:
+        return Settings(rounds=self.rounds, modalities=self.modalities, retention=self.retention)
+
+    @property
+    def modality_names(self) -> list[str]:
+        return sorted({name for block in self.blocks for name in block.modalities})
+
+    @model_validator(mode="after")
+    def validate_names(self) -> Self:
+        name, count = Counter(block.name for block in self.blocks).most_common(1)[0]
+        if count > 1:
+            raise ValueError(f"block name {name!r} is used {count} times")
+        if unused_names := sorted(self.modalities.keys() - self.modality_names):
+            raise ValueError(f"no block needs the configured modalities {unused_names}")
+        if all(block.private for block in self.blocks):
+            raise ValueError("every block is private; at least one must be shared")
+        return self
+
+
+def parse_config(text: str) -> FederationConfig:
+    try:
+        return FederationConfig.model_validate(tomllib.loads(text))
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigurationError(f"invalid TOML: {error}") from None
+    except ValidationError as error:
+        raise ConfigurationError(describe_validation_error(error)) from None

@@ -1,0 +1,132 @@
+"""The division of the shared blocks into chunks.
+
+A version's content is one byte range. Each block is a run of sections, each section holds the
+block's tensors of one kind and dtype in name order, and each section is cut into chunks.
+Parameters and buffers are stored as float32 whatever their dtype; constants keep their bytes.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.model.config import BlockConfig
+from blockfed.model.schema import DTYPES, Schema, TensorKind, TensorSchema
+
+SECTION_ALIGNMENT_BYTES = 64
+
+
+@dataclass(frozen=True, slots=True)
+class TensorSlice:
+    """The elements `start:stop` of a flattened tensor, located at `chunk_start` in a chunk."""
+
+    name: str
+    start: int
+    stop: int
+    chunk_start: int
+
+    @property
+    def chunk_range(self) -> slice:
+        return slice(self.chunk_start, self.chunk_start + self.stop - self.start)
+
+
+@dataclass(frozen=True, slots=True)
+class Chunk:
+    index: int
+    block: str
+    kind: TensorKind
+    dtype: str  # the tensors' own dtype
+    offset: int  # bytes from the start of the version's content
+    size: int  # stored bytes
+    slices: tuple[TensorSlice, ...]
+
+    @property
+    def byte_range(self) -> slice:
+        return slice(self.offset, self.offset + self.size)
+
+
+@dataclass(frozen=True, slots=True)
+class Block:
+    config: BlockConfig
+    tensor_names: tuple[str, ...]
+    chunks: tuple[Chunk, ...]
+    trainable_chunks: tuple[Chunk, ...]
+
+    def is_permitted(self, site_modalities: Iterable[str]) -> bool:
+        return set(site_modalities).issuperset(self.config.modalities)
+
+
+def get_storage_dtype(kind: TensorKind, dtype: str) -> np.dtype[Any]:
+    return DTYPES[dtype if kind is TensorKind.CONSTANT else "F32"]
+
+
+class Layout:
+    """The chunks of a schema. Every node and site derives the same layout from it."""
+
+    def __init__(self, schema: Schema) -> None:
+        self.schema = schema
+        self.chunks: list[Chunk] = []
+        self.blocks: dict[str, Block] = {}  # shared blocks only
+        self.size = 0
+        self._tensor_offsets: dict[str, int] = {}
+
+        names_by_block = defaultdict(list)
+        for name, tensor in sorted(schema.tensors.items()):
+            names_by_block[tensor.block].append(name)
+        for config in schema.blocks:
+            if not config.private:
+                self._add_block(config, names_by_block[config.name])
+
+    def get_trainable_chunks(self, block_names: Iterable[str]) -> list[Chunk]:
+        """Return the chunks that an update of `block_names` consists of, in index order."""
+        chunks = [chunk for name in block_names for chunk in self.blocks[name].trainable_chunks]
+        return sorted(chunks, key=lambda chunk: chunk.index)
+
+    def get_permitted_blocks(self, site_modalities: Sequence[str]) -> list[str]:
+        return [name for name, block in self.blocks.items() if block.is_permitted(site_modalities)]
+
+    def view_tensor(self, content: NDArray[np.uint8], name: str) -> NDArray[Any]:
+        """Return the stored values of tensor `name` as a view of a version's `content`."""
+        tensor = self.schema.tensors[name]
+        dtype = get_storage_dtype(tensor.kind, tensor.dtype)
+        offset = self._tensor_offsets[name]
+        stored_bytes = content[offset : offset + tensor.element_count * dtype.itemsize]
+        return stored_bytes.view(dtype).reshape(tensor.shape)
+
+    def _add_block(self, config: BlockConfig, tensor_names: list[str]) -> None:
+        sections: dict[tuple[TensorKind, str], dict[str, TensorSchema]] = defaultdict(dict)
+        for name in tensor_names:
+            tensor = self.schema.tensors[name]
+            sections[tensor.kind, tensor.dtype][name] = tensor
+        first_index = len(self.chunks)
+        for (kind, dtype), tensors in sorted(sections.items()):
+            self._add_section(config.name, kind, dtype, tensors)
+        chunks = tuple(self.chunks[first_index:])
+        trainable_chunks = tuple(chunk for chunk in chunks if chunk.kind is not TensorKind.CONSTANT)
+        self.blocks[config.name] = Block(config, tuple(tensor_names), chunks, trainable_chunks)
+
+    def _add_section(
+        self, block: str, kind: TensorKind, dtype: str, tensors: dict[str, TensorSchema]
+    ) -> None:
+        item_size = get_storage_dtype(kind, dtype).itemsize
+        capacity = self.schema.chunk_bytes // item_size
+        slices_by_chunk: dict[int, list[TensorSlice]] = defaultdict(list)
+        position = 0  # elements from the start of the section
+        for name, tensor in tensors.items():
+            self._tensor_offsets[name] = self.size + position * item_size
+            start = 0
+            while start < tensor.element_count:
+                chunk_number, chunk_start = divmod(position, capacity)
+                stop = min(tensor.element_count, start + capacity - chunk_start)
+                slices_by_chunk[chunk_number].append(TensorSlice(name, start, stop, chunk_start))
+                position += stop - start
+                start = stop
+        for slices in slices_by_chunk.values():
+            size = slices[-1].chunk_range.stop * item_size
+            chunk = Chunk(len(self.chunks), block, kind, dtype, self.size, size, tuple(slices))
+            self.chunks.append(chunk)
+            self.size += size
+        self.size += -self.size % SECTION_ALIGNMENT_BYTES

@@ -1,0 +1,40 @@
+"""The ledger: who was counted in one version, and with which weight. For operators only."""
+
+from enum import StrEnum
+
+from blockfed.model.record import Record
+
+
+class AcceptedUpdate(Record):
+    site: str
+    update_id: str
+    base_version: int
+    example_counts: dict[str, int]  # by declared block
+    weight_factor: float  # site multiplier / sqrt(1 + staleness)
+    norms: dict[str, float]  # of the parameter delta, by declared block
+    metrics: dict[str, float]
+
+    @property
+    def weights(self) -> dict[str, float]:
+        return {block: count * self.weight_factor for block, count in self.example_counts.items()}
+
+
+class HoldReason(StrEnum):
+    TOO_FEW_CONTRIBUTORS = "too_few_contributors"
+    NON_FINITE_RESULT = "non_finite_result"
+
+
+class BlockHealth(Record):
+    contributor_count: int = 0
+    hold_reason: HoldReason | None = None
+    consecutive_holds: int = 0
+    step_norm: float = 0
+
+
+class Ledger(Record):
+    updates: tuple[AcceptedUpdate, ...] = ()
+    blocks: dict[str, BlockHealth] = {}
+    metrics: dict[str, float] = {}  # example-weighted means of the updates' metrics
+    # Cumulative over all versions, so that the latest ledger is enough to open a round.
+    last_counted_bases: dict[str, int] = {}  # by site
+    latest_norms: dict[str, dict[str, float]] = {}  # by block, then by site

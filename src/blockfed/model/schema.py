@@ -1,0 +1,120 @@
+"""The assignment of every tensor to one block."""
+
+import fnmatch
+import math
+from collections.abc import Collection, Mapping, Sequence
+from enum import StrEnum
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.config import BlockConfig, FederationConfig
+from blockfed.model.record import Record
+
+# Keys are the dtype names of the safetensors format.
+DTYPES: dict[str, np.dtype[Any]] = {
+    "F32": np.dtype(np.float32),
+    "F16": np.dtype(np.float16),
+    "BF16": np.dtype(ml_dtypes.bfloat16),
+    "F64": np.dtype(np.float64),
+    "C64": np.dtype(np.complex64),
+    "BOOL": np.dtype(np.bool_),
+    **{f"I{bits}": np.dtype(f"int{bits}") for bits in (8, 16, 32, 64)},
+    **{f"U{bits}": np.dtype(f"uint{bits}") for bits in (8, 16, 32, 64)},
+}
+TRAINABLE_DTYPES = ("F32", "F16", "BF16")
+DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
+
+
+class TensorKind(StrEnum):
+    PARAMETER = "parameter"  # uploaded as a delta from the site's base
+    BUFFER = "buffer"  # uploaded as a value and averaged
+    CONSTANT = "constant"  # never uploaded
+
+
+class TensorHeader(Record):
+    dtype: str
+    shape: tuple[int, ...]
+
+    @property
+    def element_count(self) -> int:
+        return math.prod(self.shape)
+
+
+class TensorSchema(TensorHeader):
+    block: str
+    kind: TensorKind
+
+
+class Schema(Record):
+    """The immutable structure of a federation's model."""
+
+    chunk_bytes: int
+    blocks: tuple[BlockConfig, ...]
+    tensors: dict[str, TensorSchema]
+    # The model file's metadata, which an export repeats.
+    file_metadata: dict[str, str] = {}
+
+
+def build_schema(
+    config: FederationConfig,
+    headers: Mapping[str, TensorHeader],
+    file_metadata: Mapping[str, str] | None = None,
+) -> Schema:
+    """Assign each tensor in `headers` to its block, or raise an error that names the cause."""
+    blocks_by_tensor: dict[str, BlockConfig] = {}
+    for block in config.blocks:
+        for name in _match_patterns(block.tensors, headers, f"block {block.name!r}"):
+            if (other := blocks_by_tensor.setdefault(name, block)) is not block:
+                raise ConfigurationError(
+                    f"tensor {name!r} is in two blocks: {other.name!r} and {block.name!r}"
+                )
+    if unassigned_names := headers.keys() - blocks_by_tensor.keys():
+        raise ConfigurationError(f"tensors in no block: {format_names(unassigned_names)}")
+
+    constant_names = set(_match_patterns(config.model.constants, headers, "model.constants"))
+    buffer_names = set(_match_patterns(config.model.buffers, headers, "model.buffers"))
+    for pattern in DEFAULT_BUFFER_PATTERNS:
+        buffer_names.update(fnmatch.filter(headers, pattern))
+
+    tensors = {}
+    for name, header in sorted(headers.items()):
+        block = blocks_by_tensor[name]
+        if header.dtype not in DTYPES:
+            raise ConfigurationError(f"tensor {name!r} has the unsupported dtype {header.dtype}")
+        if name in constant_names or DTYPES[header.dtype].kind in "biu":
+            kind = TensorKind.CONSTANT
+        elif header.dtype in TRAINABLE_DTYPES or block.private:
+            kind = TensorKind.BUFFER if name in buffer_names else TensorKind.PARAMETER
+        else:
+            raise ConfigurationError(
+                f"tensor {name!r} has dtype {DTYPES[header.dtype]}, but aggregation is in float32; "
+                "convert it to float32 or list it in model.constants"
+            )
+        tensors[name] = TensorSchema(
+            dtype=header.dtype, shape=header.shape, block=block.name, kind=kind
+        )
+    return Schema(
+        chunk_bytes=config.cluster.chunk_bytes,
+        blocks=config.blocks,
+        tensors=tensors,
+        file_metadata=dict(sorted((file_metadata or {}).items())),
+    )
+
+
+def format_names(names: Collection[str], limit: int = 8) -> str:
+    """Return the first `limit` names in sorted order, and the count of the others."""
+    text = ", ".join(repr(name) for name in sorted(names)[:limit])
+    return text if len(names) <= limit else f"{text} and {len(names) - limit} more"
+
+
+def _match_patterns(patterns: Sequence[str], names: Collection[str], owner: str) -> list[str]:
+    matched_names = []
+    for pattern in patterns:
+        matches = [pattern] if pattern in names else fnmatch.filter(names, pattern)
+        if not matches:
+            raise ConfigurationError(f"pattern {pattern!r} of {owner} matches no tensor")
+        matched_names += matches
+    return matched_names

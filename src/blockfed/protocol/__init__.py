@@ -1,0 +1,1 @@
+"""Typed messages, endpoints and reason codes. No I/O."""

@@ -1,0 +1,95 @@
+"""Reason codes, and the errors that carry them."""
+
+from enum import StrEnum
+
+from blockfed.errors import BlockfedError
+from blockfed.model.record import Record
+
+
+class RefusalReason(StrEnum):
+    """Why an update is refused for good, in order of precedence."""
+
+    UNKNOWN_BASE_VERSION = "unknown_base_version"
+    BASE_ROLLED_BACK = "base_rolled_back"
+    STALE_BASE_VERSION = "stale_base_version"
+    DUPLICATE_UPDATE = "duplicate_update"
+    NON_FINITE_VALUE = "non_finite_value"
+    SCHEMA_MISMATCH = "schema_mismatch"
+    BLOCK_NOT_PERMITTED = "block_not_permitted"
+    INVALID_EXAMPLE_COUNT = "invalid_example_count"
+    NORM_OUTLIER = "norm_outlier"
+
+    @property
+    def precedence(self) -> int:
+        return list(RefusalReason).index(self)
+
+
+class UpdateRefusedError(BlockfedError):
+    """An update was refused for good. Callers branch on `reason`, never on `detail`."""
+
+    def __init__(self, reason: RefusalReason, detail: str) -> None:
+        super().__init__(reason, detail)
+        self.reason = reason
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"{self.reason}: {self.detail}"
+
+
+class ErrorCode(StrEnum):
+    """Why one request failed."""
+
+    # Repeating the request cannot succeed.
+    BAD_REQUEST = "bad_request"
+    TOO_LARGE = "too_large"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    FORKED_HISTORY = "forked_history"
+    # Repeating it later, or on another node, can.
+    UNREACHABLE = "unreachable"  # a timeout or a broken connection; the outcome is unknown
+    CONNECTION_REFUSED = "connection_refused"
+    UNAVAILABLE = "unavailable"
+    RATE_LIMITED = "rate_limited"
+    NOT_LEADER = "not_leader"  # `node` names the leader
+    NO_QUORUM = "no_quorum"
+    STALE_COMMAND = "stale_command"
+    STALE_GRANT = "stale_grant"
+    CHECKSUM_MISMATCH = "checksum_mismatch"
+    MISSING_STATE = "missing_state"
+    PEER_UNREACHABLE = "peer_unreachable"  # `node` names the worker that the callee cannot reach
+    STORAGE_FULL = "storage_full"
+    INTERNAL_ERROR = "internal_error"
+
+
+PERMANENT_ERROR_CODES = frozenset(
+    {
+        ErrorCode.BAD_REQUEST,
+        ErrorCode.TOO_LARGE,
+        ErrorCode.FORBIDDEN,
+        ErrorCode.NOT_FOUND,
+        ErrorCode.FORKED_HISTORY,
+    }
+)
+
+
+class ErrorBody(Record):
+    code: ErrorCode
+    detail: str
+    node: str | None = None
+
+
+class RequestError(BlockfedError):
+    """A request failed. A handler raises it, and the transport raises it again in the caller."""
+
+    def __init__(self, code: ErrorCode, detail: str, node: str | None = None) -> None:
+        super().__init__(code, detail, node)
+        self.code = code
+        self.detail = detail
+        self.node = node
+
+    @property
+    def is_permanent(self) -> bool:
+        return self.code in PERMANENT_ERROR_CODES
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.detail}"

@@ -1,0 +1,150 @@
+"""The interface between the roles and the network.
+
+Roles are written against `Network` and `Router`, so the same code runs over HTTPS and in the
+deterministic simulation. There are three kinds of endpoint: a `Call` exchanges two JSON messages,
+an `Upload` appends frames to its request, and a `Download` replies with frames.
+"""
+
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Collection
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass, field
+from enum import StrEnum
+from typing import Annotated, Any, Generic, NamedTuple, Protocol, TypeVar
+
+from pydantic import Field, StringConstraints
+
+from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
+
+Request = TypeVar("Request", bound=Record)
+Reply = TypeVar("Reply", bound=Record)
+
+NodeName = Annotated[str, StringConstraints(pattern=r"^[a-z0-9]([a-z0-9-]{0,40}[a-z0-9])?$")]
+
+
+class Role(StrEnum):
+    SITE = "site"
+    OPERATOR = "operator"
+    REPLICA = "replica"
+    WORKER = "worker"
+
+
+@dataclass(frozen=True)
+class Peer:
+    """The identity in a caller's certificate."""
+
+    role: Role
+    name: str
+    credential_id: str  # constant across renewals; the unit of revocation
+
+
+class Address(Record):
+    """Where a server process listens, and the node whose certificate it must present."""
+
+    node: NodeName
+    host: str
+    port: Annotated[int, Field(ge=1, le=65535)]
+
+    def __str__(self) -> str:
+        return f"{self.node} ({self.host}:{self.port})"
+
+
+class Empty(Record):
+    pass
+
+
+class Frame(NamedTuple):
+    index: int
+    payload: memoryview  # bytes that must not change after they are passed to the transport
+
+
+class FrameHeader(NamedTuple):
+    index: int
+    size: int
+
+
+class FrameReader(Protocol):
+    async def read_header(self) -> FrameHeader | None:
+        """Return the next frame's header, or None after the last frame."""
+
+    async def read_payload(self) -> memoryview:
+        """Return the payload of the last header, in an aligned buffer that the caller owns."""
+
+
+@dataclass(frozen=True)
+class Endpoint(Generic[Request]):
+    path: str
+    roles: Collection[Role]
+    request_type: type[Request]
+    max_request_bytes: int = field(default=1 << 20, kw_only=True)  # of the JSON message
+
+
+@dataclass(frozen=True)
+class Call(Endpoint[Request], Generic[Request, Reply]):
+    reply_type: type[Reply]
+
+
+@dataclass(frozen=True)
+class Upload(Endpoint[Request], Generic[Request, Reply]):
+    reply_type: type[Reply]
+
+
+@dataclass(frozen=True)
+class Download(Endpoint[Request]):
+    pass
+
+
+class Network(Protocol):
+    """The calling side. Every failure is a `RequestError`, and nothing is retried."""
+
+    async def call(
+        self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
+    ) -> Reply:
+        """Send `request`. Fails with `unreachable` after `timeout` seconds without progress."""
+
+    async def upload(
+        self,
+        address: Address,
+        endpoint: Upload[Request, Reply],
+        request: Request,
+        frames: AsyncIterable[Frame],
+        timeout: float,
+    ) -> Reply:
+        """Send `request`, then `frames`. An exception raised by `frames` propagates as is."""
+
+    def download(
+        self, address: Address, endpoint: Download[Request], request: Request, timeout: float
+    ) -> AbstractAsyncContextManager[FrameReader]:
+        """Send `request` and read the reply's frames."""
+
+
+class Router:
+    """The serving side: the handlers of one process, and its check of each caller."""
+
+    def __init__(self, check_peer: Callable[[Peer], None]) -> None:
+        self._check_peer = check_peer
+        self.routes: dict[str, tuple[Endpoint[Any], Callable[..., Any]]] = {}
+
+    def add_call(
+        self, endpoint: Call[Request, Reply], handler: Callable[[Peer, Request], Awaitable[Reply]]
+    ) -> None:
+        self.routes[endpoint.path] = (endpoint, handler)
+
+    def add_upload(
+        self,
+        endpoint: Upload[Request, Reply],
+        handler: Callable[[Peer, Request, FrameReader], Awaitable[Reply]],
+    ) -> None:
+        self.routes[endpoint.path] = (endpoint, handler)
+
+    def add_download(
+        self, endpoint: Download[Request], handler: Callable[[Peer, Request], AsyncIterator[Frame]]
+    ) -> None:
+        self.routes[endpoint.path] = (endpoint, handler)
+
+    def authorize(self, peer: Peer, endpoint: Endpoint[Any]) -> None:
+        """Raise unless `peer` may use `endpoint`. A transport calls this before any handler."""
+        if peer.role not in endpoint.roles:
+            detail = f"role {peer.role} may not call {endpoint.path}"
+            raise RequestError(ErrorCode.FORBIDDEN, detail)
+        self._check_peer(peer)

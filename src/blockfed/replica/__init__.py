@@ -1,0 +1,1 @@
+"""Durable storage of versions: votes, catch-up, retention and repair."""

@@ -1,0 +1,1 @@
+"""Certificate authorities, credentials and upload grants."""

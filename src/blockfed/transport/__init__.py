@@ -1,0 +1,1 @@
+"""Mutual TLS, the HTTP server and client, leader discovery and chunk downloads."""

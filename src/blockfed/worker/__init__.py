@@ -1,0 +1,1 @@
+"""Staging, folding and serving of one shard of the chunks."""
