@@ -1,0 +1,167 @@
+"""The certificate authority that issues every credential of a federation."""
+
+import ipaddress
+import secrets
+from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from blockfed.errors import ConfigurationError
+from blockfed.files import create_directory, replace_file, write_file_durably
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME, SERVER_DOMAIN, build_subject
+
+CA_KEY_FILE_NAME = "ca-key.pem"
+CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+AUTHORITY_VALIDITY = timedelta(days=20 * 365)
+SERVER_VALIDITY = timedelta(days=10 * 365)
+CLIENT_VALIDITY = timedelta(days=2 * 365)
+
+
+def generate_credential_id() -> str:
+    return secrets.token_hex(16)
+
+
+def generate_private_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def encode_private_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def write_credentials(
+    directory: Path, ca_pem: bytes, key: ec.EllipticCurvePrivateKey, certificate_pem: bytes
+) -> None:
+    """Write a credentials directory durably. `credential.pem` is replaced last, atomically."""
+    replace_file(create_directory(directory) / CA_FILE_NAME, ca_pem)
+    write_file_durably(directory / CREDENTIAL_FILE_NAME, encode_private_key(key) + certificate_pem)
+
+
+class CertificateAuthority:
+    """The `ca.pem` and `ca-key.pem` in `directory`."""
+
+    def __init__(self, directory: Path) -> None:
+        try:
+            self.certificate_pem = (directory / CA_FILE_NAME).read_bytes()
+            self._certificate = x509.load_pem_x509_certificate(self.certificate_pem)
+            key_pem = (directory / CA_KEY_FILE_NAME).read_bytes()
+            key = serialization.load_pem_private_key(key_pem, password=None)
+        except (OSError, TypeError, ValueError) as error:
+            message = f"cannot load the certificate authority in {directory}: {error}"
+            raise ConfigurationError(message) from error
+        is_match = key.public_key() == self._certificate.public_key()
+        if not (is_match and isinstance(key, ec.EllipticCurvePrivateKey)):
+            message = f"{directory / CA_KEY_FILE_NAME} is not the EC key of {CA_FILE_NAME}"
+            raise ConfigurationError(message)
+        self._key = key
+
+    @classmethod
+    def create(cls, directory: Path, name: str) -> Self:
+        """Create a self-signed authority. An existing one is never overwritten."""
+        if (directory / CA_KEY_FILE_NAME).exists():
+            raise ConfigurationError(f"{directory} already contains a certificate authority")
+        key = generate_private_key()
+        subject = _build_common_name(name)
+        certificate = (
+            _start_certificate(subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True)
+            .issuer_name(subject)
+            .sign(key, hashes.SHA256())
+        )
+        certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
+        write_file_durably(create_directory(directory) / CA_FILE_NAME, certificate_pem)
+        write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(key))
+        return cls(directory)
+
+    def sign(self, peer: Peer, public_key: CertificatePublicKeyTypes) -> bytes:
+        """Return a PEM certificate for `peer`. Only replicas and workers can act as servers."""
+        is_server = peer.role in (Role.REPLICA, Role.WORKER)
+        server_names = [x509.DNSName(f"*.{peer.name}.{SERVER_DOMAIN}")] if is_server else []
+        return self._sign_certificate(build_subject(peer), public_key, server_names)
+
+    def issue_credentials(self, peer: Peer, directory: Path) -> None:
+        """Write a credentials directory for `peer`, with a new key."""
+        key = generate_private_key()
+        write_credentials(directory, self.certificate_pem, key, self.sign(peer, key.public_key()))
+
+    def issue_etcd_credentials(self, name: str, hosts: Sequence[str], directory: Path) -> None:
+        """Write a credentials directory for an etcd member on `hosts` and on loopback."""
+        key = generate_private_key()
+        unique_hosts = dict.fromkeys([*hosts, "127.0.0.1", "localhost"])
+        server_names = [_parse_host(host) for host in unique_hosts]
+        pem = self._sign_certificate(_build_common_name(name), key.public_key(), server_names)
+        write_credentials(directory, self.certificate_pem, key, pem)
+
+    def _sign_certificate(
+        self,
+        subject: x509.Name,
+        public_key: CertificatePublicKeyTypes,
+        server_names: Sequence[x509.GeneralName],
+    ) -> bytes:
+        validity = SERVER_VALIDITY if server_names else CLIENT_VALIDITY
+        builder = _start_certificate(subject, public_key, validity, is_authority=False)
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if server_names:
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            builder = builder.add_extension(x509.SubjectAlternativeName(server_names), False)
+        key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        certificate = (
+            builder.issuer_name(self._certificate.subject)
+            .add_extension(key_id, critical=False)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _build_common_name(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _start_certificate(
+    subject: x509.Name,
+    public_key: CertificatePublicKeyTypes,
+    validity: timedelta,
+    *,
+    is_authority: bool,
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    constraints = x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None)
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_after(now + validity)
+        .add_extension(constraints, critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+    )
