@@ -1,0 +1,168 @@
+"""Fetches whole versions, in increasing order, into any kind of storage."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
+from blockfed.errors import BlockfedError
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import Manifest, VersionId
+from blockfed.model.record import Digest, compute_digest
+from blockfed.model.schema import Schema
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionRequest
+from blockfed.transport.download import ChunkDownloader
+from blockfed.transport.leader import Backoff, LeaderClient
+
+# Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
+FAILURES_BEFORE_REPLICA_FALLBACK = 5
+
+
+class VersionUnavailableError(BlockfedError):
+    """The requested version does not exist, is no longer retained, or is below one seen before."""
+
+
+@dataclass(frozen=True)
+class Profile:
+    """What the coordinator knows about this site and its federation."""
+
+    layout: Layout
+    schema_digest: Digest
+    modalities: tuple[str, ...]
+
+
+async def fetch_profile(leader: LeaderClient) -> Profile:
+    reply = await leader.call(GET_PROFILE, Empty())
+    layout = Layout(Schema.decode(reply.schema_json))
+    return Profile(layout, compute_digest(reply.schema_json.encode()), reply.modalities)
+
+
+class ChunkSink(Protocol):
+    """Receives a version's chunks. A fetch may move on to a newer version before it ends."""
+
+    async def begin(
+        self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
+    ) -> Iterable[Chunk]:
+        """Select the version that `store` belongs to, and return the `chunks` that are missing."""
+
+    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+        """Keep a chunk whose digest has been verified."""
+
+
+class VersionFetcher:
+    def __init__(
+        self, leader: LeaderClient, profile: Profile, highest_seen: VersionId | None = None
+    ) -> None:
+        self.highest_seen = highest_seen
+        self.last_error: RequestError | None = None
+        self._leader = leader
+        self._profile = profile
+        self._downloader = ChunkDownloader(
+            leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS
+        )
+
+    async def fetch(
+        self,
+        sink: ChunkSink,
+        block_names: Sequence[str],
+        *,
+        number: int | None = None,
+        after: int | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> tuple[VersionId, Manifest]:
+        """Put `block_names` of version `number`, or of the latest above `after`, into `sink`."""
+        layout = self._profile.layout
+        chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
+        backoff, failure_count = Backoff(), 0
+        while True:
+            version, manifest, routing = await self._request_version(number, after)
+            missing_chunks = list(await sink.begin(version, manifest, chunks))
+            progress = _Progress(chunks, missing_chunks, on_progress)
+            use_replicas = routing is None or failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
+            try:
+                await self._download(
+                    manifest, missing_chunks, routing, use_replicas, sink, progress
+                )
+            except RequestError as error:
+                self.last_error = error
+                failure_count += 1
+                await backoff.sleep()
+            else:
+                self.last_error = None
+                self.highest_seen = version
+                return version, manifest
+
+    async def _request_version(
+        self, number: int | None, after: int | None
+    ) -> tuple[VersionId, Manifest, Routing | None]:
+        request = VersionRequest(number=number, after=after, highest_seen=self.highest_seen)
+        try:
+            while (offer := await self._leader.call(GET_VERSION, request)).manifest_json is None:
+                pass
+        except RequestError as error:
+            if error.code is ErrorCode.NOT_FOUND:
+                raise VersionUnavailableError(error.detail) from None
+            raise
+        manifest = Manifest.decode(offer.manifest_json)
+        version = VersionId(
+            number=manifest.number, digest=compute_digest(offer.manifest_json.encode())
+        )
+        self._check_history(version, manifest)
+        return version, manifest, offer.routing
+
+    def _check_history(self, version: VersionId, manifest: Manifest) -> None:
+        """Refuse a version below the highest one seen, or one that does not descend from it."""
+        is_forked = manifest.schema_digest != self._profile.schema_digest
+        if seen := self.highest_seen:
+            if version.number < seen.number:
+                raise VersionUnavailableError(
+                    f"version {version.number} is below version {seen.number}, which this site "
+                    "has seen; an operator can export it with `blockfed version export`"
+                )
+            ancestors = {version.number: version.digest, version.number - 1: manifest.parent_digest}
+            is_forked |= ancestors.get(seen.number, seen.digest) != seen.digest
+        if is_forked:
+            detail = f"version {version.number} does not continue the history that this site saw"
+            raise RequestError(ErrorCode.FORKED_HISTORY, detail)
+
+    async def _download(
+        self,
+        manifest: Manifest,
+        chunks: Sequence[Chunk],
+        routing: Routing | None,
+        use_replicas: bool,
+        sink: ChunkSink,
+        progress: "_Progress",
+    ) -> None:
+        stored_chunks = manifest.index_chunks(self._profile.layout)
+        chunks_by_digest: dict[Digest, list[Chunk]] = defaultdict(list)
+        for chunk in chunks:
+            chunks_by_digest[stored_chunks[chunk.index].digest].append(chunk)
+
+        async def store(digest: Digest, payload: memoryview) -> None:
+            for chunk in chunks_by_digest[digest]:
+                await sink.store(chunk, payload)
+                progress.add(chunk.size)
+
+        sources = {
+            digest: routing.get_address(equal_chunks[0].index) if routing else None
+            for digest, equal_chunks in chunks_by_digest.items()
+        }
+        await self._downloader.download(sources, store, use_replicas=use_replicas)
+
+
+class _Progress:
+    def __init__(
+        self, chunks: Sequence[Chunk], missing: Sequence[Chunk], callback: ProgressCallback | None
+    ) -> None:
+        self._callback = callback
+        self._total_bytes = self._completed_bytes = sum(chunk.size for chunk in chunks)
+        self.add(-sum(chunk.size for chunk in missing))
+
+    def add(self, size: int) -> None:
+        self._completed_bytes += size
+        if self._callback:
+            self._callback(self._completed_bytes, self._total_bytes)

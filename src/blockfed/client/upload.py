@@ -1,0 +1,166 @@
+"""Drives one update through the protocol, from its declaration to its final outcome."""
+
+import asyncio
+import logging
+import random
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from typing import Protocol
+
+from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.model.checksum import add_checksums, compute_chunk_checksum
+from blockfed.model.layout import Chunk, Layout
+from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
+from blockfed.protocol.rpc import Address, Frame
+from blockfed.protocol.sites import (
+    LIST_STAGED_CHUNKS,
+    STAGE_CHUNKS,
+    SUBMIT_UPDATE,
+    Completion,
+    Declaration,
+    Outcome,
+    SubmitRequest,
+    UpdateState,
+    UploadPlan,
+)
+from blockfed.transport.download import MAX_PARALLEL_STREAMS
+from blockfed.transport.leader import Backoff, LeaderClient
+
+TRANSFER_TIMEOUT_SECONDS = 10  # without progress
+
+ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
+
+logger = logging.getLogger(__name__)
+
+
+class UpdateSource(Protocol):
+    """An update whose chunks can be read again until its outcome is final."""
+
+    @property
+    def declaration(self) -> Declaration: ...
+
+    async def read_chunk(self, chunk: Chunk) -> memoryview: ...
+
+
+class UpdateSender:
+    """Sends one update. Every method resumes where an earlier attempt or process stopped."""
+
+    def __init__(
+        self,
+        leader: LeaderClient,
+        layout: Layout,
+        source: UpdateSource,
+        on_progress: ProgressCallback | None = None,
+        bytes_per_second: float | None = None,
+    ) -> None:
+        self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
+        self.state = UpdateState.WAITING
+        self.last_error: RequestError | None = None
+        self._leader = leader
+        self._source = source
+        self._on_progress = on_progress
+        self._chunks = layout.get_trainable_chunks(source.declaration.example_counts)
+        self._total_bytes = sum(chunk.size for chunk in self._chunks)
+        self._sent_bytes = 0
+        self._checksums: dict[int, int] = {}
+        self._outcome: Outcome | None = None
+
+    async def wait_until_accepted(self) -> None:
+        """Return once the update is accepted or committed. Raises `UpdateRefusedError`."""
+        await self._drive((UpdateState.WAITING, UpdateState.COMPLETE))
+
+    async def wait_until_committed(self) -> Outcome:
+        """Return the outcome, and resend if the round is voided. Raises `UpdateRefusedError`."""
+        while self._outcome is None:
+            await self._drive((UpdateState.WAITING, UpdateState.COMPLETE, UpdateState.ACCEPTED))
+        return self._outcome
+
+    async def _drive(self, wait_while: tuple[UpdateState, ...]) -> None:
+        backoff = Backoff()
+        completion: Completion | None = None
+        unreachable_workers: list[Address] = []
+        while True:
+            request = SubmitRequest(
+                declaration=self._source.declaration,
+                completion=completion,
+                wait_while=wait_while,
+                upload_bytes_per_second=self.bytes_per_second,
+                unreachable_workers=tuple(unreachable_workers),
+            )
+            status = await self._leader.call(SUBMIT_UPDATE, request)
+            self.state, unreachable_workers = status.state, []
+            if status.refusal:
+                raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)
+            if status.outcome or status.state is UpdateState.ACCEPTED:
+                self._outcome = status.outcome
+                return
+            if status.plan:
+                completion = await self._upload(status.plan, unreachable_workers)
+                if completion is None:
+                    await backoff.sleep()
+
+    async def _upload(self, plan: UploadPlan, unreachable: list[Address]) -> Completion | None:
+        """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
+        groups: dict[int, list[Chunk]] = defaultdict(list)
+        for chunk in self._chunks:
+            groups[plan.routing.owners[chunk.index]].append(chunk)
+        streams = asyncio.Semaphore(MAX_PARALLEL_STREAMS)
+
+        async def send_group(owner: int) -> bool:
+            address = plan.routing.addresses[owner]
+            try:
+                async with streams:
+                    await self._send_chunks(address, plan, groups[owner])
+            except RequestError as error:
+                if error.is_permanent:
+                    raise
+                logger.info("upload to %s failed: %s", address, error)
+                self.last_error = error
+                if error.code in (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED):
+                    unreachable.append(address)
+                return False
+            return True
+
+        self._sent_bytes, started_at = 0, get_monotonic_time()
+        if not all(await run_all(map(send_group, random.sample(list(groups), len(groups))))):
+            return None
+        self.last_error = None
+        elapsed_seconds = get_monotonic_time() - started_at
+        if not plan.is_resumed and elapsed_seconds > 0 and self._total_bytes:
+            self.bytes_per_second = self._total_bytes / elapsed_seconds
+        checksum = add_checksums(self._checksums.values())
+        return Completion(upload_id=plan.grant.upload_id, checksum=checksum)
+
+    async def _send_chunks(self, address: Address, plan: UploadPlan, chunks: list[Chunk]) -> None:
+        network = self._leader.network
+        staged_indexes: set[int] = set()
+        if plan.is_resumed:
+            reply = await network.call(
+                address, LIST_STAGED_CHUNKS, plan.grant, TRANSFER_TIMEOUT_SECONDS
+            )
+            staged_indexes.update(reply.chunk_indexes)
+        for chunk in chunks:
+            if chunk.index in staged_indexes:
+                if chunk.index not in self._checksums:  # staged by an earlier process
+                    await self._read_chunk(chunk)
+                self._report_progress(chunk)
+
+        async def generate_frames() -> AsyncIterator[Frame]:
+            for chunk in chunks:
+                if chunk.index not in staged_indexes:
+                    yield Frame(chunk.index, await self._read_chunk(chunk))
+                    self._report_progress(chunk)
+
+        await network.upload(
+            address, STAGE_CHUNKS, plan.grant, generate_frames(), TRANSFER_TIMEOUT_SECONDS
+        )
+
+    async def _read_chunk(self, chunk: Chunk) -> memoryview:
+        payload = await self._source.read_chunk(chunk)
+        self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+        return payload
+
+    def _report_progress(self, chunk: Chunk) -> None:
+        self._sent_bytes += chunk.size
+        if self._on_progress:
+            self._on_progress(self._sent_bytes, self._total_bytes)

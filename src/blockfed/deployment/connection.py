@@ -1,0 +1,41 @@
+"""A site's or an operator's directory: credentials, and where the replicas are."""
+
+from pathlib import Path
+from typing import TypeVar
+
+from pydantic import ValidationError
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import Record, describe_validation_error
+from blockfed.protocol.rpc import Address
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.tls import Credentials
+
+CONNECTION_FILE_NAME = "connection.json"
+
+AnyRecord = TypeVar("AnyRecord", bound=Record)
+
+
+class Connection(Record):
+    federation: str
+    replicas: tuple[Address, ...]
+    gateway: tuple[str, int] | None = None  # one public host and port in front of every node
+
+
+def read_record(path: Path, record_type: type[AnyRecord]) -> AnyRecord:
+    """Read a JSON file, or raise a `ConfigurationError` that names the file and the cause."""
+    try:
+        return record_type.decode(path.read_bytes())
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
+    except ValidationError as error:
+        raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
+
+
+def open_network(directory: Path) -> tuple[HttpNetwork, Connection]:
+    """Return a network with the identity in `directory`. The caller closes it."""
+    connection = read_record(directory / CONNECTION_FILE_NAME, Connection)
+    network = HttpNetwork(
+        Credentials(directory), gateway=connection.gateway, use_environment_proxy=True
+    )
+    return network, connection

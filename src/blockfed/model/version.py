@@ -1,0 +1,66 @@
+"""A version's manifest and ledger in the exact bytes that their digests cover."""
+
+from functools import cached_property
+from typing import Self
+
+from blockfed.model.ledger import Ledger
+from blockfed.model.manifest import BlockEntry, Manifest, VersionId
+from blockfed.model.record import Digest, Record, compute_digest
+
+
+class VersionRecord(Record):
+    manifest_json: str
+    ledger_json: str
+
+    @classmethod
+    def build(
+        cls,
+        parent: VersionId | None,
+        schema_digest: Digest,
+        blocks: dict[str, BlockEntry],
+        ledger: Ledger,
+        created_at: float,
+        rollback_of: int | None = None,
+    ) -> Self:
+        ledger_json = ledger.model_dump_json()
+        manifest = Manifest(
+            number=parent.number + 1 if parent else 0,
+            parent_digest=parent.digest if parent else None,
+            schema_digest=schema_digest,
+            ledger_digest=compute_digest(ledger_json.encode()),
+            created_at=created_at,
+            rollback_of=rollback_of,
+            blocks=blocks,
+        )
+        return cls(manifest_json=manifest.model_dump_json(), ledger_json=ledger_json)
+
+    @cached_property
+    def manifest(self) -> Manifest:
+        return Manifest.decode(self.manifest_json)
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        return Ledger.decode(self.ledger_json)
+
+    @cached_property
+    def digest(self) -> Digest:
+        return compute_digest(self.manifest_json.encode())
+
+    @property
+    def id(self) -> VersionId:
+        return VersionId(number=self.manifest.number, digest=self.digest)
+
+    @cached_property
+    def chunk_digests(self) -> frozenset[Digest]:
+        """The digests of every chunk that a replica must store for this version."""
+        entries = self.manifest.blocks.values()
+        return frozenset(
+            digest for entry in entries for chunk in entry.chunks for digest in chunk.digests
+        )
+
+    def matches_digest(self, digest: Digest) -> bool:
+        """Return whether both documents are intact and belong to the version named `digest`."""
+        return (
+            self.digest == digest
+            and compute_digest(self.ledger_json.encode()) == self.manifest.ledger_digest
+        )

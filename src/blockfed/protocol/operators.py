@@ -1,0 +1,80 @@
+"""What an operator exchanges with the coordinator."""
+
+from typing import Annotated
+
+from pydantic import Field
+
+from blockfed.model.config import Settings
+from blockfed.model.ledger import BlockHealth
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Count, Name, Record
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.replicas import ReplicaStatus
+from blockfed.protocol.rpc import Address, Call, Empty, Role
+
+MAX_SITES_PER_REQUEST = 100
+
+
+class SiteRecord(Record):
+    name: Name
+    credential_id: str
+    modalities: tuple[Name, ...]
+    weight_multiplier: Annotated[float, Field(ge=1e-6, le=1e6)] = 1
+
+
+class SiteBatch(Record):
+    sites: Annotated[tuple[SiteRecord, ...], Field(max_length=MAX_SITES_PER_REQUEST)]
+
+
+class BlockStatus(Record):
+    revision: int
+    min_contributors: int
+    contributor_count: int  # in the open round
+    last_round: BlockHealth
+
+
+class WorkerStatus(Record):
+    address: Address
+    machine: str
+    chunk_count: int  # zero while it is suspended or draining
+    staged_memory_bytes: int
+    staged_disk_bytes: int
+
+
+class ClusterStatus(Record):
+    federation: str
+    leader: str
+    latest: VersionId
+    retained_versions: tuple[int, ...]
+    seconds_to_deadline: float
+    is_paused: bool
+    settings: Settings
+    site_count: int
+    update_counts: dict[str, int]  # in the open round, by state
+    blocks: dict[str, BlockStatus]
+    workers: tuple[WorkerStatus, ...]
+    replicas: dict[str, ReplicaStatus | None]  # None: no answer
+    alerts: tuple[str, ...]
+
+
+class VersionNumber(Record):
+    number: Count
+
+
+class RollbackRequest(Record):
+    number: Count  # the version to restore
+    after: Count  # the latest version that the operator saw, which identifies a retry
+
+
+class Progress(Record):
+    number: int | None  # the resulting version; None: not done yet, so ask again
+
+
+_OPERATORS = {Role.OPERATOR}
+
+GET_STATUS = Call("/v1/operator/status", _OPERATORS, Empty, ClusterStatus)
+GET_LATEST = Call("/v1/operator/latest", _OPERATORS, Empty, VersionId)
+GET_RECORD = Call("/v1/operator/record", _OPERATORS, VersionNumber, VersionRecord)
+CLOSE_ROUND = Call("/v1/operator/close", _OPERATORS, VersionNumber, Progress)
+ROLL_BACK = Call("/v1/operator/rollback", _OPERATORS, RollbackRequest, Progress)
+ADD_SITES = Call("/v1/operator/sites/add", _OPERATORS, SiteBatch, Empty)

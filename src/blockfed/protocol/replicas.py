@@ -1,0 +1,35 @@
+"""What replicas exchange with the coordinator and with each other."""
+
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Record
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.rpc import Call, Empty, Role
+from blockfed.protocol.sites import Routing, Stamp
+
+
+class VoteRequest(Record):
+    stamp: Stamp
+    record: VersionRecord
+    routing: Routing | None  # where the new chunks are
+
+
+class Vote(Record):
+    """States that the candidate is synced on this replica's disk."""
+
+    # The replica's process, as registered in etcd. None: still copying; ask again.
+    incarnation_id: str | None
+
+
+class ReplicaStatus(Record):
+    name: str
+    stored_version: int | None  # the latest version whose chunks are all on its disk
+    is_caught_up: bool
+    free_disk_bytes: int
+    alerts: tuple[str, ...]
+
+
+_REPLICAS = {Role.REPLICA}
+
+VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=256 << 20)
+READ_RECORD = Call("/v1/replica/record", _REPLICAS, VersionId, VersionRecord)
+GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

@@ -1,0 +1,148 @@
+"""What a site exchanges with the coordinator and the workers."""
+
+from enum import StrEnum
+from typing import Annotated, NamedTuple
+
+from pydantic import Field, FiniteFloat, StrictInt, StringConstraints
+
+from blockfed.model.config import MAX_BLOCK_COUNT
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Count, Digest, PositiveNumber, Record
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
+
+MAX_EXAMPLE_COUNT = 10**12
+MAX_DETAIL_LENGTH = 500
+MAX_DIGESTS_PER_READ = 4096
+POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
+
+Label = Annotated[str, StringConstraints(min_length=1, max_length=100)]
+Metrics = Annotated[dict[Label, FiniteFloat], Field(max_length=64)]
+
+
+class Stamp(NamedTuple):
+    """A position in the total order of all coordinators' commands. Also a unique ID."""
+
+    epoch: int
+    sequence: int
+
+
+class Declaration(Record):
+    update_id: Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{32}$")]
+    base: VersionId
+    example_counts: Annotated[dict[Label, StrictInt], Field(max_length=MAX_BLOCK_COUNT)]  # by block
+    metrics: Metrics = {}
+
+
+class Grant(Record):
+    """The coordinator's permission for one site to stage one update."""
+
+    upload_id: Stamp
+    site: str
+    declaration: Declaration
+    signature: str = ""
+
+
+class Refusal(Record):
+    reason: RefusalReason
+    detail: Annotated[str, StringConstraints(max_length=MAX_DETAIL_LENGTH)]
+
+
+def build_refusal(reason: RefusalReason, detail: str) -> Refusal:
+    return Refusal(reason=reason, detail=detail[:MAX_DETAIL_LENGTH])
+
+
+class Outcome(Record):
+    """How a committed update was counted."""
+
+    version_number: int
+    counted_blocks: list[str]
+    held_blocks: list[str]
+
+
+class Routing(Record):
+    """The worker that owns each chunk."""
+
+    addresses: tuple[Address, ...]
+    owners: tuple[int, ...]  # by chunk index: an index into `addresses`
+
+    def get_address(self, chunk_index: int) -> Address:
+        return self.addresses[self.owners[chunk_index]]
+
+
+class UpdateState(StrEnum):
+    WAITING = "waiting"  # for staging space, or for the site's earlier update
+    UPLOADING = "uploading"
+    COMPLETE = "complete"  # reported complete; waits for a batch
+    ACCEPTED = "accepted"  # folded and recorded, but not final: the round may be voided
+    COMMITTED = "committed"
+    REFUSED = "refused"
+
+
+class Completion(Record):
+    upload_id: Stamp
+    checksum: int
+
+
+class SubmitRequest(Record):
+    """Declares an update, reports its completion or asks for its state. Idempotent."""
+
+    declaration: Declaration
+    completion: Completion | None = None
+    fault: Refusal | None = None  # a fault that the client found in its own tensors
+    wait_while: tuple[UpdateState, ...] = ()
+    upload_bytes_per_second: PositiveNumber | None = None  # the site's estimate, for admission
+    unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
+
+
+class UploadPlan(Record):
+    grant: Grant
+    routing: Routing
+    is_resumed: bool  # workers may already hold some of the chunks
+
+
+class UpdateStatus(Record):
+    state: UpdateState
+    plan: UploadPlan | None = None  # if uploading
+    outcome: Outcome | None = None  # if committed
+    refusal: Refusal | None = None  # if refused
+
+
+class ChunkIndexes(Record):
+    chunk_indexes: tuple[int, ...]
+
+
+class SiteProfile(Record):
+    schema_json: str
+    modalities: tuple[str, ...]
+
+
+class VersionRequest(Record):
+    number: Count | None = None  # None: the latest
+    after: StrictInt | None = None  # wait for a latest version above this number
+    highest_seen: VersionId | None = None
+
+
+class VersionOffer(Record):
+    manifest_json: str | None = None  # None: the wait ended without a new version
+    routing: Routing | None = None  # None: no worker is available
+
+
+class ChunkRequest(Record):
+    """The reply's frame indexes are positions in `digests`. An unknown digest has no frame."""
+
+    digests: Annotated[tuple[Digest, ...], Field(max_length=MAX_DIGESTS_PER_READ)]
+
+
+_SITES = {Role.SITE}
+_READERS = {Role.SITE, Role.OPERATOR}
+
+# Served by the coordinator.
+GET_PROFILE = Call("/v1/profile", _READERS, Empty, SiteProfile)
+GET_VERSION = Call("/v1/version", _READERS, VersionRequest, VersionOffer)
+SUBMIT_UPDATE = Call("/v1/update", _SITES, SubmitRequest, UpdateStatus)
+# Served by workers.
+STAGE_CHUNKS = Upload("/v1/staging/put", _SITES, Grant, Empty)
+LIST_STAGED_CHUNKS = Call("/v1/staging/list", _SITES, Grant, ChunkIndexes)
+# Served by workers and by every replica.
+READ_CHUNKS = Download("/v1/chunks", set(Role), ChunkRequest)

@@ -1,0 +1,138 @@
+"""What workers exchange with the coordinator and with each other."""
+
+from typing import TypeVar
+
+from blockfed.model.manifest import StoredChunk
+from blockfed.model.record import Digest, Record
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
+from blockfed.protocol.sites import ChunkIndexes, Grant, Stamp
+
+# By block: the last recorded batch that contributed to it. A block without one is absent.
+Heads = dict[str, Stamp]
+
+
+class WorkerInfo(Record):
+    worker_id: str  # new at each process start, because a restart loses all state
+    address: Address
+    machine: str  # workers that can fail together
+    memory_bytes: int  # staging budgets
+    disk_bytes: int
+
+
+class Command(Record):
+    stamp: Stamp
+    worker_id: str
+
+
+class Reconcile(Command):
+    """What must be kept. A worker deletes the rest of what was created before `stamp`."""
+
+    heads: Heads
+    open_batch_id: Stamp | None
+    live_upload_ids: tuple[Stamp, ...] | None  # None: keep all, and report their grants
+    grant_key: str
+    revoked_credentials: tuple[str, ...]
+    is_in_placement: bool
+
+
+class WorkerReport(Record):
+    is_draining: bool
+    active_upload_ids: tuple[Stamp, ...]  # those that staged a chunk since the last report
+    grants: tuple[Grant, ...]
+    staged_memory_bytes: int
+    staged_disk_bytes: int
+
+
+class ListAccumulators(Command):
+    heads: Heads
+
+
+class ReadAccumulators(ListAccumulators):
+    chunk_indexes: tuple[int, ...]
+
+
+class AccumulatorSource(Record):
+    worker: WorkerInfo
+    chunk_indexes: tuple[int, ...]
+
+
+class Assign(Command):
+    """Sets the worker's shard. The stamp becomes the ID of the assignment."""
+
+    owned_chunks: dict[int, StoredChunk]  # their content in the latest version, by chunk index
+    backup: WorkerInfo | None
+    heads: Heads
+    sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
+
+
+class ShardCommand(Command):
+    assignment_id: Stamp
+
+
+class Prepare(ShardCommand):
+    upload_ids: tuple[Stamp, ...]
+
+
+class StagedSummary(Record):
+    """One worker's part of an upload."""
+
+    chunk_count: int = 0
+    checksum: int = 0
+    squared_norms: dict[str, float] = {}  # of the parameter chunks, by block
+    non_finite_chunk_index: int | None = None
+
+
+class PrepareReply(Record):
+    summaries: tuple[StagedSummary, ...]  # in the order of `upload_ids`
+
+
+class FoldMember(Record):
+    upload_id: Stamp
+    weights: dict[str, float]  # by block
+
+
+class Fold(ShardCommand):
+    """Creates the accumulators of a batch. The stamp is the ID of the batch."""
+
+    parents: Heads
+    members: tuple[FoldMember, ...]
+
+
+class Finalize(ShardCommand):
+    owned_chunks: dict[int, StoredChunk]
+    heads: Heads
+    total_weights: dict[str, float]  # by block; only the blocks that advance
+
+
+class FinalizeReply(Record):
+    new_chunks: dict[int, StoredChunk]
+    squared_step_norms: dict[str, float]
+    non_finite_blocks: tuple[str, ...]
+
+
+def list_digests(chunks: dict[int, StoredChunk]) -> list[Digest]:
+    return [digest for chunk in chunks.values() for digest in chunk.digests]
+
+
+AnyCommand = TypeVar("AnyCommand", bound=Command)
+
+
+def _define_command(
+    name: str, request_type: type[AnyCommand], reply_type: type[Reply]
+) -> Call[AnyCommand, Reply]:
+    path = f"/v1/worker/{name}"
+    return Call(path, {Role.REPLICA}, request_type, reply_type, max_request_bytes=64 << 20)
+
+
+# Served by the coordinator.
+REGISTER_WORKER = Call("/v1/workers/register", {Role.WORKER}, WorkerInfo, Empty)
+# Served by workers, for the coordinator.
+RECONCILE = _define_command("reconcile", Reconcile, WorkerReport)
+LIST_ACCUMULATORS = _define_command("inventory", ListAccumulators, ChunkIndexes)
+ASSIGN = _define_command("assign", Assign, Empty)
+PREPARE = _define_command("prepare", Prepare, PrepareReply)
+FOLD = _define_command("fold", Fold, Empty)
+FINALIZE = _define_command("finalize", Finalize, FinalizeReply)
+# Served by workers, for other workers.
+BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
+READ_ACCUMULATORS = Download("/v1/accumulators/get", {Role.WORKER}, ReadAccumulators)

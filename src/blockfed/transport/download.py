@@ -1,0 +1,89 @@
+"""Verified downloads of committed chunks, for sites, workers and replicas alike."""
+
+import asyncio
+import random
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+
+from blockfed.concurrency import run_all
+from blockfed.model.record import Digest, compute_digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest
+
+MAX_PARALLEL_STREAMS = 8
+
+StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
+
+
+class ChunkDownloader:
+    def __init__(self, network: Network, replicas: Sequence[Address], timeout: float) -> None:
+        """`timeout` is the time without progress after which a source counts as failed."""
+        self._network = network
+        self._timeout = timeout
+        self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
+
+    async def download(
+        self,
+        sources: Mapping[Digest, Address | None],
+        store: StoreChunk,
+        *,
+        use_replicas: bool = True,
+    ) -> None:
+        """Pass each chunk in `sources` to `store`, from its own source or else from a replica.
+
+        If some remain, raises `not_found` if every replica answered that it lacks them, else the
+        last error.
+        """
+        remaining = dict.fromkeys(sources)
+        groups: dict[Address, list[Digest]] = defaultdict(list)
+        for digest, address in sources.items():
+            if address:
+                groups[address].append(digest)
+        streams = asyncio.Semaphore(MAX_PARALLEL_STREAMS)
+
+        async def read_group(address: Address) -> RequestError | None:
+            async with streams:
+                return await self._read(address, groups[address], remaining, store)
+
+        # A random order spreads simultaneous downloads evenly over the workers.
+        errors = await run_all(map(read_group, random.sample(list(groups), len(groups))))
+        last_error = next(filter(None, errors), None)
+        if use_replicas:
+            last_error = await self._read_replicas(remaining, store)
+        if remaining:
+            code = ErrorCode.NOT_FOUND if use_replicas else ErrorCode.UNAVAILABLE
+            raise last_error or RequestError(code, f"no source has chunk {next(iter(remaining))}")
+
+    async def _read_replicas(
+        self, remaining: dict[Digest, None], store: StoreChunk
+    ) -> RequestError | None:
+        last_error = None
+        for address in list(self._replicas):
+            if error := await self._read(address, list(remaining), remaining, store):
+                last_error = error
+                self._replicas.remove(address)
+                self._replicas.append(address)
+        return last_error
+
+    async def _read(
+        self,
+        address: Address,
+        digests: Sequence[Digest],
+        remaining: dict[Digest, None],
+        store: StoreChunk,
+    ) -> RequestError | None:
+        """Read `digests` from `address`, and remove the intact ones from `remaining`."""
+        try:
+            for start in range(0, len(digests), MAX_DIGESTS_PER_READ):
+                request = ChunkRequest(digests=tuple(digests[start : start + MAX_DIGESTS_PER_READ]))
+                stream = self._network.download(address, READ_CHUNKS, request, self._timeout)
+                async with stream as frames:
+                    while await frames.read_header():
+                        payload = await frames.read_payload()
+                        if (digest := compute_digest(payload)) in remaining:
+                            await store(digest, payload)
+                            del remaining[digest]
+        except RequestError as error:
+            return error
+        return None

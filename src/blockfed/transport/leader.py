@@ -1,0 +1,66 @@
+"""Calls to whichever replica leads, retried through outages."""
+
+import asyncio
+import random
+from collections import deque
+from collections.abc import Sequence
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Address, Call, Network, Reply, Request
+from blockfed.protocol.sites import POLL_SECONDS
+
+CALL_TIMEOUT_SECONDS = POLL_SECONDS + 3
+
+
+class Backoff:
+    """Randomized, exponentially growing delays between the attempts of one operation."""
+
+    def __init__(self, initial_seconds: float = 0.05, max_seconds: float = 2) -> None:
+        self._seconds = initial_seconds
+        self._max_seconds = max_seconds
+
+    async def sleep(self) -> None:
+        await asyncio.sleep(self._seconds * random.uniform(0.5, 1))
+        self._seconds = min(self._seconds * 2, self._max_seconds)
+
+
+class LeaderClient:
+    def __init__(self, network: Network, replicas: Sequence[Address]) -> None:
+        self.network = network
+        self.replicas = tuple(replicas)
+        self._candidates = deque(replicas)  # the presumed leader is first
+        self._errors: dict[str, RequestError] = {}  # by replica, since the last success
+
+    async def call(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
+        """Return the leader's reply. Raises permanent errors only, and retries all others."""
+        backoff = Backoff(max_seconds=1)
+        while True:
+            for _ in self.replicas:
+                address = self._candidates[0]
+                try:
+                    reply = await self.network.call(
+                        address, endpoint, request, CALL_TIMEOUT_SECONDS
+                    )
+                except RequestError as error:
+                    if error.is_permanent:
+                        raise
+                    self._errors[address.node] = error
+                    if self._candidates[0] is address:  # else a concurrent call has moved on
+                        self._advance(error)
+                else:
+                    self._errors.clear()
+                    return reply
+            await backoff.sleep()
+
+    def describe_errors(self) -> str | None:
+        """Return each replica's last error, if the last call has not succeeded yet."""
+        return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
+
+    def _advance(self, error: RequestError) -> None:
+        """Move to the leader that `error` names, unless it just failed; else to the next one."""
+        self._candidates.rotate(-1)
+        names = [address.node for address in self._candidates]
+        if error.code is ErrorCode.NOT_LEADER and error.node in names:
+            hinted_error = self._errors.get(error.node)
+            if hinted_error is None:
+                self._candidates.rotate(-names.index(error.node))
