@@ -1,0 +1,70 @@
+"""The history checker: a pure function from events to violations."""
+
+from collections.abc import Iterator, Sequence
+
+from blockfed.testing.history.contributions import (
+    check_counted_updates,
+    check_rounds,
+    decode_contributions,
+)
+from blockfed.testing.history.events import (
+    OBSERVER,
+    OPERATOR,
+    Accept,
+    Event,
+    Failure,
+    Fetch,
+    Scan,
+)
+from blockfed.testing.history.index import History, Violation
+from blockfed.testing.history.outcomes import check_outcomes
+from blockfed.testing.history.probe import BLOCK_MODALITIES, Probe
+from blockfed.testing.history.versions import (
+    check_durability,
+    check_fetches,
+    check_isolations,
+    check_revisions,
+)
+
+
+def check_history(probe: Probe, events: Sequence[Event]) -> list[Violation]:
+    """Return every violation of P1-P9 in `events`, where each actor's events are in order.
+
+    Every version from 0 on needs one `Fetch` with patterns. A `LatestRead` with `is_final` adds
+    the checks that need a finished run: no version is lost, and every update has an outcome.
+    """
+    history = History(probe, events)
+    contributions = decode_contributions(history)
+    violations = [
+        *check_durability(history),
+        *check_fetches(history),
+        *check_revisions(history, contributions),
+        *contributions.violations,
+        *check_counted_updates(history, contributions),
+        *check_rounds(history, contributions),
+        *check_isolations(history, contributions),
+        *check_outcomes(history, contributions),
+        *_check_privacy(history),
+        *_check_coverage(history),
+        *(Violation("liveness", f"{e.actor}: {e.detail}") for e in history.get_events(Failure)),
+    ]
+    return list(dict.fromkeys(violations))
+
+
+def _check_privacy(history: History) -> Iterator[Violation]:
+    enrolled_actors = {*history.probe.site_names, OBSERVER, OPERATOR}
+    for event in history.events:
+        if isinstance(event, Fetch | Accept) and event.actor not in enrolled_actors:
+            yield Violation("P8", f"{event.actor} is not enrolled, but its {event.kind} succeeded")
+        if isinstance(event, Fetch) and (names := event.blocks.keys() - BLOCK_MODALITIES.keys()):
+            yield Violation("P8", f"version {event.number} contains the unshared {sorted(names)}")
+        if isinstance(event, Scan) and event.has_private_marker:
+            yield Violation("P8", f"{event.location} contains the values of a private block")
+
+
+def _check_coverage(history: History) -> Iterator[Violation]:
+    """Report what could not be checked, so that an incomplete record never passes."""
+    if numbers := [n for n in range(history.latest_number + 1) if not history.has_patterns(n)]:
+        yield Violation("record", f"no fetch has the patterns of versions {numbers}")
+    for key in history.outcomes.keys() - history.updates.keys():
+        yield Violation("record", f"{key} has an outcome but no submit event")

@@ -1,0 +1,141 @@
+"""Decodes who was counted in each version from its tensor values, and checks P3, P4 and P6."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from blockfed.protocol.errors import RefusalReason
+from blockfed.testing.history.index import History, UpdateKey, Violation
+from blockfed.testing.history.probe import BLOCK_MODALITIES, SlotContent
+
+
+@dataclass
+class Contributions:
+    """What the tensor values show. It has no input from outcomes or from the server's ledger."""
+
+    advanced_blocks: dict[int, set[str]] = field(default_factory=dict)  # by decoded version
+    # The blocks that contain an update, by update and then by version.
+    counted_blocks: dict[UpdateKey, dict[int, set[str]]] = field(default_factory=dict)
+    violations: list[Violation] = field(default_factory=list)
+
+
+def decode_contributions(history: History) -> Contributions:
+    contributions = Contributions()
+    for number in range(1, history.latest_number + 1):
+        if number in history.rollbacks:
+            contributions.advanced_blocks[number] = set()
+        elif history.has_patterns(number - 1) and history.has_patterns(number):
+            old, new = history.get_digests(number - 1), history.get_digests(number)
+            blocks = [block for block in BLOCK_MODALITIES if old[block] != new[block]]
+            contributions.advanced_blocks[number] = set(blocks)
+            for block in blocks:
+                contributions.violations += _decode_block(history, number, block, contributions)
+    return contributions
+
+
+def _decode_block(
+    history: History, number: int, block: str, contributions: Contributions
+) -> Iterator[Violation]:
+    old, new = history.versions[number - 1][block], history.versions[number][block]
+    chunks, tolerance = history.probe.decode_block(block, old, new)
+    location = f"version {number}, block {block}"
+    if new.spread > old.spread + tolerance:
+        yield Violation("P6", f"{location}: parts of one chunk differ by {new.spread:.3g}")
+
+    chunk_indexes = defaultdict(list)
+    for index, slots in enumerate(chunks):
+        yield from _check_chunk(history, number, block, index, slots, tolerance)
+        for site, sequence, _ in slots:
+            if sequence is not None and UpdateKey(site, sequence) in history.updates:
+                chunk_indexes[UpdateKey(site, sequence)].append(index)
+    for key, indexes in chunk_indexes.items():
+        contributions.counted_blocks.setdefault(key, {}).setdefault(number, set()).add(block)
+        if len(indexes) < len(chunks):
+            yield Violation("P6", f"{location}: {key} is only in chunks {indexes} of {len(chunks)}")
+    site_count = len({key.site for key in chunk_indexes})
+    if site_count < (minimum := history.probe.get_min_contributors(block)):
+        yield Violation("P4", f"{location}: advanced with {site_count} contributors, K={minimum}")
+
+
+def _check_chunk(
+    history: History,
+    number: int,
+    block: str,
+    index: int,
+    slots: list[SlotContent],
+    tolerance: float,
+) -> Iterator[Violation]:
+    """Check that a chunk is the weighted mean of submitted updates that declared `block`."""
+    location = f"version {number}, block {block}, chunk {index}"
+    weights = {}
+    for site, sequence, weight in slots:
+        update = None if sequence is None else history.updates.get(UpdateKey(site, sequence))
+        if update is None or update.base_version >= number:
+            yield Violation("P3", f"{location}: the slot of {site} is not one submitted update")
+            return
+        key = UpdateKey(site, update.sequence)
+        if update.example_counts.get(block, 0) <= 0:
+            yield Violation("P3", f"{location}: contains {key}, which did not declare the block")
+            return
+        staleness = number - 1 - update.base_version
+        weights[key] = (weight, update.example_counts[block] / math.sqrt(1 + staleness))
+    total_weight = sum(expected_weight for _, expected_weight in weights.values())
+    differences = [
+        f"{key} has weight {weight:.6f}, expected {expected_weight / total_weight:.6f}"
+        for key, (weight, expected_weight) in weights.items()
+        if abs(weight - expected_weight / total_weight) > tolerance
+    ]
+    if differences:
+        yield Violation("P3", f"{location}: {'; '.join(differences)}")
+
+
+def check_counted_updates(history: History, contributions: Contributions) -> Iterator[Violation]:
+    """Check each update that the values contain."""
+    for key, blocks_by_version in contributions.counted_blocks.items():
+        update = history.updates[key]
+        if len(blocks_by_version) > 1:
+            yield Violation("P3", f"{key} is counted in versions {sorted(blocks_by_version)}")
+        if update.defect is not None:
+            promise = "P9" if update.defect is RefusalReason.NON_FINITE_VALUE else "P3"
+            yield Violation(promise, f"{key} is counted despite its defect {update.defect}")
+        for number, blocks in blocks_by_version.items():
+            expected_blocks = contributions.advanced_blocks[number] & update.example_counts.keys()
+            if missing_blocks := sorted(expected_blocks - blocks):
+                detail = f"{key} is in {sorted(blocks)} but not in the advanced {missing_blocks}"
+                yield Violation("P6", f"version {number}: {detail}")
+
+
+def check_rounds(history: History, contributions: Contributions) -> Iterator[Violation]:
+    """Check each round's members: the updates in its values, and those reported as committed."""
+    members = {(n, key) for key, blocks in contributions.counted_blocks.items() for n in blocks}
+    members |= {
+        (outcome.version_number, key)
+        for key, outcome in history.outcomes.items()
+        if outcome.version_number is not None and key in history.updates
+    }
+    rounds_by_site = defaultdict(list)
+    sites_by_block = defaultdict(set)
+    for number, key in sorted(members):
+        update = history.updates[key]
+        base = update.base_version
+        rounds_by_site[key.site].append((number, base, key))
+        for block in update.example_counts:
+            sites_by_block[number, block].add(key.site)
+        if (staleness := number - 1 - base) > history.probe.max_staleness:
+            yield Violation("P4", f"version {number} counts {key} with staleness {staleness}")
+        if any(base < rollback <= number for rollback in history.rollbacks):
+            yield Violation("P2", f"version {number} counts {key}, whose base {base} was undone")
+    for rounds in rounds_by_site.values():
+        for (number, base, key), (next_number, next_base, next_key) in pairwise(rounds):
+            if key != next_key and (next_number == number or next_base <= base):
+                yield Violation(
+                    "P3",
+                    f"{key} (base {base}) counts in version {number} and "
+                    f"{next_key} (base {next_base}) in version {next_number}",
+                )
+    for (number, block), sites in sites_by_block.items():
+        is_held = block not in contributions.advanced_blocks.get(number, {block})
+        if is_held and len(sites) >= history.probe.get_min_contributors(block):
+            yield Violation("P4", f"version {number} holds {block} with {len(sites)} contributors")

@@ -1,0 +1,149 @@
+"""The events of a history.
+
+The events of one actor are ordered by their position in the history. Times order the events of
+different actors, and only if they were read from the same clock, so skew cannot cause a violation.
+"""
+
+from typing import Annotated, Literal
+
+from pydantic import ConfigDict, Field
+
+from blockfed.model.record import Record
+from blockfed.protocol.errors import RefusalReason
+
+OPERATOR = "operator"  # the actor of exports, rollbacks and faults
+OBSERVER = "observer"  # an enrolled site that fetches every version and submits nothing
+
+
+class BaseEvent(Record):
+    actor: str
+    clock: str = ""  # names a monotonic clock, such as one boot of one machine
+    started_at: float = 0
+    finished_at: float = 0
+
+    def contains(self, other: "BaseEvent") -> bool:
+        return (
+            self.clock == other.clock
+            and self.started_at < other.started_at
+            and other.finished_at < self.finished_at
+        )
+
+
+class Submit(BaseEvent):
+    """A site is about to send an update for the first time."""
+
+    kind: Literal["submit"] = "submit"
+    sequence: int  # unique per site, below 65,536
+    base_version: int
+    example_counts: dict[str, int]
+    defect: RefusalReason | None = None  # the reason for which the content must be refused
+
+
+class Accept(BaseEvent):
+    kind: Literal["accept"] = "accept"
+    sequence: int
+
+
+class Outcome(BaseEvent):
+    """A site learned a final outcome: a version number, or a reason for refusal."""
+
+    kind: Literal["outcome"] = "outcome"
+    sequence: int
+    version_number: int | None = None
+    counted_blocks: frozenset[str] = frozenset()
+    held_blocks: frozenset[str] = frozenset()
+    refusal_reason: RefusalReason | None = None
+
+    def describe(self) -> str:
+        if self.refusal_reason is not None:
+            return f"refused as {self.refusal_reason}"
+        blocks = f"counted {sorted(self.counted_blocks)}, held {sorted(self.held_blocks)}"
+        return f"committed in version {self.version_number} ({blocks})"
+
+
+class BlockObservation(Record):
+    model_config = ConfigDict(ser_json_bytes="base64", val_json_bytes="base64")
+
+    revision: int
+    digest: str  # of the tensor values, computed by the recorder
+    is_finite: bool = True
+    patterns: bytes | None = None  # float32: the first repetition of each chunk's pattern
+    spread: float = 0  # the largest difference between two repetitions in one chunk
+
+
+class Fetch(BaseEvent):
+    kind: Literal["fetch"] = "fetch"
+    number: int
+    blocks: dict[str, BlockObservation]
+    is_latest: bool = False  # the request was for the latest version
+    site_blocks_only: bool = False
+
+
+class LatestRead(BaseEvent):
+    """A linearizable read of the latest version number, or a commit that a request caused."""
+
+    kind: Literal["latest_read"] = "latest_read"
+    number: int
+    replica: str | None = None  # set if the request went to this replica only
+    is_final: bool = False  # all sites had stopped, after waiting for their outcomes
+
+
+class Rollback(BaseEvent):
+    kind: Literal["rollback"] = "rollback"
+    target: int
+    number: int | None = None  # the new version; None if the request's result is unknown
+
+
+class Isolation(BaseEvent):
+    """For the whole interval, none of `replicas` could communicate with a majority."""
+
+    kind: Literal["isolation"] = "isolation"
+    replicas: frozenset[str]
+    min_version_count: int = 0  # of new versions that the other replicas must commit meanwhile
+
+
+class DiskAudit(BaseEvent):
+    """The replicas whose disks held, or had held before a fault, all of an acknowledged version."""
+
+    kind: Literal["disk_audit"] = "disk_audit"
+    number: int
+    replicas: frozenset[str]
+
+
+class Scan(BaseEvent):
+    """A search for the private marker in bytes that left the sites."""
+
+    kind: Literal["scan"] = "scan"
+    location: str
+    has_private_marker: bool
+
+
+class Fault(BaseEvent):
+    """An injected fault, from its start until it was undone. For reports only."""
+
+    kind: Literal["fault"] = "fault"
+    name: str
+    targets: tuple[str, ...] = ()
+
+
+class Failure(BaseEvent):
+    """An error that the client must never raise, an unrequested exit or a lack of progress."""
+
+    kind: Literal["failure"] = "failure"
+    detail: str
+
+
+Event = Annotated[
+    Submit
+    | Accept
+    | Outcome
+    | Fetch
+    | LatestRead
+    | Rollback
+    | Isolation
+    | DiskAudit
+    | Scan
+    | Fault
+    | Failure,
+    Field(discriminator="kind"),
+]

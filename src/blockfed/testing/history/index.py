@@ -1,0 +1,96 @@
+"""A history, indexed for the checks."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
+
+from blockfed.testing.history.events import (
+    BaseEvent,
+    BlockObservation,
+    Event,
+    Fetch,
+    LatestRead,
+    Outcome,
+    Rollback,
+    Submit,
+)
+from blockfed.testing.history.probe import BLOCK_MODALITIES, Probe
+
+EventType = TypeVar("EventType", bound=BaseEvent)
+
+
+class Violation(NamedTuple):
+    promise: str  # "P1" to "P9", "liveness", or "record" for a history that cannot be checked
+    detail: str
+
+    def __str__(self) -> str:
+        return f"{self.promise}: {self.detail}"
+
+
+class UpdateKey(NamedTuple):
+    site: str
+    sequence: int
+
+    def __str__(self) -> str:
+        return f"update {self.sequence} of {self.site}"
+
+
+class Acknowledgement(NamedTuple):
+    """`event` told its actor that version `number` is saved."""
+
+    number: int
+    event: BaseEvent
+
+
+class History:
+    def __init__(self, probe: Probe, events: Sequence[Event]) -> None:
+        self.probe = probe
+        self.events = events
+        self.updates = {UpdateKey(e.actor, e.sequence): e for e in self.get_events(Submit)}
+        self.outcomes = {
+            UpdateKey(e.actor, e.sequence): e for e in reversed(self.get_events(Outcome))
+        }
+        self.acknowledgements = [
+            Acknowledgement(number, event)
+            for event in events
+            if (number := _get_acknowledged_number(event)) is not None
+        ]
+        self.latest_number = max((number for number, _ in self.acknowledgements), default=0)
+        self.is_complete = any(read.is_final for read in self.get_events(LatestRead))
+        # The first observation of each block, preferring one with patterns.
+        self.versions: dict[int, dict[str, BlockObservation]] = defaultdict(dict)
+        for fetch in self.get_events(Fetch):
+            for name, observation in fetch.blocks.items():
+                known = self.versions[fetch.number].get(name)
+                if known is None or (known.patterns is None and observation.patterns):
+                    self.versions[fetch.number][name] = observation
+        self.rollbacks = self._find_rollbacks()
+
+    def get_events(self, event_type: type[EventType]) -> list[EventType]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+    def get_digests(self, number: int) -> dict[str, str]:
+        blocks = self.versions.get(number, {})
+        return {name: blocks[name].digest for name in BLOCK_MODALITIES if name in blocks}
+
+    def has_patterns(self, number: int) -> bool:
+        blocks = self.versions.get(number, {})
+        return all(name in blocks and blocks[name].patterns for name in BLOCK_MODALITIES)
+
+    def _find_rollbacks(self) -> dict[int, int]:
+        """Return each rollback's target by version. Content identifies an unacknowledged one."""
+        requests = self.get_events(Rollback)
+        rollbacks = {
+            number: request.target
+            for request in requests
+            for number in range(request.target + 1, self.latest_number + 1)
+            if self.get_digests(request.target) == self.get_digests(number)
+            and self.get_digests(number) != self.get_digests(number - 1)
+        }
+        return rollbacks | {r.number: r.target for r in requests if r.number is not None}
+
+
+def _get_acknowledged_number(event: Event) -> int | None:
+    if isinstance(event, Outcome):
+        return event.version_number
+    return event.number if isinstance(event, Fetch | LatestRead | Rollback) else None

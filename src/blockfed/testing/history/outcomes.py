@@ -1,0 +1,79 @@
+"""Checks P7: what sites were told agrees with the tensor values, and never changes."""
+
+from collections.abc import Iterator
+
+from blockfed.protocol.errors import RefusalReason
+from blockfed.testing.history.contributions import Contributions
+from blockfed.testing.history.events import Fetch, Outcome, Rollback, Submit
+from blockfed.testing.history.index import History, UpdateKey, Violation
+
+
+def check_outcomes(history: History, contributions: Contributions) -> Iterator[Violation]:
+    for outcome in history.get_events(Outcome):
+        key = UpdateKey(outcome.actor, outcome.sequence)
+        if (first := history.outcomes[key].describe()) != outcome.describe():
+            yield Violation("P7", f"{key} was {first}, then {outcome.describe()}")
+    for key, update in history.updates.items():
+        if key in history.outcomes:
+            yield from _compare_with_values(key, update, history.outcomes[key], contributions)
+        elif history.is_complete:
+            yield Violation("P7", f"{key} has no final outcome")
+    yield from _check_refusal_reasons(history)
+
+
+def _compare_with_values(
+    key: UpdateKey, update: Submit, outcome: Outcome, contributions: Contributions
+) -> Iterator[Violation]:
+    number = outcome.version_number
+    blocks_by_version = contributions.counted_blocks.get(key, {})
+    if other_numbers := sorted(blocks_by_version.keys() - {number}):
+        yield Violation("P7", f"{key} was {outcome.describe()}, but is in versions {other_numbers}")
+    if number is None:
+        return
+    if update.defect is not None:
+        yield Violation("P7", f"{key} was {outcome.describe()} despite its defect {update.defect}")
+    if number in contributions.advanced_blocks:
+        counted_blocks = blocks_by_version.get(number, set())
+        held_blocks = update.example_counts.keys() - contributions.advanced_blocks[number]
+        is_accurate = (
+            outcome.counted_blocks == counted_blocks and outcome.held_blocks == held_blocks
+        )
+        if not is_accurate or counted_blocks | held_blocks != update.example_counts.keys():
+            values = f"counted {sorted(counted_blocks)}, held {sorted(held_blocks)}"
+            yield Violation("P7", f"{key} was {outcome.describe()}, but the values show {values}")
+
+
+def _check_refusal_reasons(history: History) -> Iterator[Violation]:
+    # A site's next read of the latest version bounds the round that refused its update.
+    next_latest_numbers: dict[str, int] = {}
+    for event in reversed(history.events):
+        if isinstance(event, Fetch) and event.is_latest:
+            next_latest_numbers[event.actor] = event.number
+        elif isinstance(event, Outcome) and event.refusal_reason is not None:
+            key = UpdateKey(event.actor, event.sequence)
+            bound = next_latest_numbers.get(event.actor)
+            if key in history.updates and not _is_justified(history, key, event, bound):
+                promise = "P4" if event.refusal_reason is RefusalReason.STALE_BASE_VERSION else "P7"
+                base = history.updates[key].base_version
+                yield Violation(promise, f"{key} (base {base}) was wrongly {event.describe()}")
+
+
+def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int | None) -> bool:
+    update = history.updates[key]
+    match outcome.refusal_reason:
+        case RefusalReason.STALE_BASE_VERSION:
+            return bound is None or bound - update.base_version > history.probe.max_staleness
+        case RefusalReason.BASE_ROLLED_BACK:
+            has_unknown_rollback = any(r.number is None for r in history.get_events(Rollback))
+            return has_unknown_rollback or max(history.rollbacks, default=0) > update.base_version
+        case RefusalReason.DUPLICATE_UPDATE:
+            return any(
+                other_key.site == key.site
+                and other_key != key
+                and other.base_version >= update.base_version
+                and not (
+                    other_key in history.outcomes and history.outcomes[other_key].refusal_reason
+                )
+                for other_key, other in history.updates.items()
+            )
+    return outcome.refusal_reason is update.defect

@@ -1,0 +1,110 @@
+"""Checks of the versions that actors saw: P1, P2, P5 and P9."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from blockfed.testing.history.contributions import Contributions
+from blockfed.testing.history.events import (
+    OPERATOR,
+    BaseEvent,
+    DiskAudit,
+    Fetch,
+    Isolation,
+    LatestRead,
+)
+from blockfed.testing.history.index import History, Violation
+from blockfed.testing.history.probe import BLOCK_MODALITIES
+
+
+def check_fetches(history: History) -> Iterator[Violation]:
+    """Check that each fetch is whole and finite, and agrees with every other fetch."""
+    highest_numbers: dict[str, int] = defaultdict(int)
+    for fetch in history.get_events(Fetch):
+        subject = f"version {fetch.number} as fetched by {fetch.actor}"
+        permitted_blocks = history.probe.get_permitted_blocks(fetch.actor)
+        expected_blocks = permitted_blocks if fetch.site_blocks_only else BLOCK_MODALITIES
+        if missing_blocks := sorted(set(expected_blocks) - fetch.blocks.keys()):
+            yield Violation("P2", f"{subject} lacks {missing_blocks}")
+        for name, block in fetch.blocks.items():
+            other = history.versions[fetch.number][name]
+            if (block.digest, block.revision) != (other.digest, other.revision):
+                yield Violation(
+                    "P2",
+                    f"{subject} has {name} at revision {block.revision} with digest {block.digest}"
+                    f"; another fetch has revision {other.revision} with digest {other.digest}",
+                )
+            if not block.is_finite:
+                yield Violation("P9", f"{subject} has a non-finite value in {name}")
+        if fetch.actor != OPERATOR and fetch.number < highest_numbers[fetch.actor]:
+            yield Violation("P2", f"{subject} follows version {highest_numbers[fetch.actor]}")
+        highest_numbers[fetch.actor] = max(highest_numbers[fetch.actor], fetch.number)
+
+
+def check_revisions(history: History, contributions: Contributions) -> Iterator[Violation]:
+    """Check that a revision grows by one with each change, and that rollbacks restore content."""
+    for number, advanced_blocks in contributions.advanced_blocks.items():
+        if number in history.rollbacks:
+            target_digests = history.get_digests(history.rollbacks[number])
+            for block, digest in history.get_digests(number).items():
+                if target_digests.get(block, digest) != digest:
+                    yield Violation("P2", f"rollback version {number} does not restore {block}")
+            continue
+        for block in BLOCK_MODALITIES:
+            old, new = (history.versions[n][block].revision for n in (number - 1, number))
+            if new != old + (block in advanced_blocks):
+                change = "changed" if block in advanced_blocks else "did not change"
+                detail = f"the values of {block} {change} and its revision went from {old} to {new}"
+                yield Violation("P2", f"version {number}: {detail}")
+
+
+def check_durability(history: History) -> Iterator[Violation]:
+    """Check that no read of the latest version misses one that was acknowledged before it."""
+    # (clock, time, whether it ends an acknowledgement, number, actor): reads sort first on a tie.
+    timeline = [(e.clock, e.finished_at, True, n, e.actor) for n, e in history.acknowledgements]
+    for number, event in history.acknowledgements:
+        if _is_latest_read(event):
+            timeline.append((event.clock, event.started_at, False, number, event.actor))
+        if isinstance(event, LatestRead) and event.is_final and number < history.latest_number:
+            detail = f"the final version is {number}, but {history.latest_number} was acknowledged"
+            yield Violation("P1", detail)
+    highest_numbers: dict[str, int] = defaultdict(int)  # by clock
+    for clock, _, is_acknowledgement, number, actor in sorted(timeline):
+        if is_acknowledgement:
+            highest_numbers[clock] = max(highest_numbers[clock], number)
+        elif number < (highest := highest_numbers[clock]):
+            detail = f"{actor} read {number} as the latest version after {highest} was acknowledged"
+            yield Violation("P1", detail)
+    for audit in history.get_events(DiskAudit):
+        if len(audit.replicas) <= history.probe.replica_count // 2:
+            detail = f"acknowledged version {audit.number} is only on {sorted(audit.replicas)}"
+            yield Violation("P1", detail)
+
+
+def check_isolations(history: History, contributions: Contributions) -> Iterator[Violation]:
+    """Check that isolated replicas confirm nothing, and that the others keep committing."""
+    for isolation in history.get_events(Isolation):
+        subject = f"while {sorted(isolation.replicas)} had no majority"
+        is_total = len(isolation.replicas) == history.probe.replica_count
+        acknowledgements = [a for a in history.acknowledgements if isolation.contains(a.event)]
+        for number, event in acknowledgements:
+            replica = event.replica if isinstance(event, LatestRead) else None
+            if _is_latest_read(event) and (is_total or replica in isolation.replicas):
+                source = replica or "the cluster"
+                yield Violation("P5", f"{source} confirmed version {number} as latest {subject}")
+        numbers = {number for number, _ in acknowledgements}
+        # A version that contains an update first sent in the interval was committed in it.
+        new_numbers = {
+            number
+            for key, blocks_by_version in contributions.counted_blocks.items()
+            if isolation.contains(history.updates[key])
+            for number in blocks_by_version.keys() & numbers
+        }
+        if is_total and new_numbers:
+            yield Violation("P5", f"versions {sorted(new_numbers)} were committed {subject}")
+        if len(new_numbers) < isolation.min_version_count:
+            counts = f"{len(new_numbers)} of at least {isolation.min_version_count} versions"
+            yield Violation("P5", f"the majority committed {counts} {subject}")
+
+
+def _is_latest_read(event: BaseEvent) -> bool:
+    return isinstance(event, LatestRead) or (isinstance(event, Fetch) and event.is_latest)
