@@ -1,0 +1,172 @@
+"""The process that forwards every connection to a local cluster's nodes, or withholds its bytes.
+
+It runs as a script, and reads one JSON command per line until standard input closes. Withheld
+bytes, closes included, arrive after the partition ends, as TCP's retransmissions would.
+"""
+
+import contextlib
+import json
+import os
+import resource
+import signal
+import socket
+import struct
+import sys
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+
+HOST = "127.0.0.1"
+SITES = "*sites"  # every process that belongs to no node
+READ_BYTES = 1 << 20
+POLL_INTERVAL_SECONDS = 0.02
+LOOKUP_ATTEMPT_COUNT = 3
+
+PortPair = tuple[int, int]  # local and remote
+
+
+@dataclass
+class Connection:
+    ports: PortPair  # of the caller's socket
+    destination: str
+    accepted_at: float = field(default_factory=time.monotonic)
+    source: str | None = None  # looked up only during a partition
+
+
+class Firewall:
+    """Decides which directions are blocked, and identifies the caller of a connection."""
+
+    def __init__(self) -> None:
+        self.pids: dict[str, int] = {}
+        self._blocked_links: set[tuple[str, ...]] = set()
+        self._changed = threading.Condition()
+        self._owners: dict[PortPair, str] = {}
+        self._owners_read_at = 0.0
+
+    def set_blocked_links(self, links: list[list[str]]) -> None:
+        with self._changed:
+            self._blocked_links = {tuple(link) for link in links}
+            self._changed.notify_all()
+
+    def is_refusing(self, node: str) -> bool:
+        """Return whether `node` has exited and no partition hides that."""
+        if node not in self.pids or any(node in link for link in self._blocked_links):
+            return False
+        try:
+            return psutil.Process(self.pids[node]).status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    def wait_until_open(self, connection: Connection, is_reply: bool) -> None:
+        if not self._blocked_links:
+            return
+        with self._changed:
+            connection.source = connection.source or self._find_source(connection)
+            link = (connection.source, connection.destination)[:: -1 if is_reply else 1]
+            self._changed.wait_for(lambda: link not in self._blocked_links)
+
+    def _find_source(self, connection: Connection) -> str:
+        # The kernel's table is not a snapshot: a read can skip a socket while others change.
+        for _ in range(LOOKUP_ATTEMPT_COUNT):
+            if self._owners_read_at > connection.accepted_at and connection.ports in self._owners:
+                break
+            self._owners_read_at = time.monotonic()
+            self._owners = read_socket_owners(dict(self.pids))
+        return self._owners.get(connection.ports, SITES)
+
+
+def read_socket_owners(pids: dict[str, int]) -> dict[PortPair, str]:
+    """Return the node whose process or child process has each TCP socket open."""
+    nodes_by_target = {}
+    for node, pid in pids.items():
+        with contextlib.suppress(psutil.Error, OSError):
+            for process in (psutil.Process(pid), *psutil.Process(pid).children(recursive=True)):
+                for path in Path(f"/proc/{process.pid}/fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        nodes_by_target[os.readlink(path)] = node
+    owners = {}
+    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
+        _, local, remote, *_, inode = line.split()[:10]
+        ports = int(local[-4:], 16), int(remote[-4:], 16)
+        owners[ports] = nodes_by_target.get(f"socket:[{inode}]", SITES)
+    return owners
+
+
+def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+class Route:
+    """Forwards one advertised port of `node` to the port on which the node listens."""
+
+    def __init__(self, firewall: Firewall, node: str, advertised_port: int, listen_port: int):
+        self._firewall = firewall
+        self._node = node
+        self._advertised_port = advertised_port
+        self._target = (HOST, listen_port)
+        self._listener = socket.create_server((HOST, advertised_port), backlog=socket.SOMAXCONN)
+        start_thread(self._accept_connections)
+
+    def _accept_connections(self) -> None:
+        while True:
+            try:
+                caller, (_, port) = self._listener.accept()
+            except OSError:  # `_serve` shut the listener down, so callers are refused
+                while self._firewall.is_refusing(self._node):
+                    time.sleep(POLL_INTERVAL_SECONDS)
+                self._listener.listen(socket.SOMAXCONN)
+            else:
+                connection = Connection((port, self._advertised_port), self._node)
+                start_thread(self._serve, caller, connection)
+
+    def _serve(self, caller: socket.socket, connection: Connection) -> None:
+        self._firewall.wait_until_open(connection, is_reply=False)
+        with caller, socket.socket() as callee, contextlib.suppress(OSError):
+            if callee.connect_ex(self._target) != 0:
+                self._firewall.wait_until_open(connection, is_reply=True)
+                caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                if self._firewall.is_refusing(self._node):
+                    self._listener.shutdown(socket.SHUT_RDWR)  # the port stays bound
+                return
+            for endpoint in (caller, callee):
+                endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            reply_thread = start_thread(self._forward, callee, caller, connection, True)
+            self._forward(caller, callee, connection, False)
+            reply_thread.join()
+
+    def _forward(
+        self, source: socket.socket, sink: socket.socket, connection: Connection, is_reply: bool
+    ) -> None:
+        with contextlib.suppress(OSError):
+            while content := source.recv(READ_BYTES):
+                self._firewall.wait_until_open(connection, is_reply)
+                sink.sendall(content)
+        self._firewall.wait_until_open(connection, is_reply)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_WR)
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the nodes need the relay while they stop
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    firewall = Firewall()
+    for line in sys.stdin:
+        match json.loads(line):
+            case ["add_route", node, advertised_port, listen_port]:
+                Route(firewall, node, advertised_port, listen_port)
+            case ["set_pid", node, pid]:
+                firewall.pids[node] = pid
+            case ["set_blocked_links", links]:
+                firewall.set_blocked_links(links)
+        print(flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,105 @@
+"""The relay between this process, which counts as a site, and processes registered as nodes."""
+
+import contextlib
+import errno
+import os
+import socket
+import subprocess
+import sys
+import time
+
+import pytest
+
+from blockfed.testing.relay import Relay
+from blockfed.testing.relay_process import HOST, SITES
+
+# Connects from a child process, as a replica's etcd member does, and sends each line of its input.
+CALLER_SCRIPT = """
+import os, socket, sys
+if os.fork():
+    sys.exit(os.wait()[1])
+connection = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+for line in sys.stdin.buffer:
+    connection.sendall(line)
+"""
+
+
+@pytest.fixture
+def network():
+    """Yield the relay, the listener of node "server", and that node's advertised address."""
+    with contextlib.closing(Relay()) as relay, socket.create_server((HOST, 0)) as listener:
+        with socket.create_server((HOST, 0)) as reservation:
+            address = reservation.getsockname()
+        relay.add_route("server", address[1], listener.getsockname()[1])
+        listener.settimeout(30)
+        yield relay, listener, address
+
+
+def receive(connection, timeout=30):
+    connection.settimeout(timeout)
+    return connection.recv(100)
+
+
+def assert_nothing_arrives(connection):
+    with pytest.raises(TimeoutError):
+        receive(connection, timeout=0.3)
+
+
+def test_partition_withholds_a_nodes_open_connection_but_not_a_sites(network):
+    relay, listener, address = network
+    command = [sys.executable, "-c", CALLER_SCRIPT, str(address[1])]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as caller:
+        relay.set_pid("caller", caller.pid)
+        from_node, _ = listener.accept()
+        site = socket.create_connection(address)
+        from_site, _ = listener.accept()
+
+        relay.set_blocked_links([("caller", "server")])
+        caller.stdin.write(b"node\n")
+        site.sendall(b"site")
+
+        assert receive(from_site) == b"site"
+        assert_nothing_arrives(from_node)
+        relay.set_blocked_links([])
+        assert receive(from_node) == b"node\n"
+
+
+def test_one_way_partition_delivers_requests_and_withholds_replies_and_closes(network):
+    relay, listener, address = network
+    relay.set_blocked_links([("server", SITES)])
+    site = socket.create_connection(address)
+    site.sendall(b"request")
+    with listener.accept()[0] as from_site:
+        assert receive(from_site) == b"request"
+
+    assert_nothing_arrives(site)
+    relay.set_blocked_links([])
+    assert receive(site) == b""
+
+
+def test_new_connection_into_partition_is_neither_refused_nor_delivered(network):
+    relay, listener, address = network
+    relay.set_blocked_links([(SITES, "server")])
+    listener.settimeout(0.3)
+
+    site = socket.create_connection(address)
+
+    assert_nothing_arrives(site)
+    with pytest.raises(TimeoutError):
+        listener.accept()
+
+
+def test_exited_node_refuses_connections_until_it_restarts(network):
+    relay, listener, address = network
+    listener.close()
+    with subprocess.Popen([sys.executable, "-c", ""]) as node:
+        relay.set_pid("server", node.pid)
+    with pytest.raises(ConnectionResetError):
+        receive(socket.create_connection(address))
+
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(address)
+    relay.set_pid("server", os.getpid())
+    deadline = time.monotonic() + 30
+    while socket.socket().connect_ex(address) == errno.ECONNREFUSED:
+        assert time.monotonic() < deadline
