@@ -38,7 +38,7 @@ class Relay:
             self._process.kill()
 
     def _send_command(self, *command: object) -> None:
-        assert self._process.stdin and self._process.stdout
+        assert self._process.stdout is not None
         with self._lock:
             print(json.dumps(command), file=self._process.stdin, flush=True)
             if not self._process.stdout.readline():
