@@ -1,0 +1,52 @@
+"""Keeps the database file of a running etcd member small."""
+
+import contextlib
+import logging
+import shutil
+import time
+from pathlib import Path
+
+from blockfed.metadata.gateway import EtcdGateway
+from blockfed.metadata.messages import StatusReply
+from blockfed.metadata.store import StoreUnavailableError
+
+logger = logging.getLogger(__name__)
+
+MIN_RECLAIMABLE_BYTES = 64 << 20
+TURN_SECONDS = 60
+
+
+def is_defragmentation_due(
+    status: StatusReply, member_index: int, member_count: int, unix_time: float
+) -> bool:
+    """Defragmentation blocks a member, so each may begin only in the first half of its turn."""
+    turn_index, elapsed_seconds = divmod(unix_time, TURN_SECONDS)
+    if turn_index % member_count != member_index or elapsed_seconds > TURN_SECONDS / 2:
+        return False
+    reclaimable_bytes = status.database_bytes - status.used_bytes
+    return reclaimable_bytes >= max(MIN_RECLAIMABLE_BYTES, status.used_bytes)
+
+
+async def reclaim_space(
+    gateway: EtcdGateway, status: StatusReply, directory: Path, member_index: int, member_count: int
+) -> None:
+    """Defragment if that is due, and recover from a NOSPACE alarm."""
+    if status.has_alarm("NOSPACE"):
+        logger.error("etcd reached its quota, with %d bytes in use", status.used_bytes)
+        with contextlib.suppress(StoreUnavailableError):  # another member may have compacted
+            await gateway.compact_history(status.header.revision)
+        await _defragment_database(gateway, status, directory)
+        # A member that still exceeds the quota raises the alarm again at the next write.
+        await gateway.deactivate_space_alarms()
+    elif is_defragmentation_due(status, member_index, member_count, time.time()):
+        await _defragment_database(gateway, status, directory)
+
+
+async def _defragment_database(gateway: EtcdGateway, status: StatusReply, directory: Path) -> None:
+    if (free_bytes := shutil.disk_usage(directory).free) < 2 * status.used_bytes:
+        logger.warning("cannot defragment etcd: %s has only %d free bytes", directory, free_bytes)
+        return
+    logger.info(
+        "defragmenting etcd: %d of %d bytes in use", status.used_bytes, status.database_bytes
+    )
+    await gateway.defragment_database()
