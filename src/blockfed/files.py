@@ -1,7 +1,9 @@
 """Crash-safe file writes."""
 
+import contextlib
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 TEMPORARY_SUFFIX = ".tmp"
@@ -42,4 +44,18 @@ def replace_file(path: Path, content: bytes | memoryview) -> None:
 def write_file_durably(path: Path, content: bytes | memoryview) -> None:
     """Replace `path` atomically. The new content survives a power loss once this returns."""
     replace_file(path, content)
+    sync_directory(path.parent)
+
+
+@contextlib.contextmanager
+def stage_file(path: Path) -> Iterator[Path]:
+    """Yield a temporary path to write, which then replaces `path` like `write_file_durably`."""
+    prefix = f".{path.name}."
+    with tempfile.TemporaryDirectory(TEMPORARY_SUFFIX, prefix, path.parent) as directory:
+        staged_path = Path(directory, path.name)
+        yield staged_path
+        staged_path.chmod(0o600)
+        with staged_path.open("rb") as file:
+            os.fsync(file.fileno())
+        staged_path.replace(path)
     sync_directory(path.parent)

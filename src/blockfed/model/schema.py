@@ -64,15 +64,23 @@ def build_schema(
     file_metadata: Mapping[str, str] | None = None,
 ) -> Schema:
     """Assign each tensor in `headers` to its block, or raise an error that names the cause."""
+    # For tied tensors, safetensors stores one name and maps the others to it in the metadata.
+    metadata = dict(sorted((file_metadata or {}).items()))
+    aliases = {
+        key: name for key, name in metadata.items() if name in headers and key not in headers
+    }
+    names = [*headers, *aliases]
     blocks_by_tensor: dict[str, BlockConfig] = {}
     for block in config.blocks:
-        for name in _match_patterns(block.tensors, headers, f"block {block.name!r}"):
+        for name in _match_patterns(block.tensors, names, f"block {block.name!r}"):
             if (other := blocks_by_tensor.setdefault(name, block)) is not block:
                 raise ConfigurationError(
                     f"tensor {name!r} is in two blocks: {other.name!r} and {block.name!r}"
                 )
     if unassigned_names := headers.keys() - blocks_by_tensor.keys():
         raise ConfigurationError(f"tensors in no block: {format_names(unassigned_names)}")
+    for alias in sorted(aliases.keys() & blocks_by_tensor.keys()):
+        validate_tie({name: blocks_by_tensor[name].name for name in (aliases[alias], alias)})
 
     constant_names = set(_match_patterns(config.model.constants, headers, "model.constants"))
     buffer_names = set(_match_patterns(config.model.buffers, headers, "model.buffers"))
@@ -100,8 +108,18 @@ def build_schema(
         chunk_bytes=config.cluster.chunk_bytes,
         blocks=config.blocks,
         tensors=tensors,
-        file_metadata=dict(sorted((file_metadata or {}).items())),
+        file_metadata=metadata,
     )
+
+
+def validate_tie(block_names: Mapping[str, str | None]) -> None:
+    """Raise unless the tied tensors, which are the keys of `block_names`, are in one block."""
+    tensor_names = {block: name for name, block in block_names.items() if block is not None}
+    if len(tensor_names) > 1:
+        members = " and ".join(f"{name!r} in {block!r}" for block, name in tensor_names.items())
+        raise ConfigurationError(
+            f"tied tensors are in different blocks: {members}; put them in one block or untie them"
+        )
 
 
 def format_names(names: Collection[str], limit: int = 8) -> str:

@@ -1,0 +1,128 @@
+"""The decision of which blocks a site declares, and with which example counts."""
+
+import logging
+import operator
+from collections.abc import Collection, Mapping
+
+import torch
+from torch import nn
+
+from blockfed.model.config import BlockConfig
+from blockfed.model.schema import Schema, format_names
+from blockfed.torch.binding import Arrays, ModelBinding
+from blockfed.torch.probes import GradientProbe, InputProbe, find_enclosing_module
+
+logger = logging.getLogger(__name__)
+
+
+def compute_block_counts(
+    schema: Schema, site_modalities: Collection[str], example_counts: Mapping[str, int]
+) -> dict[str, int]:
+    """Return each shared block's example count, from counts by modality or by block name."""
+    counts = {key: _validate_count(key, count) for key, count in example_counts.items()}
+    if not counts:
+        raise ValueError("example_counts is empty; give the number of examples of each modality")
+    block_names = {block.name for block in schema.blocks}
+    modalities = {name for block in schema.blocks for name in block.modalities}
+    # A federation without modalities has no names to check against.
+    modalities = modalities | set(site_modalities) if modalities else counts.keys() - block_names
+    if unknown_keys := counts.keys() - modalities - block_names:
+        raise ValueError(
+            f"example_counts has the unknown keys {format_names(unknown_keys)}; the modalities are "
+            f"{format_names(modalities)} and the blocks are {format_names(block_names)}"
+        )
+    largest_count = max([counts[key] for key in modalities & counts.keys()] or counts.values())
+
+    def compute_count(block: BlockConfig) -> int:
+        if any(counts.get(modality) == 0 for modality in block.modalities):
+            return 0
+        default = min((counts.get(name, 0) for name in block.modalities), default=largest_count)
+        return default if block.name in modalities else counts.get(block.name, default)
+
+    return {block.name: compute_count(block) for block in schema.blocks if not block.private}
+
+
+class TrainingObserver:
+    """Observes one round of training at a time, and selects the blocks that really trained."""
+
+    def __init__(self) -> None:
+        self._gradient_probes: dict[str, GradientProbe] = {}
+        self._input_probes: dict[str, InputProbe] = {}
+
+    def start_round(self, binding: ModelBinding) -> None:
+        self._remove_gradient_hooks()
+        model_parameters = list(filter(torch.is_floating_point, binding.model.parameters()))
+        for block in binding.shared_blocks & binding.permitted_blocks:
+            tensors = binding.block_tensors[block].values()
+            # Distinct parameters can share their data, while the schema names only one of them.
+            addresses = {tensor.data_ptr() for tensor in tensors}
+            if parameters := [value for value in model_parameters if value.data_ptr() in addresses]:
+                self._gradient_probes[block] = GradientProbe(parameters)
+            self._reset_input_probe(block, find_enclosing_module(binding.model, tensors))
+
+    def select_blocks(
+        self, binding: ModelBinding, base: Arrays, block_counts: Mapping[str, int]
+    ) -> dict[str, int]:
+        """Return the entries of `block_counts` for the blocks to declare."""
+        zero_input_blocks = self._find_zero_input_blocks(binding.schema)
+        declared_counts = {}
+        for block, count in block_counts.items():
+            if count == 0:
+                logger.debug("block %s is not declared: its example count is 0", block)
+            elif block not in binding.permitted_blocks:
+                logger.warning("block %s is not declared: the site lacks its modalities", block)
+            elif block in zero_input_blocks:
+                logger.warning("block %s is not declared: every input was zero", block)
+            elif block in self._gradient_probes and not self._gradient_probes[block].has_gradient:
+                logger.info("block %s is not declared: it had no finite, nonzero gradient", block)
+            elif not binding.has_changed(block, base):
+                logger.info("block %s is not declared: its parameters did not change", block)
+            else:
+                declared_counts[block] = count
+        return declared_counts
+
+    def close(self) -> None:
+        self._remove_gradient_hooks()
+        for probe in self._input_probes.values():
+            probe.remove_hook()
+
+    def _remove_gradient_hooks(self) -> None:
+        while self._gradient_probes:
+            self._gradient_probes.popitem()[1].remove_hooks()
+
+    def _reset_input_probe(self, block: str, module: nn.Module) -> None:
+        if block in self._input_probes and self._input_probes[block].module is not module:
+            self._input_probes.pop(block).remove_hook()
+        if not isinstance(module, torch.jit.ScriptModule):  # TorchScript supports no hooks
+            self._input_probes.setdefault(block, InputProbe(module)).reset()
+
+    def _find_zero_input_blocks(self, schema: Schema) -> set[str]:
+        """Return the blocks with zero input, and all blocks of a modality whose first block had it.
+
+        The blocks after an encoder with zero input read a nonzero constant, which is no data.
+        """
+        probes = self._input_probes
+        zero_input_blocks = {block for block, probe in probes.items() if probe.has_only_zeros}
+        calls = [
+            (call_time, block.name, block.modalities[0])
+            for block in schema.blocks
+            if block.name in probes and len(block.modalities) == 1
+            if (call_time := probes[block.name].first_call_time) is not None
+        ]
+        first_blocks = {modality: block for _, block, modality in sorted(calls, reverse=True)}
+        absent_modalities = {
+            key for key, block in first_blocks.items() if block in zero_input_blocks
+        }
+        return zero_input_blocks | {
+            block.name for block in schema.blocks if absent_modalities & set(block.modalities)
+        }
+
+
+def _validate_count(key: str, count: int) -> int:
+    """Return `count`, which may be a NumPy or PyTorch integer, as an int."""
+    try:
+        if not isinstance(count, bool) and operator.index(count) >= 0:
+            return operator.index(count)
+    except TypeError:
+        pass
+    raise ValueError(f"example_counts[{key!r}] must be a non-negative integer, not {count!r}")

@@ -1,0 +1,109 @@
+"""The initial model file and a draft `federation.toml`, from a module."""
+
+import fnmatch
+import glob
+import json
+import re
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+import torch
+from torch import nn
+
+from blockfed.files import write_file_durably
+from blockfed.model.config import parse_config
+from blockfed.model.schema import (
+    DEFAULT_BUFFER_PATTERNS,
+    TRAINABLE_DTYPES,
+    TensorHeader,
+    build_schema,
+)
+from blockfed.torch.arrays import get_dtype_name
+from blockfed.torch.naming import find_ties, get_unwrapped_tensors, normalize_name
+from blockfed.torch.storage import save_tensors
+
+DRAFT_HEADER = """\
+# A draft with one block per submodule. Before `blockfed init`, add to each block that needs it:
+#   modalities = ["xray"]  only sites with all of these modalities train the block
+#   private = true         each site keeps its own copy, which it never uploads
+name = "federation"
+"""
+
+
+def write_initial_model(model: nn.Module, model_path: str | Path, config_path: str | Path) -> None:
+    """Write the two files that `blockfed init` reads.
+
+    If `config_path` exists, it is left unchanged and validated against `model`; nothing is written
+    if that fails. Otherwise a draft is written there.
+    """
+    model_path, config_path = Path(model_path), Path(config_path)
+    tensors = get_unwrapped_tensors(model)
+    aliases = {alias: name for name, *other_names in find_ties(tensors) for alias in other_names}
+    has_config = config_path.exists()
+    text = config_path.read_text("utf-8") if has_config else _draft_config(model, tensors, aliases)
+    stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
+    headers = {
+        name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))
+        for name, tensor in stored_tensors.items()
+    }
+    build_schema(parse_config(text), headers, aliases)
+    save_tensors(model_path, stored_tensors, aliases)
+    if not has_config:
+        write_file_durably(config_path, text.encode())
+
+
+def _draft_config(
+    model: nn.Module, tensors: Mapping[str, torch.Tensor], aliases: Mapping[str, str]
+) -> str:
+    buffers, constants = [], []
+    for name, tensor in tensors.items():
+        if name in aliases or isinstance(tensor, nn.Parameter) or not tensor.is_floating_point():
+            continue
+        if get_dtype_name(tensor.dtype) not in TRAINABLE_DTYPES or not tensor.isfinite().all():
+            constants.append(glob.escape(name))
+        elif not any(fnmatch.fnmatchcase(name, pattern) for pattern in DEFAULT_BUFFER_PATTERNS):
+            buffers.append(glob.escape(name))
+
+    sections = [DRAFT_HEADER]
+    if buffers or constants:
+        sections.append(
+            f"[model]\nbuffers = {_format_array(buffers)}\nconstants = {_format_array(constants)}\n"
+        )
+    for name, patterns in _draft_blocks(model, tensors, aliases).items():
+        sections.append(f'[[blocks]]\nname = "{name}"\ntensors = {_format_array(patterns)}\n')
+    return "\n".join(sections)
+
+
+def _draft_blocks(
+    model: nn.Module, names: Iterable[str], aliases: Mapping[str, str]
+) -> dict[str, list[str]]:
+    """Return each block's patterns. Submodules that share a tensor form one block."""
+    dictionary_paths = {
+        normalize_name(f"{path}.")
+        for path, module in model.named_modules(remove_duplicate=False)
+        if isinstance(module, nn.ModuleDict)
+    }
+    patterns = {name: _get_pattern(name, dictionary_paths) for name in names}
+    groups = {pattern: [pattern] for pattern in patterns.values()}
+    for alias, name in aliases.items():
+        merged = list(dict.fromkeys(groups[patterns[name]] + groups[patterns[alias]]))
+        groups.update(dict.fromkeys(merged, merged))
+    blocks: dict[str, list[str]] = {}
+    for pattern, group in groups.items():
+        block_name = re.sub(r"[^A-Za-z0-9._-]", "", group[0]).strip("._-")[:64] or "block"
+        blocks.setdefault(block_name, []).append(pattern)
+    return blocks
+
+
+def _get_pattern(tensor_name: str, dictionary_paths: set[str]) -> str:
+    """Return a pattern for the outermost submodule of a tensor that is not a ModuleDict."""
+    prefix = ""
+    for component in tensor_name.split(".")[:-1]:
+        prefix += f"{component}."
+        if normalize_name(prefix) not in dictionary_paths:
+            return f"{glob.escape(prefix)}*"
+    return glob.escape(tensor_name)
+
+
+def _format_array(strings: list[str]) -> str:
+    return json.dumps(strings, ensure_ascii=False)  # also valid TOML

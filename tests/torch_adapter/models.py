@@ -1,0 +1,98 @@
+"""A two-modality model, its configuration, and helpers that need no cluster."""
+
+import torch
+from torch import nn
+
+from blockfed.model.config import parse_config
+from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.torch.arrays import convert_to_array, get_dtype_name
+
+MODALITIES = ("report", "xray")
+CONFIG = """
+name = "test"
+rounds = { min_contributors = 1, max_staleness = 2 }
+blocks = [
+    { name = "encoder.report", tensors = ["encoders.report.*"], modalities = ["report"] },
+    { name = "encoder.xray", tensors = ["encoders.xray.*"], modalities = ["xray"] },
+    { name = "projection.report", tensors = ["projections.report.*"], modalities = ["report"] },
+    { name = "projection.xray", tensors = ["projections.xray.*"], modalities = ["xray"] },
+    { name = "fusion", tensors = ["fusion.*"] },
+    { name = "head.shared", tensors = ["heads.shared.*"] },
+    { name = "head.local", tensors = ["heads.local.*"], private = true },
+]
+"""
+ONE_BLOCK_CONFIG = 'name = "test"\nblocks = [{ name = "all", tensors = ["*"] }]'
+SHARED_BLOCKS = {block.name for block in parse_config(CONFIG).blocks if not block.private}
+XRAY_BLOCKS = {"encoder.xray", "projection.xray"}
+
+
+class MultimodalModel(nn.Module):
+    def __init__(self, modalities=MODALITIES):
+        super().__init__()
+        self.encoders = nn.ModuleDict({name: make_encoder() for name in modalities})
+        self.projections = nn.ModuleDict({name: nn.Linear(8, 8) for name in modalities})
+        self.fusion = nn.Sequential(nn.Linear(8, 8), nn.Tanh())
+        self.heads = nn.ModuleDict({"shared": nn.Linear(8, 1), "local": nn.Linear(8, 1)})
+
+    def forward(self, inputs):
+        features = sum(self.projections[key](self.encoders[key](x)) for key, x in inputs.items())
+        features = self.fusion(features)
+        return {name: head(features) for name, head in self.heads.items()}
+
+
+def make_encoder():
+    encoder = nn.Sequential(nn.Linear(4, 8), nn.BatchNorm1d(8), nn.Tanh(), nn.Linear(8, 8))
+    nn.init.normal_(encoder[1].bias)
+    return encoder
+
+
+def make_inputs(modalities=MODALITIES, dtype=torch.float32):
+    return {name: torch.randn(16, 4).to(dtype) for name in modalities}
+
+
+def compute_loss(model, inputs):
+    return sum((output - 1).square().mean() for output in model(inputs).values())
+
+
+def train(model, inputs=None, *, parameters=None, loss_function=compute_loss, step_count=2):
+    inputs = make_inputs() if inputs is None else inputs
+    optimizer = torch.optim.AdamW(parameters or model.parameters(), lr=0.01, weight_decay=0.1)
+    for _ in range(step_count):
+        loss_function(model, inputs).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def copy_state(model):
+    return {name: tensor.clone() for name, tensor in model.state_dict().items()}
+
+
+def make_version(state, config=CONFIG):
+    """Return the schema and the arrays of a federation whose initial model is `state`."""
+    headers = {
+        name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))
+        for name, tensor in state.items()
+    }
+    arrays = {name: convert_to_array(tensor).copy() for name, tensor in state.items()}
+    return build_schema(parse_config(config), headers), arrays
+
+
+class TiedModel(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding = nn.Embedding(10, 4)
+        self.hidden = nn.Linear(4, 4)
+        self.output = nn.Linear(4, 10)
+        self.output.weight = self.embedding.weight
+
+    def forward(self, tokens):
+        return {"logits": self.output(self.hidden(self.embedding(tokens)))}
+
+
+SPLIT_TIE_CONFIG = """
+name = "test"
+blocks = [
+    { name = "body", tensors = ["embedding.*", "hidden.*"] },
+    { name = "head", tensors = ["output.*"], private = true },
+]
+"""
