@@ -112,6 +112,14 @@ def test_only_whole_blocks_of_other_modalities_may_be_omitted():
         ModelBinding(partial_model, schema, ["report"])
 
 
+def test_constant_that_the_module_does_not_save_is_not_missing():
+    model = nn.Linear(2, 2)
+    state = {**model.state_dict(), "position_ids": torch.arange(4)}
+    schema, _ = make_version(state, ONE_BLOCK_CONFIG)
+
+    assert ModelBinding(model, schema, []).shared_tensors.keys() == {"weight", "bias"}
+
+
 def test_meta_tensors_are_refused():
     schema, _ = make_version(MultimodalModel().state_dict())
 

@@ -124,6 +124,8 @@ class ModelBinding:
             name
             for name, expected in self.schema.tensors.items()
             if expected.block in required_blocks and name not in self.tensors
+            # Older checkpoints hold constants, such as position_ids, that modules no longer save.
+            if expected.kind is not TensorKind.CONSTANT
         ]
         conflicts = []
         for name, tensor in self.shared_tensors.items():
