@@ -76,9 +76,9 @@ class MemberCluster:
     def start(self, names):
         for name in names:
             self.supervisors.pop(name, None)
-            self._tasks[name] = asyncio.create_task(self._run_member(name))
+            self._tasks[name] = asyncio.create_task(self.run_member(name))
 
-    async def _run_member(self, name):
+    async def run_member(self, name):
         credentials = Credentials(self.directory / f"{name}-api")
         address = self.specs[name].address
         async with HttpNetwork(credentials) as network:
@@ -110,6 +110,9 @@ class MemberCluster:
             for process in self.find_etcd_processes(name):
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.kill()
+        await self.stop(names)
+
+    async def stop(self, names):
         tasks = [self._tasks.pop(name) for name in names]
         await cancel_tasks(tasks)
         for task in tasks:

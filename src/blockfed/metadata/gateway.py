@@ -21,11 +21,10 @@ from blockfed.metadata.messages import (
     TransactionRequest,
 )
 from blockfed.metadata.store import StoreUnavailableError
+from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 Reply = TypeVar("Reply", bound=GatewayReply)
 
-AUTHORITY_FILE_NAME = "ca.pem"
-CREDENTIAL_FILE_NAME = "credential.pem"
 REQUEST_TIMEOUT_SECONDS = 2.0
 MAINTENANCE_TIMEOUT_SECONDS = 120.0
 # Makes a member that has no leader fail a request at once, instead of blocking it.
@@ -37,7 +36,7 @@ class ReplyTooLargeError(StoreUnavailableError):
 
 
 def create_session(credentials_directory: Path) -> aiohttp.ClientSession:
-    context = ssl.create_default_context(cafile=credentials_directory / AUTHORITY_FILE_NAME)
+    context = ssl.create_default_context(cafile=credentials_directory / CA_FILE_NAME)
     context.load_cert_chain(credentials_directory / CREDENTIAL_FILE_NAME)
     return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
 

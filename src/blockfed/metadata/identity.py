@@ -16,17 +16,13 @@ from blockfed.model.record import Record
 logger = logging.getLogger(__name__)
 
 
-def create_disk_id() -> str:
-    return secrets.token_hex(8)
-
-
 class DiskIdentity(Record):
     """Invariant: `generation` is durable before any peer sees it, and increases while etcd runs.
 
     So a disk is an outdated copy if any member has seen a higher generation of its `disk_id`.
     """
 
-    disk_id: str = Field(default_factory=create_disk_id)
+    disk_id: str = Field(default_factory=lambda: secrets.token_hex(8))
     generation: int = 0
     founder_disk_ids: tuple[str, ...] = ()  # identifies the cluster; empty before bootstrap
     has_started: bool = False  # etcd may have voted, so it must never start as a founder again
@@ -56,6 +52,11 @@ class DiskIdentity(Record):
                 generations[disk_id] = generation
         founder_disk_ids = self.founder_disk_ids or peer.founder_disk_ids
         return self.replace_fields(seen_generations=generations, founder_disk_ids=founder_disk_ids)
+
+    def join_cluster(self, founder_disk_ids: tuple[str, ...]) -> Self:
+        """Return the identity of this disk after its data was discarded."""
+        disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self
+        return disk.replace_fields(founder_disk_ids=founder_disk_ids, has_started=True)
 
     def advance_generation(self) -> Self:
         # An outdated disk must not overtake the generation that exposes it.

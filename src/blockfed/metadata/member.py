@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.metadata.gateway import EtcdGateway, create_session
-from blockfed.metadata.identity import DiskIdentity, IdentityFile, create_disk_id
+from blockfed.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.metadata.maintenance import reclaim_space
 from blockfed.metadata.messages import StatusReply
 from blockfed.metadata.peers import (
@@ -161,6 +161,7 @@ class MemberSupervisor:
                 peers=peers,
                 majority_seconds=now - (majority_start_time or now),
                 has_run=self._has_run,
+                is_absence_confirmed=self._peers.is_absence_confirmed,
             )
             if cluster := await self._perform_startup_action(view, identity_file):
                 return cluster
@@ -204,14 +205,7 @@ class MemberSupervisor:
             return None
         self._set_state("rejoining: copying the data as a learner", logging.WARNING)
         await asyncio.to_thread(self._launcher.discard_data)
-        await identity_file.commit_change(
-            lambda own: DiskIdentity(
-                disk_id=create_disk_id(),
-                founder_disk_ids=admission.founder_disk_ids,
-                has_started=True,
-                seen_generations=own.seen_generations,
-            )
-        )
+        await identity_file.commit_change(lambda own: own.join_cluster(admission.founder_disk_ids))
         self._unexplained_crash_count = 0
         return InitialCluster(admission.peer_urls)
 

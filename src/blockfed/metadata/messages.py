@@ -12,7 +12,7 @@ from pydantic import Base64Bytes, BaseModel, ConfigDict, Field
 from blockfed.metadata.store import Transaction
 
 MAX_OPERATION_COUNT = 128
-MAX_TRANSACTION_BYTES = 3 << 19  # etcd's default --max-request-bytes
+MAX_TRANSACTION_BYTES = (3 << 19) - 1024  # the default --max-request-bytes, less a header
 _OPERATION_OVERHEAD_BYTES = 32  # an upper bound on the protobuf framing
 
 

@@ -37,6 +37,12 @@ class MemberSpec(Record):
         return format_url(self.address.host, self.etcd_peer_port)
 
 
+class ExchangeReply(Record):
+    identity: DiskIdentity
+    # The members that have not answered since before the caller's last new generation.
+    earlier_absent_names: frozenset[str]
+
+
 class AdmissionRequest(Record):
     peer_url: str
 
@@ -54,7 +60,7 @@ class Revision(Record):
     revision: int
 
 
-EXCHANGE_IDENTITY = Call("/v1/etcd/identity", {Role.REPLICA}, DiskIdentity, DiskIdentity)
+EXCHANGE_IDENTITY = Call("/v1/etcd/identity", {Role.REPLICA}, DiskIdentity, ExchangeReply)
 ADMIT_LEARNER = Call("/v1/etcd/admit", {Role.REPLICA}, AdmissionRequest, Admission)
 PROBE_QUORUM = Call("/v1/etcd/probe", {Role.REPLICA}, Empty, Revision)
 PROMOTE_LEARNER = Call("/v1/etcd/promote", {Role.REPLICA}, PromotionRequest, Empty)
@@ -71,6 +77,10 @@ class PeerGroup:
         self.identity_file: IdentityFile | None = None
         self.gateway: EtcdGateway | None = None  # of the local member, while it runs
         self.absent_names = set(self._addresses)  # no answer to the latest exchange
+        self.is_absence_confirmed = False  # each of those is in a reply's `earlier_absent_names`
+        self._latest_identities: dict[str, DiskIdentity] = {}
+        self._earlier_absent_names: dict[str, set[str]] = {name: set() for name in self._addresses}
+        self._error_codes: dict[str, ErrorCode] = {}
 
     def add_routes(self, router: Router) -> None:
         router.add_call(EXCHANGE_IDENTITY, self._handle_exchange)
@@ -80,20 +90,38 @@ class PeerGroup:
 
     async def exchange_identities(self) -> dict[str, DiskIdentity]:
         """Send our identity to every peer, merge the answers into it, and return them by name."""
-        identity_file = self._get_identity_file()
-        peers: dict[str, DiskIdentity] = {}
+        results = await run_all(map(self._exchange_identity, self._addresses))
+        replies = {name: r for name, r in zip(self._addresses, results, strict=True) if r}
+        self.absent_names = self._addresses.keys() - replies
+        confirmed_names = {name for r in replies.values() for name in r.earlier_absent_names}
+        self.is_absence_confirmed = self.absent_names <= confirmed_names
+        return {name: reply.identity for name, reply in replies.items()}
 
-        async def exchange_with(address: Address) -> None:
-            with contextlib.suppress(RequestError):
-                peer = await self._network.call(
-                    address, EXCHANGE_IDENTITY, identity_file.identity, EXCHANGE_TIMEOUT_SECONDS
-                )
-                await identity_file.record_observation(lambda own: own.merge_peer(peer))
-                peers[address.node] = peer
+    async def _exchange_identity(self, name: str) -> ExchangeReply | None:
+        address, identity = self._addresses[name], self._get_identity_file().identity
+        try:
+            reply = await self._network.call(
+                address, EXCHANGE_IDENTITY, identity, EXCHANGE_TIMEOUT_SECONDS
+            )
+        except RequestError as error:
+            if self._error_codes.get(name) != error.code:
+                logger.info("no answer from the etcd supervisor of %s: %s", address, error)
+            self._error_codes[name] = error.code
+            return None
+        self._error_codes.pop(name, None)
+        await self._record_contact(name, reply.identity)
+        return reply
 
-        await run_all(map(exchange_with, self._addresses.values()))
-        self.absent_names = self._addresses.keys() - peers
-        return peers
+    async def _record_contact(self, name: str, peer: DiskIdentity) -> None:
+        previous = self._latest_identities.get(name, peer)
+        self._latest_identities[name] = peer
+        if (peer.disk_id, peer.generation) != (previous.disk_id, previous.generation):
+            # After a gap in contact, the peer may have run together with the absent members.
+            has_gap = name in self.absent_names or peer.generation != previous.generation + 1
+            self._earlier_absent_names[name] = set() if has_gap else set(self.absent_names)
+        for absent_names in self._earlier_absent_names.values():
+            absent_names.discard(name)
+        await self._get_identity_file().record_observation(lambda own: own.merge_peer(peer))
 
     async def call_any_peer(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
         """Return the first successful reply of the peers that answered the latest exchange."""
@@ -107,11 +135,13 @@ class PeerGroup:
                 errors.append(f"{name}: {error.detail}")
         raise RequestError(ErrorCode.NO_QUORUM, "; ".join(errors) or "no peer answers")
 
-    async def _handle_exchange(self, caller: Peer, peer: DiskIdentity) -> DiskIdentity:
+    async def _handle_exchange(self, caller: Peer, peer: DiskIdentity) -> ExchangeReply:
         self._check_caller(caller)
-        identity_file = self._get_identity_file()
-        await identity_file.record_observation(lambda own: own.merge_peer(peer))
-        return identity_file.identity
+        await self._record_contact(caller.name, peer)
+        return ExchangeReply(
+            identity=self._get_identity_file().identity,
+            earlier_absent_names=frozenset(self._earlier_absent_names[caller.name]),
+        )
 
     async def _handle_admission(self, caller: Peer, request: AdmissionRequest) -> Admission:
         """Replace the caller's member, which is stopped, with a learner that has a new ID."""

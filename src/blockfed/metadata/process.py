@@ -21,7 +21,7 @@ from yarl import URL
 from blockfed.concurrency import get_monotonic_time
 from blockfed.files import sync_directory
 from blockfed.metadata.binary import EtcdBinaryError
-from blockfed.metadata.gateway import AUTHORITY_FILE_NAME, CREDENTIAL_FILE_NAME
+from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -30,15 +30,16 @@ STOP_TIMEOUT_SECONDS = 1.0
 REPEATED_MESSAGE_INTERVAL_SECONDS = 300.0
 _PR_SET_PDEATHSIG = 1
 
+_ELECTION_FLAGS = {"heartbeat-interval": 100, "election-timeout": 1500}
+# A single member also waits for one election timeout after each restart.
+_SINGLE_MEMBER_ELECTION_FLAGS = {"heartbeat-interval": 20, "election-timeout": 100}
 _FIXED_FLAGS = {
-    "heartbeat-interval": 100,
-    "election-timeout": 1500,
     "pre-vote": "true",
     # The strict check refuses a learner while any other member is down.
     "strict-reconfig-check": "false",
     "snapshot-count": 5000,
     "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "5m",
+    "auto-compaction-retention": "1m",
     "logger": "zap",
     "log-level": "warn",
 }
@@ -120,8 +121,7 @@ class EtcdLauncher:
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
             limit=16 << 20,
-            # etcd reads ETCD_* variables as flags, and refuses those that repeat ours.
-            env={key: value for key, value in os.environ.items() if not key.startswith("ETCD_")},
+            env=_build_environment(),
             preexec_fn=_build_parent_death_hook(),
         )
         try:
@@ -137,7 +137,7 @@ class EtcdLauncher:
         tls_flags = {
             "cert-file": credential_path,
             "key-file": credential_path,
-            "trusted-ca-file": self.credentials_directory / AUTHORITY_FILE_NAME,
+            "trusted-ca-file": self.credentials_directory / CA_FILE_NAME,
             "client-cert-auth": "true",
         }
         prefix = "experimental-" if await self._read_version() < (3, 6) else ""
@@ -152,6 +152,7 @@ class EtcdLauncher:
             "initial-cluster-state": "new" if cluster.founding_token else "existing",
             "initial-cluster-token": cluster.founding_token or "unused",
             "quota-backend-bytes": QUOTA_BYTES,
+            **(_ELECTION_FLAGS if len(cluster.peer_urls) > 1 else _SINGLE_MEMBER_ELECTION_FLAGS),
             **_FIXED_FLAGS,
             **{prefix + name: value for name, value in _RENAMED_FLAGS.items()},
             **tls_flags,
@@ -160,7 +161,7 @@ class EtcdLauncher:
 
     async def _read_version(self) -> tuple[int, int]:
         process = await asyncio.create_subprocess_exec(
-            self.binary, "--version", stdout=asyncio.subprocess.PIPE, env={}
+            self.binary, "--version", stdout=asyncio.subprocess.PIPE, env=_build_environment()
         )
         try:
             output, _ = await process.communicate()
@@ -210,6 +211,15 @@ class EtcdProcess:
         details = {key: fields[key] for key in fields if key not in ("ts", "caller", "stacktrace")}
         severity = logging.WARNING if level == "warn" else logging.ERROR
         logger.log(severity, "etcd member %s: %s %.500s", self._name, message, details)
+
+
+def _build_environment() -> dict[str, str]:
+    """etcd reads ETCD_* variables as flags, and would send peer traffic through HTTPS_PROXY."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("ETCD_") and name.upper() != "HTTPS_PROXY"
+    }
 
 
 def _build_parent_death_hook() -> Callable[[], None] | None:

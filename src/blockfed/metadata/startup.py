@@ -32,6 +32,7 @@ class StartupView:
     peers: Mapping[str, DiskIdentity]  # those that answered the latest exchange, by name
     majority_seconds: float = 0.0  # for how long a majority, this member included, has answered
     has_run: bool = False  # this process has already run etcd on this disk
+    is_absence_confirmed: bool = False  # peers saw this disk run while the absent peers were down
 
 
 def compute_majority(member_count: int) -> int:
@@ -82,6 +83,8 @@ def _is_disk_verified(view: StartupView) -> bool:
         for peer in view.peers.values()
     )
     if witness_count >= compute_majority(view.member_count):
+        return True
+    if view.is_absence_confirmed and witness_count + 1 >= compute_majority(view.member_count):
         return True
     return view.majority_seconds >= GRACE_PERIOD_SECONDS
 

@@ -1,0 +1,56 @@
+import asyncio
+import multiprocessing
+import os
+
+import psutil
+import pytest
+
+from blockfed.metadata.binary import EtcdBinaryError
+from tests.metadata.harness import MemberCluster, run_scenario, wait_until
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_etcd_shares_process_group_and_dies_with_its_parent(tmp_path):
+    context = multiprocessing.get_context("fork")
+    pids = context.Queue()
+
+    async def scenario(cluster):
+        pids.put(cluster.find_etcd_processes("a")[0].pid)
+        await asyncio.sleep(60)
+
+    parent = context.Process(target=run_scenario, args=(tmp_path, "a", scenario))
+    parent.start()
+    try:
+        etcd_process = psutil.Process(pids.get(timeout=60))
+        assert os.getpgid(etcd_process.pid) == os.getpgid(parent.pid)
+    finally:
+        parent.kill()
+        parent.join()
+
+    asyncio.run(wait_until(lambda: has_exited(etcd_process)))
+
+
+def test_cancellation_stops_etcd_even_if_it_is_paused(tmp_path):
+    async def scenario(cluster):
+        (etcd_process,) = cluster.find_etcd_processes("a")
+        etcd_process.suspend()
+        await cluster.stop("a")
+
+        assert not etcd_process.is_running()
+
+    run_scenario(tmp_path, "a", scenario)
+
+
+def test_unsupported_binary_is_an_error(tmp_path):
+    binary = tmp_path / "etcd"
+    binary.write_text("#!/bin/sh\necho 'etcd Version: 3.3.25'\n")
+    binary.chmod(0o755)
+
+    with pytest.raises(EtcdBinaryError, match=r"not etcd 3\.4 or later"):
+        asyncio.run(MemberCluster(tmp_path, "a", binary).run_member("a"))
