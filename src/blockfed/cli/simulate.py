@@ -1,0 +1,241 @@
+"""`blockfed simulate`: synthetic sites against a new local cluster or a running one."""
+
+import contextlib
+import math
+import os
+import re
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from pydantic import ByteSize, TypeAdapter
+
+from blockfed import Operator
+from blockfed.errors import ConfigurationError
+from blockfed.security.authority import CertificateAuthority
+from blockfed.simulation.control import SimulationError
+from blockfed.simulation.display import print_report
+from blockfed.simulation.federation import write_federation
+from blockfed.simulation.launcher import Shard
+from blockfed.simulation.population import build_sites, partition_sites
+from blockfed.simulation.report import Report
+from blockfed.simulation.resources import (
+    ServerMonitor,
+    choose_process_count,
+    choose_staging_memory_bytes,
+)
+from blockfed.simulation.runner import Listener, enroll_sites, run_driver, run_follower
+from blockfed.simulation.workload import (
+    MAX_SITE_COUNT,
+    Workload,
+    list_builtin_workloads,
+    load_workload,
+    resize_sites,
+    scale_workload,
+)
+from blockfed.testing import LocalCluster
+from blockfed.transport.runtime import run_event_loop, tune_process
+
+WORKLOAD_PANEL = "Workload"
+SITE_PANEL = "Site processes"
+LOCAL_PANEL = "New local cluster"
+RUNNING_PANEL = "Running cluster"
+
+
+def _option(panel: str, description: str, *names: str, **settings: Any) -> Any:
+    return typer.Option(*names, help=description, rich_help_panel=panel, **settings)
+
+
+def _parse_positive_number(text: str) -> float:
+    if not 0 < float(text) < math.inf:
+        raise typer.BadParameter(f"{text} is not a positive number")
+    return float(text)
+
+
+_NUMBER = {"parser": _parse_positive_number, "metavar": "NUMBER"}
+_SIZE = {"parser": TypeAdapter(ByteSize).validate_python, "metavar": "SIZE"}
+
+
+def simulate(
+    workload_name: Annotated[
+        str,
+        typer.Argument(
+            metavar="WORKLOAD", help=f"A workload file, or: {', '.join(list_builtin_workloads())}."
+        ),
+    ],
+    sites: Annotated[
+        int | None,
+        _option(WORKLOAD_PANEL, "Site count; the mix is kept.", min=1, max=MAX_SITE_COUNT),
+    ] = None,
+    scale: Annotated[float, _option(WORKLOAD_PANEL, "Factor on parameter counts.", **_NUMBER)] = 1,
+    rounds: Annotated[int, _option(WORKLOAD_PANEL, "Round count.", min=1)] = 3,
+    links: Annotated[
+        str | None, _option(WORKLOAD_PANEL, "Use another workload's links.", metavar="WORKLOAD")
+    ] = None,
+    round_seconds: Annotated[
+        float | None, _option(WORKLOAD_PANEL, "Round duration; link rates follow it.", **_NUMBER)
+    ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
+    site_processes: Annotated[int | None, _option(SITE_PANEL, "Process count.", min=1)] = None,
+    site_cores: Annotated[
+        str | None, _option(SITE_PANEL, "Cores to run on, such as 16-31.", metavar="CORES")
+    ] = None,
+    replicas: Annotated[int, _option(LOCAL_PANEL, "Replica count.", min=1)] = 3,
+    workers: Annotated[int | None, _option(LOCAL_PANEL, "Worker count.", min=1)] = None,
+    server_cores: Annotated[
+        str | None, _option(LOCAL_PANEL, "Cores to run on, such as 0-15.", metavar="CORES")
+    ] = None,
+    staging_memory: Annotated[
+        int | None, _option(LOCAL_PANEL, "Staging memory per worker, such as 2GiB.", **_SIZE)
+    ] = None,
+    staging_disk: Annotated[
+        int | None, _option(LOCAL_PANEL, "Staging disk space per worker.", **_SIZE)
+    ] = None,
+    output_directory: Annotated[
+        Path | None,
+        _option(RUNNING_PANEL, "Only write the inputs of `blockfed init`.", "--write-federation"),
+    ] = None,
+    federation: Annotated[
+        Path | None, _option(RUNNING_PANEL, "The directory that `blockfed init` wrote.")
+    ] = None,
+    shard: Annotated[
+        str, _option(RUNNING_PANEL, "This machine's part of the sites.", metavar="INDEX/COUNT")
+    ] = "0/1",
+    driver: Annotated[
+        str | None, _option(RUNNING_PANEL, "Where shard 0 listens.", metavar="HOST:PORT")
+    ] = None,
+) -> None:
+    """Run rounds with synthetic sites, time them, and verify every committed version."""
+    workload = _build_workload(workload_name, sites, scale, links, round_seconds)
+    all_sites = build_sites(workload)
+    if output_directory:
+        typer.echo("\n".join(map(str, write_federation(workload, output_directory))))
+        return
+    shard_index, shard_count = _parse_shard(shard, workload.site_count)
+    if shard_count > 1 and not (federation and driver):
+        raise ConfigurationError(f"--shard {shard} needs --federation and --driver")
+    if federation and any((workers, server_cores, staging_memory, staging_disk)):
+        raise ConfigurationError("--federation excludes the options of a new local cluster")
+    driver_address = _parse_address(driver) if driver else None
+    own_sites = partition_sites(all_sites, shard_count)[shard_index]
+    round_bytes = sum(site.update_bytes for site in own_sites)
+    cores = _parse_cores("--site-cores", site_cores)
+    machine_fraction = 1 if federation else 0.5
+    process_count = site_processes or choose_process_count(round_bytes, cores, machine_fraction)
+
+    tune_process()
+    with contextlib.ExitStack() as stack:
+        monitor = None
+        if federation is None:
+            cluster = stack.enter_context(
+                _start_cluster(
+                    workload,
+                    round_bytes,
+                    replicas,
+                    workers,
+                    _parse_cores("--server-cores", server_cores),
+                    staging_memory,
+                    staging_disk,
+                )
+            )
+            federation = cluster.federation_directory
+            monitor = ServerMonitor(
+                lambda: [node.pid for node in cluster.replicas],
+                lambda: [node.pid for node in cluster.workers],
+            )
+        operator = stack.enter_context(Operator(federation))
+        directories = enroll_sites(workload, operator, own_sites, federation / "simulated-sites")
+        own_shard = Shard(workload, own_sites, directories, process_count, cores)
+        if driver_address and shard_index > 0:
+            run_event_loop(run_follower(own_shard, driver_address))
+            return
+        listener = driver_address and Listener(
+            driver_address, CertificateAuthority(federation / "authority")
+        )
+        report = run_event_loop(run_driver(own_shard, operator, rounds, monitor, listener))
+    _finish(report, as_json)
+
+
+def _build_workload(
+    name: str, site_count: int | None, scale: float, links: str | None, round_seconds: float | None
+) -> Workload:
+    workload = load_workload(name)
+    if links:
+        if not (link_spec := load_workload(links).links):
+            raise ConfigurationError(f"--links: workload {links} has no [links] table")
+        workload = workload.replace(links=link_spec)
+    if site_count:
+        workload = resize_sites(workload, site_count)
+    return scale_workload(workload, scale, round_seconds)
+
+
+@contextlib.contextmanager
+def _start_cluster(
+    workload: Workload,
+    round_bytes: int,
+    replica_count: int,
+    worker_count: int | None,
+    cores: Sequence[int] | None,
+    staging_memory_bytes: int | None,
+    staging_disk_bytes: int | None,
+) -> Iterator[LocalCluster]:
+    # Two workers at least, so that every accumulator has a backup.
+    worker_count = worker_count or max(2, choose_process_count(round_bytes, cores, 0.5))
+    typer.echo(f"Starting {replica_count} replicas and {worker_count} workers", err=True)
+    with tempfile.TemporaryDirectory(prefix="blockfed-simulate-") as directory:
+        config_path, model_path = write_federation(workload, Path(directory))
+        with LocalCluster(
+            config_path,
+            model_path,
+            Path(directory, "cluster"),
+            replica_count,
+            worker_count,
+            staging_memory_bytes=staging_memory_bytes
+            or choose_staging_memory_bytes(round_bytes, worker_count),
+            staging_disk_bytes=staging_disk_bytes,
+            server_cores=cores,
+            partitionable=False,
+        ) as cluster:
+            model_path.unlink()
+            yield cluster
+
+
+def _finish(report: Report, as_json: bool) -> None:
+    if as_json:
+        typer.echo(report.model_dump_json())
+    else:
+        print_report(report)
+    if not report.verified:
+        raise SimulationError(f"verification failed: {report.verification_errors[0]}")
+    if not report.all_on_time_sites_counted:
+        raise SimulationError("an on-time site was not counted, so the timings are not valid")
+
+
+def _parse_cores(option: str, text: str | None) -> list[int] | None:
+    if text is None:
+        return None
+    if not re.fullmatch(r"\d{1,4}(-\d{1,4})?(,\d{1,4}(-\d{1,4})?)*", text):
+        raise ConfigurationError(f"{option} {text}: expected a list such as 0-7,16-23")
+    ranges = [[int(bound) for bound in part.split("-")] for part in text.split(",")]
+    cores = {core for bounds in ranges for core in range(min(bounds), max(bounds) + 1)}
+    if unavailable_cores := cores - os.sched_getaffinity(0):
+        raise ConfigurationError(f"{option} {text}: core {min(unavailable_cores)} is not available")
+    return sorted(cores)
+
+
+def _parse_shard(text: str, site_count: int) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d+)/(\d+)", text)
+    if not (match and int(match[1]) < int(match[2]) <= site_count):
+        raise ConfigurationError(
+            f"--shard {text}: expected INDEX/COUNT with 0 <= INDEX < COUNT <= {site_count} sites"
+        )
+    return int(match[1]), int(match[2])
+
+
+def _parse_address(text: str) -> tuple[str, int]:
+    match = re.fullmatch(r"\[?(.+?)\]?:(\d+)", text)
+    if not (match and 0 < int(match[2]) < 65536):
+        raise ConfigurationError(f"--driver {text}: expected HOST:PORT")
+    return match[1], int(match[2])

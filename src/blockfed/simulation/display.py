@@ -1,0 +1,104 @@
+"""Progress bars on standard error, and the report as a table."""
+
+from typing import Self
+
+from rich.console import Console
+from rich.filesize import decimal
+from rich.progress import (
+    BarColumn,
+    DownloadColumn,
+    Progress,
+    TimeElapsedColumn,
+    TransferSpeedColumn,
+)
+from rich.table import Table
+
+from blockfed.simulation.collector import Collector
+from blockfed.simulation.population import build_sites
+from blockfed.simulation.report import Report, RoundFigures
+from blockfed.simulation.workload import Workload
+
+MAX_PRINTED_ERROR_COUNT = 10
+
+
+class ProgressDisplay:
+    """One bar per direction, restarted with each round. Without a terminal, one line per round."""
+
+    def __init__(self, workload: Workload, collector: Collector) -> None:
+        self._collector = collector
+        self._console = Console(stderr=True)
+        self._progress = Progress(
+            "{task.description}",
+            BarColumn(),
+            DownloadColumn(),
+            TransferSpeedColumn(),
+            TimeElapsedColumn(),
+            console=self._console,
+            auto_refresh=False,
+            transient=True,
+            disable=not self._console.is_terminal,
+        )
+        round_bytes = sum(site.update_bytes for site in build_sites(workload) if site.is_on_time)
+        self._tasks = [
+            self._progress.add_task(name, start=False, total=round_bytes)
+            for name in ("upload", "download")
+        ]
+        self._initial_bytes = (0, 0)
+
+    def __enter__(self) -> Self:
+        self._progress.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._progress.stop()
+
+    def start_round(self, number: int) -> None:
+        self._console.print(f"Round {number} starts", highlight=False)
+        self._initial_bytes = self._get_total_bytes()
+        for task in self._tasks:
+            self._progress.reset(task)
+
+    def refresh(self) -> None:
+        for task, initial_bytes, total_bytes in zip(
+            self._tasks, self._initial_bytes, self._get_total_bytes(), strict=True
+        ):
+            self._progress.update(task, completed=total_bytes - initial_bytes)
+        self._progress.refresh()
+
+    def _get_total_bytes(self) -> tuple[int, int]:
+        return self._collector.uploaded_bytes, self._collector.downloaded_bytes
+
+
+def print_report(report: Report) -> None:
+    """Print the last rounds beside the medians of all rounds."""
+    shown_rounds = report.rounds[-5:]
+    table = Table("", box=None)
+    for title in (*(f"round {shown.version_number}" for shown in shown_rounds), "median"):
+        table.add_column(title, justify="right")
+    table.add_row("counted sites", *(str(shown.counted_site_count) for shown in shown_rounds))
+    for name in RoundFigures.model_fields:
+        if getattr(report, name) is not None:
+            values = (getattr(figures, name) for figures in (*shown_rounds, report))
+            label = name.rpartition("_")[0].replace("_", " ").replace("cpu", "CPU")
+            table.add_row(label, *map(_format_figure, values))
+    console = Console(highlight=False, markup=False)
+    console.print(table)
+    missed_count = len({name for shown in report.rounds for name in shown.missed_sites})
+    console.print(
+        f"{report.site_count} sites in {report.site_process_count} processes, "
+        f"{report.worker_count} workers. {report.on_time_site_count - missed_count} of "
+        f"{report.on_time_site_count} on-time sites were counted in every round."
+    )
+    if report.worker_peak_rss_bytes:
+        console.print(f"Peak memory of a worker: {decimal(report.worker_peak_rss_bytes)}.")
+    if report.verified:
+        extent = "every element" if report.verified_every_element else "samples of every chunk"
+        console.print(f"Verified {extent} against a float64 computation.", style="green")
+    for error in report.verification_errors[:MAX_PRINTED_ERROR_COUNT]:
+        console.print(f"Not verified: {error}", style="red")
+
+
+def _format_figure(value: int | float | None) -> str:
+    if value is None:
+        return "-"
+    return decimal(value) if isinstance(value, int) else f"{value:.2f} s"

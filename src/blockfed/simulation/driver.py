@@ -1,0 +1,233 @@
+"""Starts each round, gathers the sites' results, and verifies each committed version."""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple, Protocol
+
+from blockfed.client.fetch import Profile
+from blockfed.concurrency import run_all
+from blockfed.model.manifest import VersionId
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.operators import ClusterStatus
+from blockfed.simulation.audit import check_outcomes, check_site_result
+from blockfed.simulation.collector import Collector
+from blockfed.simulation.control import RoundStart, SiteResult
+from blockfed.simulation.population import build_sites
+from blockfed.simulation.reference import Contribution, Reference, Samples
+from blockfed.simulation.report import Report, RoundReport, compute_medians, compute_timings
+from blockfed.simulation.resources import ServerMonitor
+from blockfed.simulation.versions import fetch_manifest, fetch_samples
+from blockfed.simulation.workload import Workload
+from blockfed.transport.leader import LeaderClient
+
+START_DELAY_SECONDS = 0.5  # for the start time to reach every process
+OUTCOME_TIMEOUT_SECONDS = 30
+FRESH_ROUND_FRACTION = 0.97  # of a round that must remain for the first simulated round
+
+
+class ClusterOperator(Protocol):
+    """The part of `blockfed.Operator` that a simulation uses."""
+
+    def enroll_sites(
+        self, sites: Mapping[str, Sequence[str]], output_directory: Path
+    ) -> dict[str, Path]: ...
+
+    def get_status(self) -> ClusterStatus: ...
+
+    def get_record(self, number: int) -> VersionRecord: ...
+
+    def close_round(self, timeout: float | None = None) -> int: ...
+
+
+class _Usage(NamedTuple):
+    server_cpu_seconds: float | None
+    site_cpu_seconds: float
+
+
+@dataclass(frozen=True)
+class _CommittedRound:
+    start: RoundStart
+    deadline_at: float | None
+    committed_at: float
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """The driver's access to the servers. `leader` has a site's certificate, but no link."""
+
+    operator: ClusterOperator
+    leader: LeaderClient
+    profile: Profile
+    monitor: ServerMonitor | None
+
+
+class Driver:
+    def __init__(
+        self,
+        workload: Workload,
+        cluster: Cluster,
+        collector: Collector,
+        on_round_start: Callable[[int], None],
+    ) -> None:
+        self._workload = workload
+        self._cluster = cluster
+        self._collector = collector
+        self._on_round_start = on_round_start
+        self._sites = build_sites(workload)
+        self._on_time_sites = [site for site in self._sites if site.is_on_time]
+        round_bytes = sum(site.update_bytes for site in self._sites)
+        self._reference = Reference(workload, cluster.profile.layout, round_bytes)
+        self._versions: dict[int, VersionId] = {}
+        self._committed: asyncio.Queue[_CommittedRound] = asyncio.Queue()
+        self._operator_lock = asyncio.Lock()
+        self._errors: list[str] = []
+
+    async def run(self, round_count: int) -> Report:
+        await self._collector.wait_until(
+            lambda: len(self._collector.ready_sites) == len(self._sites)
+        )
+        latest_number = await self._open_first_round()
+        self._samples = await self._fetch_samples(latest_number)
+        if latest_number == 0:
+            self._errors += self._reference.check_initial_version(self._samples)
+        rounds: list[RoundReport] = []
+
+        async def evaluate_rounds() -> None:
+            for _ in range(round_count):
+                rounds.append(await self._evaluate_round(await self._committed.get()))
+                self._committed.task_done()
+
+        await run_all([self._start_rounds(latest_number + 1, round_count), evaluate_rounds()])
+        return await self._build_report(rounds)
+
+    async def _open_first_round(self) -> int:
+        """Return the latest version's number, at a time when nearly a whole round remains."""
+        status = await self._get_status()
+        minimum_seconds = FRESH_ROUND_FRACTION * self._workload.rounds.duration_seconds
+        if self._workload.has_deadline and status.seconds_to_deadline < minimum_seconds:
+            await asyncio.to_thread(self._cluster.operator.close_round)
+            status = await self._get_status()
+            if status.seconds_to_deadline < minimum_seconds:
+                await self._wait_for_commit(status.latest.number + 1)
+                status = await self._get_status()
+        return status.latest.number
+
+    async def _start_rounds(self, first_number: int, round_count: int) -> None:
+        """Without a deadline, a round starts only after the previous one has been verified."""
+        for number in range(first_number, first_number + round_count):
+            if number == first_number or not self._workload.has_deadline:
+                await self._committed.join()
+                self._usage = self._measure_usage()
+            start_at, deadline_at = time.monotonic() + START_DELAY_SECONDS, None
+            if self._workload.has_deadline:
+                status = await self._get_status()
+                deadline_at = time.monotonic() + status.seconds_to_deadline
+                start_at = deadline_at - self._workload.rounds.duration_seconds
+                if status.latest.number >= number:  # `deadline_at` belongs to a later round
+                    deadline_at = None
+            start = RoundStart(number=number, start_at=start_at)
+            self._on_round_start(number)
+            self._collector.broadcast(start)
+            await self._wait_for_commit(number)
+            self._committed.put_nowait(_CommittedRound(start, deadline_at, time.monotonic()))
+
+    async def _evaluate_round(self, committed: _CommittedRound) -> RoundReport:
+        number, collector = committed.start.number, self._collector
+        await collector.wait_until(
+            lambda: all(
+                collector.finished_rounds.get(site.index, 0) >= number
+                for site in self._on_time_sites
+            )
+        )
+        before, self._usage = self._usage, self._measure_usage()
+        after = self._usage
+        counted = await self._verify_version(number)
+
+        results = list(collector.results[number].values())
+        on_time_results = [r for r in results if self._sites[r.site_index].is_on_time]
+        counted_indexes = {r.site_index for r in counted if r.round_number == number}
+        return RoundReport(
+            version_number=number,
+            counted_site_count=len(counted),
+            stale_site_count=sum(result.base_version < number - 1 for result in counted),
+            refused_site_count=sum(result.refusal_reason is not None for result in results),
+            missed_sites=tuple(
+                site.name for site in self._on_time_sites if site.index not in counted_indexes
+            ),
+            uploaded_bytes=sum(result.uploaded_bytes for result in on_time_results),
+            downloaded_bytes=sum(result.downloaded_bytes for result in on_time_results),
+            deadline_to_commit_seconds=committed.deadline_at
+            and committed.committed_at - committed.deadline_at,
+            server_cpu_seconds=after.server_cpu_seconds
+            and after.server_cpu_seconds - (before.server_cpu_seconds or 0),
+            site_cpu_seconds=after.site_cpu_seconds - before.site_cpu_seconds,
+            **compute_timings(
+                self._sites, on_time_results, committed.start.start_at, committed.committed_at
+            ),
+        )
+
+    async def _verify_version(self, number: int) -> list[SiteResult]:
+        """Check version `number` against its parent, and return the updates that it counts."""
+        async with self._operator_lock:
+            ledger = (await asyncio.to_thread(self._cluster.operator.get_record, number)).ledger
+        # A late site's outcome may still be on its way. The ledger only says how long to wait.
+        await self._collector.wait_until(
+            lambda: len(self._collector.find_counted_results(number)) >= len(ledger.updates),
+            OUTCOME_TIMEOUT_SECONDS,
+        )
+        counted = self._collector.find_counted_results(number)
+        self._errors += check_outcomes(self._workload, self._sites, number, counted, ledger)
+        contributions = [Contribution(self._sites[r.site_index], r.base_version) for r in counted]
+        parent, self._samples = self._samples, await self._fetch_samples(number)
+        errors = self._reference.check_version(number, parent, self._samples, contributions)
+        self._errors += await asyncio.to_thread(list, errors)
+        return counted
+
+    async def _build_report(self, rounds: Sequence[RoundReport]) -> Report:
+        status = await self._get_status()
+        for results in self._collector.results.values():
+            for result in results.values():
+                self._errors += check_site_result(
+                    self._workload, result, self._versions, status.latest.number
+                )
+        for report in rounds:
+            number = report.version_number
+            if len(self._collector.find_counted_results(number)) != report.counted_site_count:
+                self._errors.append(f"version {number}: an outcome names it, but its ledger not")
+        monitor = self._cluster.monitor
+        return Report(
+            site_count=len(self._sites),
+            on_time_site_count=len(self._on_time_sites),
+            counted_site_count=min(report.counted_site_count for report in rounds),
+            all_on_time_sites_counted=not any(report.missed_sites for report in rounds),
+            site_process_count=self._collector.process_count,
+            worker_count=len(status.workers),
+            worker_peak_rss_bytes=monitor.worker_peak_rss_bytes if monitor else None,
+            verified=not self._errors,
+            verified_every_element=self._reference.is_exhaustive and not self._errors,
+            verification_errors=tuple(self._errors),
+            rounds=tuple(rounds),
+            **compute_medians(rounds),
+        )
+
+    async def _get_status(self) -> ClusterStatus:
+        async with self._operator_lock:
+            return await asyncio.to_thread(self._cluster.operator.get_status)
+
+    async def _wait_for_commit(self, number: int) -> None:
+        await fetch_manifest(self._cluster.leader, self._cluster.profile, after=number - 1)
+
+    async def _fetch_samples(self, number: int) -> Samples:
+        cluster = self._cluster
+        self._versions[number], samples = await fetch_samples(
+            cluster.leader, cluster.profile, number, self._reference
+        )
+        return samples
+
+    def _measure_usage(self) -> _Usage:
+        monitor = self._cluster.monitor
+        server_cpu_seconds = monitor.measure_cpu_seconds() if monitor else None
+        return _Usage(server_cpu_seconds, self._collector.cpu_seconds)

@@ -1,0 +1,135 @@
+"""A site's link: a `Network` that counts payload bytes and emulates a rate and a round trip."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterable, AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.rpc import (
+    Address,
+    Call,
+    Download,
+    Frame,
+    FrameHeader,
+    FrameReader,
+    Network,
+    Reply,
+    Request,
+    Upload,
+)
+
+HANDSHAKE_ROUND_TRIPS = 2  # TCP and TLS 1.3
+# Whole frames are paced, so a server sees nothing between two of them, whereas a real slow link
+# delivers packets continuously. Fewer parallel streams keep that gap below the server's timeouts.
+MAX_FRAME_GAP_SECONDS = 2
+
+
+@dataclass(frozen=True)
+class Link:
+    bytes_per_second: float  # in each direction
+    round_trip_seconds: float
+
+
+class Direction:
+    """One direction of a link. Frames pass one at a time, and idle time earns no credit."""
+
+    def __init__(self, link: Link | None) -> None:
+        self.byte_count = 0
+        self._link = link
+        self._idle_at = 0.0
+
+    async def transmit(self, size: int) -> None:
+        if self._link:
+            now = get_monotonic_time()
+            self._idle_at = max(self._idle_at, now) + size / self._link.bytes_per_second
+            await asyncio.sleep(self._idle_at - now)
+        self.byte_count += size
+
+
+class LinkNetwork:
+    """Wraps `network`. Without `link`, it only counts bytes."""
+
+    def __init__(self, network: Network, link: Link | None, frame_bytes: int) -> None:
+        self.uplink = Direction(link)
+        self.downlink = Direction(link)
+        self._network = network
+        self._round_trip_seconds = link.round_trip_seconds if link else 0
+        self._idle_connections: Counter[Address] = Counter()
+        stream_limit = link.bytes_per_second * MAX_FRAME_GAP_SECONDS / frame_bytes if link else 1e9
+        self._streams = asyncio.Semaphore(max(1, int(stream_limit)))
+
+    def forget_connections(self) -> None:
+        self._idle_connections.clear()
+
+    async def call(
+        self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
+    ) -> Reply:
+        async with self._connect(address):
+            await self._delay(0.5)
+            reply = await self._network.call(address, endpoint, request, timeout)
+            await self._delay(0.5)
+            return reply
+
+    async def upload(
+        self,
+        address: Address,
+        endpoint: Upload[Request, Reply],
+        request: Request,
+        frames: AsyncIterable[Frame],
+        timeout: float,
+    ) -> Reply:
+        async def pace_frames() -> AsyncIterator[Frame]:
+            async for frame in frames:
+                await self.uplink.transmit(frame.payload.nbytes)
+                yield frame
+
+        async with self._connect(address):
+            await self._delay(1.5)  # the transport waits for `100 Continue`
+            async with self._streams:
+                reply = await self._network.upload(
+                    address, endpoint, request, pace_frames(), timeout
+                )
+            await self._delay(0.5)
+            return reply
+
+    @asynccontextmanager
+    async def download(
+        self, address: Address, endpoint: Download[Request], request: Request, timeout: float
+    ) -> AsyncIterator[FrameReader]:
+        async with self._connect(address):
+            await self._delay(1)
+            async with (
+                self._streams,
+                self._network.download(address, endpoint, request, timeout) as reader,
+            ):
+                yield _PacedReader(reader, self.downlink)
+
+    @asynccontextmanager
+    async def _connect(self, address: Address) -> AsyncIterator[None]:
+        """Charge a handshake unless an earlier request to `address` left a connection idle."""
+        if self._idle_connections[address]:
+            self._idle_connections[address] -= 1
+        else:
+            await self._delay(HANDSHAKE_ROUND_TRIPS)
+        yield
+        self._idle_connections[address] += 1
+
+    async def _delay(self, round_trips: float) -> None:
+        if self._round_trip_seconds:
+            await asyncio.sleep(round_trips * self._round_trip_seconds)
+
+
+class _PacedReader:
+    def __init__(self, reader: FrameReader, direction: Direction) -> None:
+        self._reader = reader
+        self._direction = direction
+
+    async def read_header(self) -> FrameHeader | None:
+        return await self._reader.read_header()
+
+    async def read_payload(self) -> memoryview:
+        payload = await self._reader.read_payload()
+        await self._direction.transmit(payload.nbytes)
+        return payload

@@ -1,0 +1,134 @@
+"""The sites of a workload. Every process derives the same sites from the workload's seed."""
+
+import heapq
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from blockfed.errors import ConfigurationError
+from blockfed.simulation.links import Link
+from blockfed.simulation.workload import CrashFault, Fault, LinkSpec, SlowFault, Workload
+
+SITE_NAME_PREFIX = "simulated-"
+MEDIAN_EXAMPLE_COUNT = 1000
+BYTES_PER_PARAMETER = 4
+# A site is on time if its own link lets it finish uploading within this fraction of the round.
+ON_TIME_FRACTION = 0.9
+
+
+@dataclass(frozen=True)
+class SitePlan:
+    index: int
+    modalities: tuple[str, ...]
+    example_counts: dict[str, int]  # by block; the site uploads and downloads these blocks
+    update_bytes: int
+    arrival_seconds: float  # from the start of a round to the end of training
+    link: Link | None
+    crash_fraction: float | None = None  # of each upload
+    restart_seconds: float = 0
+    offline_rounds: int = 0  # between two updates
+    is_on_time: bool = True
+
+    @property
+    def name(self) -> str:
+        return f"{SITE_NAME_PREFIX}{self.index:05}"
+
+    @property
+    def transfer_seconds(self) -> float:
+        """The time that the site's link needs for one upload, or for one download."""
+        return self.update_bytes / self.link.bytes_per_second if self.link else 0
+
+
+def build_sites(workload: Workload) -> list[SitePlan]:
+    sites = [
+        _build_site(workload, index, modalities)
+        for index, modalities in enumerate(_assign_modalities(workload))
+    ]
+    generator = random.Random(f"{workload.seed}/faults")
+    healthy_sites = generator.sample(sites, len(sites))
+    for fault in workload.faults:
+        candidates = [site for site in healthy_sites if fault.modality in (None, *site.modalities)]
+        if len(candidates) < fault.site_count:
+            raise ConfigurationError(
+                f'the fault of kind "{fault.kind}" has site_count={fault.site_count}, '
+                f"but only {len(candidates)} matching sites have no other fault"
+            )
+        for site in candidates[: fault.site_count]:
+            healthy_sites.remove(site)
+            sites[site.index] = _apply_fault(workload, site, fault, generator)
+    return [replace(site, is_on_time=_is_on_time(workload, site)) for site in sites]
+
+
+def partition_sites(sites: Sequence[SitePlan], part_count: int) -> list[list[SitePlan]]:
+    """Split `sites` into `part_count` parts with nearly equal bytes."""
+    parts: list[list[SitePlan]] = [[] for _ in range(part_count)]
+    loads = [(0, index) for index in range(part_count)]
+    for site in sorted(sites, key=lambda site: -site.update_bytes):
+        load, index = loads[0]
+        parts[index].append(site)
+        heapq.heapreplace(loads, (load + site.update_bytes, index))
+    return parts
+
+
+def _assign_modalities(workload: Workload) -> list[list[str]]:
+    """Draw each modality's sites, avoiding sites with no modality or with all where possible."""
+    generator = random.Random(f"{workload.seed}/modalities")
+    assigned: list[list[str]] = [[] for _ in range(workload.site_count)]
+    other_count = len(workload.modalities) - 1
+    for name, modality in workload.modalities.items():
+        candidates = generator.sample(assigned, len(assigned))
+        candidates.sort(key=lambda names: (bool(names), len(names) == other_count))
+        for names in candidates[: modality.site_count]:
+            names.append(name)
+    return assigned
+
+
+def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePlan:
+    blocks = [block for block in workload.blocks if set(block.modalities) <= set(modalities)]
+    if not blocks:
+        raise ConfigurationError(f"site {index} with modalities {modalities} can train no block")
+    generator = random.Random(f"{workload.seed}/site/{index}")
+    sigma = workload.example_count_sigma
+    return SitePlan(
+        index=index,
+        modalities=tuple(modalities),
+        example_counts={
+            block.name: max(1, round(MEDIAN_EXAMPLE_COUNT * generator.lognormvariate(0, sigma)))
+            for block in blocks
+        },
+        update_bytes=sum(block.parameter_count for block in blocks) * BYTES_PER_PARAMETER,
+        arrival_seconds=generator.uniform(*workload.rounds.arrival)
+        * workload.rounds.duration_seconds,
+        link=_draw_link(workload.links, generator) if workload.links else None,
+    )
+
+
+def _draw_link(spec: LinkSpec, generator: random.Random) -> Link:
+    minimum, maximum = spec.mbit_per_second
+    rate = spec.median_mbit_per_second * generator.lognormvariate(0, spec.sigma)
+    round_trip_ms = generator.uniform(*spec.round_trip_ms)
+    return Link(min(max(rate, minimum), maximum) * 1e6 / 8, round_trip_ms / 1000)
+
+
+def _apply_fault(
+    workload: Workload, site: SitePlan, fault: Fault, generator: random.Random
+) -> SitePlan:
+    duration = workload.rounds.duration_seconds
+    if isinstance(fault, CrashFault):
+        fraction = generator.uniform(*fault.upload_fraction)
+        restart_seconds = fault.restart_rounds * duration
+        return replace(site, crash_fraction=fraction, restart_seconds=restart_seconds)
+    if isinstance(fault, SlowFault):
+        rate = site.update_bytes / (generator.uniform(*fault.upload_rounds) * duration)
+        return replace(site, link=Link(rate, site.link.round_trip_seconds if site.link else 0))
+    return replace(site, offline_rounds=generator.randint(*fault.offline_rounds))
+
+
+def _is_on_time(workload: Workload, site: SitePlan) -> bool:
+    """Decide from the plan alone, so that a slow server cannot make a site count as late."""
+    if not workload.has_deadline:
+        return True
+    upload_start = max(site.arrival_seconds, site.transfer_seconds)
+    upload_end = upload_start + site.restart_seconds + site.transfer_seconds
+    is_fast_enough = upload_end <= ON_TIME_FRACTION * workload.rounds.duration_seconds
+    return is_fast_enough and not site.offline_rounds

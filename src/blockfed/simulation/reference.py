@@ -1,0 +1,109 @@
+"""The independent float64 computation that committed versions are checked against.
+
+It shares no code with the aggregator. Weights, deltas and K come from the workload.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.model.layout import Chunk, Layout
+from blockfed.simulation.population import SitePlan
+from blockfed.simulation.values import ValueTable
+from blockfed.simulation.workload import Workload
+
+MAX_EXHAUSTIVE_ROUND_BYTES = 5 * 10**9
+MAX_EXHAUSTIVE_MODEL_BYTES = 500 * 10**6
+SAMPLES_PER_CHUNK = 64
+FLOAT32_ROUNDOFF = 2.0**-24
+# The error of a float32 sum, in roundoffs of the sum of absolute terms. See journal/simulator.md.
+SUM_ROUNDOFF_COUNT = 32
+
+Samples = Mapping[int, NDArray[np.float32]]  # one version's checked elements, by chunk index
+
+
+@dataclass(frozen=True)
+class Contribution:
+    site: SitePlan
+    base_version: int
+
+
+class Reference:
+    def __init__(self, workload: Workload, layout: Layout, round_bytes: int) -> None:
+        self.is_exhaustive = (
+            round_bytes <= MAX_EXHAUSTIVE_ROUND_BYTES and layout.size <= MAX_EXHAUSTIVE_MODEL_BYTES
+        )
+        self._workload = workload
+        self._layout = layout
+        self._table = ValueTable(workload)
+        generator = np.random.default_rng(workload.seed)
+        self._indexes = [self._choose_indexes(chunk, generator) for chunk in layout.chunks]
+
+    def sample_chunk(self, chunk: Chunk, payload: memoryview) -> NDArray[np.float32]:
+        return np.frombuffer(payload, np.float32)[self._indexes[chunk.index]].copy()
+
+    def check_initial_version(self, samples: Samples) -> Iterator[str]:
+        """Yield a description of each chunk of version 0 that is not the workload's model."""
+        for chunk in self._layout.chunks:
+            parts = [
+                self._table.generate_initial_values(part.name, part.start, part.stop)
+                for part in chunk.slices
+            ]
+            expected = np.concatenate(parts)[self._indexes[chunk.index]]
+            if not np.array_equal(samples[chunk.index], expected):
+                yield f"version 0, chunk {chunk.index}: differs from the workload's initial model"
+
+    def check_version(
+        self, number: int, parent: Samples, samples: Samples, counted: Sequence[Contribution]
+    ) -> Iterator[str]:
+        """Yield a description of each block of version `number` that has a wrong value."""
+        for block in self._workload.blocks:
+            members = [member for member in counted if block.name in member.site.example_counts]
+            if len(members) < self._workload.get_min_contributors(block.modalities):
+                members = []
+            counts = np.array([member.site.example_counts[block.name] for member in members])
+            staleness = np.array([number - 1 - member.base_version for member in members])
+            weights = counts * (1.0 + staleness) ** -0.5
+            shares = weights / weights.sum()
+            for chunk in self._layout.blocks[block.name].chunks:
+                expected, tolerance = self._compute_chunk(chunk, parent, members, shares)
+                actual = samples[chunk.index]
+                if not (is_close := np.abs(actual - expected) <= tolerance).all():
+                    first = is_close.argmin()
+                    yield (
+                        f"version {number}, block {block.name}, chunk {chunk.index}: "
+                        f"{np.count_nonzero(~is_close)} of {len(actual)} checked elements differ, "
+                        f"such as actual={actual[first]:.9g}, expected={expected[first]:.9g}"
+                    )
+                    break
+
+    def _compute_chunk(
+        self,
+        chunk: Chunk,
+        parent: Samples,
+        members: Sequence[Contribution],
+        shares: NDArray[np.float64],
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64] | float]:
+        """Return the expected values and the tolerance, which is zero for a held block."""
+        expected = parent[chunk.index].astype(np.float64)
+        if not members:
+            return expected, 0
+        indexes, term = self._indexes[chunk.index], np.empty_like(expected)
+        for member, share in zip(members, shares, strict=True):
+            delta = self._table.view_delta(member.site.index, member.base_version, chunk)
+            expected += np.multiply(delta[indexes], share, out=term, dtype=np.float64)
+        mean_absolute_delta = 0.5
+        roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * mean_absolute_delta
+        return expected, FLOAT32_ROUNDOFF * roundoffs
+
+    def _choose_indexes(
+        self, chunk: Chunk, generator: np.random.Generator
+    ) -> slice | NDArray[np.int64]:
+        """Return every index, or the first, the last and a random one from each equal range."""
+        size = chunk.size // 4
+        if self.is_exhaustive or size <= SAMPLES_PER_CHUNK:
+            return slice(None)
+        bounds = np.linspace(0, size, SAMPLES_PER_CHUNK + 1).astype(np.int64)
+        return np.concatenate([[0, size - 1], generator.integers(bounds[:-1], bounds[1:])])

@@ -1,0 +1,87 @@
+"""The figures of each round, and their summary."""
+
+import math
+import statistics
+from collections.abc import Sequence
+from typing import Any
+
+from blockfed.model.record import Record
+from blockfed.simulation.control import SiteResult
+from blockfed.simulation.population import SitePlan
+
+
+class RoundFigures(Record):
+    """docs/simulation.md defines each field. None: not applicable, or not measurable."""
+
+    uploaded_bytes: int
+    downloaded_bytes: int
+    turnaround_p99_seconds: float | None = None
+    turnaround_max_seconds: float | None = None
+    upload_seconds: float | None = None
+    commit_seconds: float | None = None
+    download_seconds: float | None = None
+    slowest_link_seconds: float | None = None
+    deadline_to_commit_seconds: float | None = None
+    server_cpu_seconds: float | None = None
+    site_cpu_seconds: float | None = None
+
+
+class RoundReport(RoundFigures):
+    version_number: int
+    counted_site_count: int
+    stale_site_count: int
+    refused_site_count: int
+    missed_sites: tuple[str, ...]  # on time, but not counted
+
+
+class Report(RoundFigures):
+    """The inherited figures are medians over the rounds."""
+
+    site_count: int
+    on_time_site_count: int
+    counted_site_count: int  # the lowest of any round
+    all_on_time_sites_counted: bool
+    site_process_count: int
+    worker_count: int
+    worker_peak_rss_bytes: int | None
+    verified: bool
+    verified_every_element: bool
+    verification_errors: tuple[str, ...]
+    rounds: tuple[RoundReport, ...]
+
+
+def compute_timings(
+    sites: Sequence[SitePlan], results: Sequence[SiteResult], start_at: float, committed_at: float
+) -> dict[str, float]:
+    """Return the turnaround and its phases from the on-time sites' `results` of one round.
+
+    `committed_at` is when the driver learned of the version; a site may have learned earlier.
+    """
+    accepted = [result.accepted_at for result in results if result.accepted_at is not None]
+    offered = [result.offered_at for result in results if result.offered_at is not None]
+    fetched = sorted(result.fetched_at for result in results if result.fetched_at is not None)
+    if not (accepted and fetched):
+        return {}
+    plans = [sites[result.site_index] for result in results]
+    trained_at = start_at + max(plan.arrival_seconds for plan in plans)
+    committed_at = min(committed_at, *offered)
+    accepted_at = min(max(accepted), committed_at)
+    timings = {
+        "turnaround_p99_seconds": fetched[math.ceil(0.99 * len(fetched)) - 1] - trained_at,
+        "turnaround_max_seconds": fetched[-1] - trained_at,
+        "upload_seconds": accepted_at - trained_at,
+        "commit_seconds": committed_at - accepted_at,
+        "download_seconds": fetched[-1] - committed_at,
+    }
+    if link_seconds := max(2 * plan.transfer_seconds for plan in plans):
+        timings["slowest_link_seconds"] = link_seconds
+    return timings
+
+
+def compute_medians(rounds: Sequence[RoundReport]) -> dict[str, Any]:
+    medians = {}
+    for name in RoundFigures.model_fields:
+        if values := [value for report in rounds if (value := getattr(report, name)) is not None]:
+            median = statistics.median(values)
+            medians[name] = round(median) if name.endswith("_bytes") else median
+    return medians

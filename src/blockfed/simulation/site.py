@@ -1,0 +1,194 @@
+"""One simulated site: the real client's transfer code between generated chunks and no storage."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+from blockfed.client.fetch import Profile, VersionFetcher
+from blockfed.client.upload import UpdateSender
+from blockfed.concurrency import run_all
+from blockfed.deployment.connection import open_network
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import Manifest, StoredChunk, VersionId
+from blockfed.model.record import compute_digest
+from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.sites import Declaration
+from blockfed.simulation.control import DriverClock, RoundStart, SiteResult
+from blockfed.simulation.links import LinkNetwork
+from blockfed.simulation.population import SitePlan
+from blockfed.simulation.values import ValueTable
+from blockfed.transport.leader import LeaderClient
+
+
+class SiteConnection:
+    """A site's own certificate, connections and link."""
+
+    def __init__(self, plan: SitePlan, directory: Path, chunk_bytes: int) -> None:
+        self._http, connection = open_network(directory)
+        self.network = LinkNetwork(self._http, plan.link, min(chunk_bytes, plan.update_bytes))
+        self.leader = LeaderClient(self.network, connection.replicas)
+
+    async def close(self) -> None:
+        """Close every connection. The next request opens a new one."""
+        await self._http.close()
+        self.network.forget_connections()
+
+
+class GeneratedUpdate:
+    """An `UpdateSource` whose content depends only on the site and the base version."""
+
+    def __init__(self, plan: SitePlan, base: VersionId, table: ValueTable) -> None:
+        update_id = compute_digest(f"{plan.name}/{base.digest}".encode())[:32]
+        self.declaration = Declaration(
+            update_id=update_id, base=base, example_counts=plan.example_counts
+        )
+        self._site_index = plan.index
+        self._table = table
+
+    async def read_chunk(self, chunk: Chunk) -> memoryview:
+        base_version = self.declaration.base.number
+        return self._table.view_delta(self._site_index, base_version, chunk).data.cast("B")
+
+
+class DigestSink:
+    """A `ChunkSink` that keeps each chunk's digest in place of its payload."""
+
+    def __init__(self, layout: Layout, clock: DriverClock, held: dict[int, StoredChunk]) -> None:
+        self.offered_at: float | None = None
+        self._layout = layout
+        self._clock = clock
+        self._digests = {index: stored.digest for index, stored in held.items()}
+        self._offered: dict[int, StoredChunk] = {}
+
+    async def begin(
+        self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
+    ) -> Iterable[Chunk]:
+        if self.offered_at is None:
+            self.offered_at = self._clock.get_time()
+        self._offered = manifest.index_chunks(self._layout, {chunk.block for chunk in chunks})
+        return [
+            chunk
+            for chunk in chunks
+            if self._digests[chunk.index] != self._offered[chunk.index].digest
+        ]
+
+    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+        self._digests[chunk.index] = self._offered.pop(chunk.index).digest
+
+
+class _InjectedCrashError(Exception):
+    pass
+
+
+class SimulatedSite:
+    """Takes part in each announced round, or in the newest one if it has fallen behind."""
+
+    def __init__(
+        self,
+        plan: SitePlan,
+        connection: SiteConnection,
+        profile: Profile,
+        table: ValueTable,
+        clock: DriverClock,
+        report_result: Callable[[SiteResult], None],
+    ) -> None:
+        self._plan = plan
+        self._connection = connection
+        self._profile = profile
+        self._table = table
+        self._clock = clock
+        self._report_result = report_result
+        self._rounds: asyncio.Queue[RoundStart] = asyncio.Queue()
+        self._bytes_per_second = plan.link.bytes_per_second if plan.link else None
+
+    def assume_version(self, version: VersionId, manifest: Manifest) -> None:
+        """Start out holding `version`, without downloading it."""
+        layout = self._profile.layout
+        held_chunks = manifest.index_chunks(layout, self._plan.example_counts)
+        self._version = version
+        self._sink = DigestSink(layout, self._clock, held_chunks)
+        self._fetcher = VersionFetcher(self._connection.leader, self._profile, version)
+
+    def announce_round(self, start: RoundStart) -> None:
+        self._rounds.put_nowait(start)
+
+    async def run(self) -> None:
+        while True:
+            start = await self._rounds.get()
+            staleness = start.number - 1 - self._version.number
+            if self._rounds.empty() and staleness >= self._plan.offline_rounds:
+                await self._clock.sleep_until(start.start_at + self._plan.arrival_seconds)
+                await self._run_round(start.number)
+
+    async def _run_round(self, number: int) -> None:
+        network = self._connection.network
+        uploaded_bytes, downloaded_bytes = network.uplink.byte_count, network.downlink.byte_count
+        self._result = SiteResult(
+            site_index=self._plan.index,
+            round_number=number,
+            base_version=self._version.number,
+            started_at=self._clock.get_time(),
+        )
+        update = GeneratedUpdate(self._plan, self._version, self._table)
+        try:
+            sender = await self._upload(update)
+        except UpdateRefusedError as error:
+            self._update_result(refusal_reason=error.reason)
+            self._report_result(self._result)
+            await self._fetch(number)
+        else:
+            self._update_result(accepted_at=self._clock.get_time())
+            await run_all([self._follow_update(sender), self._fetch(number)])
+        self._update_result(
+            uploaded_bytes=network.uplink.byte_count - uploaded_bytes,
+            downloaded_bytes=network.downlink.byte_count - downloaded_bytes,
+            is_done=True,
+        )
+        self._report_result(self._result)
+
+    async def _upload(self, update: GeneratedUpdate) -> UpdateSender:
+        """Return the sender once `update` is accepted. A crash loses all but the update."""
+        on_progress = None if self._plan.crash_fraction is None else self._inject_crash
+        while True:
+            sender = UpdateSender(
+                self._connection.leader,
+                self._profile.layout,
+                update,
+                on_progress,
+                self._bytes_per_second,
+            )
+            try:
+                await sender.wait_until_accepted()
+                return sender
+            except _InjectedCrashError:
+                on_progress = None
+                await self._connection.close()
+                await asyncio.sleep(self._plan.restart_seconds)
+
+    def _inject_crash(self, sent_bytes: int, total_bytes: int) -> None:
+        is_accepted = self._result.accepted_at is not None
+        if not is_accepted and sent_bytes >= total_bytes * (self._plan.crash_fraction or 0):
+            raise _InjectedCrashError
+
+    async def _follow_update(self, sender: UpdateSender) -> None:
+        try:
+            self._update_result(outcome=await sender.wait_until_committed())
+        except UpdateRefusedError as error:
+            self._update_result(refusal_reason=error.reason)
+        self._report_result(self._result)
+
+    async def _fetch(self, number: int) -> None:
+        self._sink.offered_at = None
+        after = max(number - 1, self._version.number)
+        self._version, _ = await self._fetcher.fetch(
+            self._sink, list(self._plan.example_counts), after=after
+        )
+        self._update_result(
+            offered_at=self._sink.offered_at,
+            fetched_at=self._clock.get_time(),
+            fetched_version=self._version,
+        )
+
+    def _update_result(self, **changes: Any) -> None:
+        self._result = self._result.replace(**changes)

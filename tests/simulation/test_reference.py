@@ -1,0 +1,131 @@
+"""The reference accepts the aggregator's arithmetic, and rejects each way of miscounting."""
+
+import numpy as np
+import pytest
+
+from blockfed.aggregation.kernels import fold_chunks, view_bytes
+from blockfed.simulation.federation import build_layout
+from blockfed.simulation.population import build_sites
+from blockfed.simulation.reference import Contribution, Reference
+from blockfed.simulation.values import ValueTable
+from blockfed.simulation.workload import load_workload, scale_workload
+
+WORKLOAD = scale_workload(load_workload("tuvara"), 0.0001, None)
+LAYOUT = build_layout(WORKLOAD)
+SITES = build_sites(WORKLOAD)
+TABLE = ValueTable(WORKLOAD)
+LIGHTEST_SITE = min(SITES, key=lambda site: site.example_counts["fusion"])
+FRESH = [(site, 3, 1) for site in SITES]  # (site, base version, weight factor) in version 4
+
+
+@pytest.fixture(params=[0, 10**12], ids=["every_element", "sampled"])
+def reference(request):
+    return Reference(WORKLOAD, LAYOUT, round_bytes=request.param)
+
+
+def generate_initial_chunk(chunk):
+    parts = [TABLE.generate_initial_values(s.name, s.start, s.stop) for s in chunk.slices]
+    return np.concatenate(parts)
+
+
+def aggregate_in_float32(updates):
+    chunks = []
+    for chunk in LAYOUT.chunks:
+        members = [update for update in updates if chunk.block in update[0].example_counts]
+        weights = [site.example_counts[chunk.block] * factor for site, _, factor in members]
+        deltas = [view_bytes(TABLE.view_delta(s.index, base, chunk)) for s, base, _ in members]
+        step = fold_chunks(None, deltas, weights) / np.float32(sum(weights))
+        chunks.append(generate_initial_chunk(chunk) + step)
+    return chunks
+
+
+def sample_chunks(reference, chunks):
+    return {c.index: reference.sample_chunk(c, view_bytes(chunks[c.index])) for c in LAYOUT.chunks}
+
+
+def check_chunks(reference, chunks, updates=FRESH):
+    parent = sample_chunks(reference, [generate_initial_chunk(chunk) for chunk in LAYOUT.chunks])
+    counted = [Contribution(site, base_version) for site, base_version, _ in updates]
+    return list(reference.check_version(4, parent, sample_chunks(reference, chunks), counted))
+
+
+def replace_lightest_site(*updates):
+    return [update for update in FRESH if update[0] is not LIGHTEST_SITE] + list(updates)
+
+
+def test_correct_aggregation_passes(reference):
+    assert check_chunks(reference, aggregate_in_float32(FRESH)) == []
+
+
+def test_stale_update_passes_only_with_its_reduced_weight(reference):
+    reduced = replace_lightest_site((LIGHTEST_SITE, 0, 0.5))
+    unreduced = replace_lightest_site((LIGHTEST_SITE, 0, 1))
+
+    assert check_chunks(reference, aggregate_in_float32(reduced), reduced) == []
+    assert check_chunks(reference, aggregate_in_float32(unreduced), reduced)
+
+
+@pytest.mark.parametrize(
+    "lightest_updates",
+    [
+        pytest.param([], id="missing_site"),
+        pytest.param([(LIGHTEST_SITE, 3, 1)] * 2, id="double_count"),
+        pytest.param([(LIGHTEST_SITE, 3, 1.1)], id="wrong_weight"),
+        pytest.param([(LIGHTEST_SITE, 2, 1)], id="previous_rounds_values"),
+    ],
+)
+def test_fault_in_the_lightest_of_400_sites_fails(reference, lightest_updates):
+    chunks = aggregate_in_float32(replace_lightest_site(*lightest_updates))
+
+    assert any("block fusion" in error for error in check_chunks(reference, chunks))
+
+
+@pytest.mark.parametrize("value", [np.nan, 0.123])
+def test_one_wrong_element_at_the_end_of_a_chunk_fails(reference, value):
+    chunks = aggregate_in_float32(FRESH)
+    chunks[-1][-1] = value
+
+    [error] = check_chunks(reference, chunks)
+
+    assert f"chunk {len(chunks) - 1}: 1 of" in error
+
+
+def test_block_below_k_must_keep_its_values(reference):
+    pathology_updates = [update for update in FRESH if "pathology" in update[0].modalities]
+    updates = [update for update in FRESH if update not in pathology_updates[4:]]
+    chunks = aggregate_in_float32(updates)
+    assert len(check_chunks(reference, chunks, updates)) == 3
+
+    for chunk in LAYOUT.chunks:
+        if chunk.block.endswith("pathology"):
+            chunks[chunk.index] = generate_initial_chunk(chunk)
+
+    assert check_chunks(reference, chunks, updates) == []
+
+
+def test_initial_version_must_equal_the_workloads_model(reference):
+    chunks = [generate_initial_chunk(chunk) for chunk in LAYOUT.chunks]
+    assert list(reference.check_initial_version(sample_chunks(reference, chunks))) == []
+
+    chunks[2][0] += 1
+
+    assert len(list(reference.check_initial_version(sample_chunks(reference, chunks)))) == 1
+
+
+def test_deltas_differ_by_site_base_version_and_chunk():
+    windows = [
+        TABLE.view_delta(site_index, base_version, chunk)[:4].tobytes()
+        for site_index in range(8)
+        for base_version in range(3)
+        for chunk in LAYOUT.chunks
+    ]
+
+    assert len(set(windows)) == len(windows)
+
+
+def test_initial_values_are_the_same_in_any_slicing():
+    whole = TABLE.generate_initial_values("a", 0, 2_500_000)
+
+    assert np.array_equal(
+        whole[1_200_000:], TABLE.generate_initial_values("a", 1_200_000, 2_500_000)
+    )
