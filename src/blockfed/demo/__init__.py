@@ -1,0 +1,1 @@
+"""Real training by simulated hospitals. Needs the `demo` extra."""
