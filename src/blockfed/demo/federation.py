@@ -1,0 +1,58 @@
+"""Everything that defines one training run, whether on a cluster or in memory."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from fnmatch import fnmatch
+from functools import cached_property, partial
+
+import torch
+
+from blockfed.demo.dataset import Arrays, Site
+from blockfed.demo.generator import generate_sites
+from blockfed.demo.model import FusionModel, create_reference_model
+from blockfed.demo.schedule import Schedule, TrainingJob, plan_jobs
+from blockfed.model.config import BlockConfig, RoundConfig
+
+OptimizerFactory = Callable[[list[torch.Tensor]], torch.optim.Optimizer]
+
+
+@dataclass(frozen=True)
+class Federation:
+    seed: int
+    model: FusionModel
+    blocks: Sequence[BlockConfig]
+    sites: Sequence[Site]
+    schedule: Schedule
+    rounds: RoundConfig = field(default_factory=RoundConfig)
+    # The sites' optimizer. It must treat each element independently: see `training`.
+    create_optimizer: OptimizerFactory = field(
+        default=partial(torch.optim.AdamW, lr=0.003, fused=True)
+    )
+
+    @cached_property
+    def initial_tensors(self) -> Arrays:
+        return {name: tensor.numpy() for name, tensor in self.model.state_dict().items()}
+
+    @cached_property
+    def tensor_names_by_block(self) -> dict[str, list[str]]:
+        return {
+            block.name: [
+                name
+                for name in self.initial_tensors
+                if any(fnmatch(name, pattern) for pattern in block.tensors)
+            ]
+            for block in self.blocks
+        }
+
+    @cached_property
+    def jobs(self) -> list[TrainingJob]:
+        return plan_jobs(self.seed, self.sites, self.schedule)
+
+    def get_site_blocks(self, site: Site) -> list[BlockConfig]:
+        return [block for block in self.blocks if set(block.modalities) <= set(site.modalities)]
+
+
+def create_reference_federation(seed: int, site_count: int, schedule: Schedule) -> Federation:
+    model = create_reference_model(seed)
+    sites = generate_sites(seed, site_count)
+    return Federation(seed, model, model.describe_blocks(), sites, schedule)

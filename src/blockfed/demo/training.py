@@ -1,0 +1,119 @@
+"""Local training of many simulated sites in one process.
+
+Sites with the same modalities are stacked along a new first axis and trained with `vmap`. Each
+keeps its own weights, batches and optimizer state, so the result equals one loop per site.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.func import functional_call, vmap
+from torch.nn.functional import binary_cross_entropy_with_logits
+
+from blockfed.demo.dataset import Arrays, Examples, Site
+from blockfed.demo.federation import Federation
+from blockfed.demo.schedule import TrainingJob
+
+BATCH_SIZE = 16
+
+Tensors = Mapping[str, Tensor]
+
+
+@dataclass(frozen=True)
+class Update:
+    job: TrainingJob
+    tensors: Arrays  # trained values
+    example_counts: dict[str, int]  # by declared block
+
+
+def compute_loss(model: nn.Module, parameters: Tensors, inputs: Tensors, labels: Tensors) -> Tensor:
+    logits = functional_call(model, dict(parameters), (inputs,))
+    losses = [binary_cross_entropy_with_logits(logits[task], labels[task]) for task in labels]
+    return torch.stack(losses).sum()
+
+
+def sample_batches(seed: int, site: Site, round_number: int) -> Examples:
+    """Return the site's batches of one round. The first two axes are step and example."""
+    examples = site.training_examples
+    rng = np.random.default_rng([seed, site.index, 4, round_number])
+    rows = rng.integers(len(examples), size=(site.step_count, BATCH_SIZE))
+    return Examples(
+        {name: values[rows] for name, values in examples.inputs.items()},
+        {name: values[rows] for name, values in examples.labels.items()},
+    )
+
+
+class SiteTrainer:
+    """Runs the jobs of a federation's sites, and keeps their private blocks."""
+
+    def __init__(self, federation: Federation) -> None:
+        self.federation = federation
+        self._sites = {site.index: site for site in federation.sites}
+        self._private_tensors: dict[int, Arrays] = defaultdict(dict)
+
+    def get_site_tensors(self, site: Site, shared_tensors: Arrays) -> Arrays:
+        """Return the model that `site` holds after it loads `shared_tensors`."""
+        private_tensors = self._private_tensors[site.index]
+        return {**self.federation.initial_tensors, **shared_tensors, **private_tensors}
+
+    def run_jobs(
+        self, jobs: Iterable[TrainingJob], get_base: Callable[[TrainingJob], Arrays]
+    ) -> list[Update]:
+        groups = defaultdict(list)
+        for job in jobs:
+            site = self._sites[job.site_index]
+            groups[site.modalities, site.step_count].append(job)
+        return [update for group in groups.values() for update in self._run_group(group, get_base)]
+
+    def _run_group(
+        self, jobs: Sequence[TrainingJob], get_base: Callable[[TrainingJob], Arrays]
+    ) -> Iterable[Update]:
+        federation = self.federation
+        sites = [self._sites[job.site_index] for job in jobs]
+        blocks = federation.get_site_blocks(sites[0])
+        names_by_block = federation.tensor_names_by_block
+        names = [name for block in blocks for name in names_by_block[block.name]]
+        private_names = [name for b in blocks if b.private for name in names_by_block[b.name]]
+        shared_blocks = [block.name for block in blocks if not block.private]
+        bases, batches = [], []
+        for site, job in zip(sites, jobs, strict=True):
+            tensors = self.get_site_tensors(site, get_base(job))
+            bases.append({name: tensors[name] for name in names})
+            batches.append(sample_batches(federation.seed, site, job.start_round))
+
+        stacked_results = self._train_stacked(bases, batches)
+
+        for row, (site, job, base) in enumerate(zip(sites, jobs, bases, strict=True)):
+            trained = {name: values[row] for name, values in stacked_results.items()}
+            self._private_tensors[site.index] = {name: trained.pop(name) for name in private_names}
+            if job.delta_scale != 1:
+                trained = {n: base[n] + job.delta_scale * (v - base[n]) for n, v in trained.items()}
+            yield Update(job, trained, dict.fromkeys(shared_blocks, len(site.training_examples)))
+
+    def _train_stacked(self, bases: Sequence[Arrays], batches: Sequence[Examples]) -> Arrays:
+        parameters = {name: values.requires_grad_() for name, values in _stack(bases).items()}
+        inputs = _stack([batch.inputs for batch in batches])
+        labels = _stack([batch.labels for batch in batches])
+        optimizer = self.federation.create_optimizer(list(parameters.values()))
+        compute_site_losses = vmap(partial(compute_loss, self.federation.model))
+        for step in range(len(batches[0])):
+            optimizer.zero_grad()
+            compute_site_losses(
+                parameters,
+                {name: values[:, step] for name, values in inputs.items()},
+                {name: values[:, step] for name, values in labels.items()},
+            ).sum().backward()
+            optimizer.step()
+        return {name: values.detach().numpy() for name, values in parameters.items()}
+
+
+def _stack(arrays_by_site: Sequence[Arrays]) -> dict[str, Tensor]:
+    return {
+        name: torch.from_numpy(np.stack([arrays[name] for arrays in arrays_by_site]))
+        for name in arrays_by_site[0]
+    }
