@@ -9,7 +9,7 @@ import torch
 
 from blockfed.demo.dataset import Arrays, Site
 from blockfed.demo.generator import generate_sites
-from blockfed.demo.model import FusionModel, create_reference_model
+from blockfed.demo.model import FusionModel, ReferenceModel
 from blockfed.demo.schedule import Schedule, TrainingJob, plan_jobs
 from blockfed.model.config import BlockConfig, RoundConfig
 
@@ -53,6 +53,7 @@ class Federation:
 
 
 def create_reference_federation(seed: int, site_count: int, schedule: Schedule) -> Federation:
-    model = create_reference_model(seed)
-    sites = generate_sites(seed, site_count)
-    return Federation(seed, model, model.describe_blocks(), sites, schedule)
+    torch.manual_seed(seed)
+    model = ReferenceModel()
+    blocks = [block.replace(optimizer="nesterov") for block in model.describe_blocks()]
+    return Federation(seed, model, blocks, generate_sites(seed, site_count), schedule)

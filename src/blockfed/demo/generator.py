@@ -33,7 +33,7 @@ SLIDE_TILE_COUNT = 12
 LESION_TILE_FRACTION = 0.5
 # Each finding sets the amplitude of one plane wave of random phase, so no linear model reads it.
 # By modality: the input shape, and each finding's frequency in cycles per sample along each axis.
-WAVES = {
+WAVES: dict[str, tuple[tuple[int, ...], list[tuple[float, ...]]]] = {
     "xray": ((12, 12), [(1 / 4, 0), (0, 1 / 4), (1 / 4, 1 / 4), (1 / 4, -1 / 4)]),
     "ecg": ((128,), [(1 / 16,), (1 / 8,), (1 / 4,), (3 / 8,)]),
     "mri": ((6, 6, 6), [(1 / 3, 0, 0), (0, 1 / 3, 0), (0, 0, 1 / 3), (1 / 3, 1 / 3, 0)]),

@@ -14,7 +14,7 @@ from blockfed.model.config import BlockConfig
 
 
 class InMemoryServer:
-    """Applies the aggregation rule, without the norm guard.
+    """Applies the aggregation rule, without the norm guard and Adam.
 
     With `is_whole_model`, it is FedAvg: every site counts in every block, and a block that the site
     did not train arrives unchanged.
@@ -69,12 +69,8 @@ class InMemoryServer:
     def _create_optimizer(self, block: BlockConfig) -> torch.optim.Optimizer:
         names = self._federation.tensor_names_by_block[block.name]
         parameters = [self._parameters[name] for name in names]
-        rate = block.learning_rate
-        if block.optimizer == "adam":
-            return torch.optim.Adam(parameters, rate, block.adam_betas, block.adam_epsilon)
-        if block.optimizer == "nesterov":
-            return torch.optim.SGD(parameters, rate, block.momentum, nesterov=True)
-        return torch.optim.SGD(parameters, rate)
+        momentum = {"none": 0, "nesterov": block.momentum}[block.optimizer]
+        return torch.optim.SGD(parameters, block.learning_rate, momentum, nesterov=momentum > 0)
 
 
 def train_in_memory(federation: Federation, server: InMemoryServer) -> Iterator[TaskAucs]:

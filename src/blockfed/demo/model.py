@@ -11,6 +11,7 @@ from blockfed.model.config import BlockConfig
 
 EMBEDDING_SIZE = 16
 HIDDEN_SIZE = 32
+BRANCH_RANK = 2
 
 
 class PatchEncoder(nn.Module):
@@ -48,9 +49,9 @@ class SlideEncoder(nn.Module):
 class TextEncoder(nn.Module):
     """Encodes the token frequencies of a report."""
 
-    def __init__(self) -> None:
+    def __init__(self, embedding_size: int = EMBEDDING_SIZE) -> None:
         super().__init__()
-        self.output = nn.Linear(VOCABULARY_SIZE, EMBEDDING_SIZE)
+        self.output = nn.Linear(VOCABULARY_SIZE, embedding_size)
 
     def forward(self, tokens: Tensor) -> Tensor:
         counts = torch.zeros(len(tokens), VOCABULARY_SIZE)
@@ -82,18 +83,17 @@ class FusionModel(nn.Module):
         )
 
     def forward(self, inputs: Mapping[str, Tensor]) -> dict[str, Tensor]:
-        features = self.compute_features(inputs)
+        hidden = self.project_inputs(inputs)
+        features = hidden + self.fusion(hidden)
         return {
             task: self.heads[task](features)
             for task, modalities in self.task_modalities.items()
             if inputs.keys() >= set(modalities)
         }
 
-    def compute_features(self, inputs: Mapping[str, Tensor]) -> Tensor:
+    def project_inputs(self, inputs: Mapping[str, Tensor]) -> Tensor:
         projected = [self.projections[name](self.encoders[name](inputs[name])) for name in inputs]
-        hidden = torch.stack(projected).sum(0)
-        features: Tensor = hidden + self.fusion(hidden)
-        return features
+        return torch.stack(projected).sum(0)
 
     def describe_blocks(self) -> list[BlockConfig]:
         blocks = [BlockConfig(name="fusion", tensors=("fusion.*",))]
@@ -119,6 +119,22 @@ def create_encoders() -> dict[str, nn.Module]:
     }
 
 
-def create_reference_model(seed: int) -> FusionModel:
-    torch.manual_seed(seed)
-    return FusionModel(create_encoders(), TASK_MODALITIES)
+class ReferenceModel(FusionModel):
+    """Adds a low-rank branch from the report to the trunk, which only pathology sites train.
+
+    The other sites outvote them in the report encoder, which therefore ignores what only the
+    prognosis task needs. See journal/cross-modal-gap.md.
+    """
+
+    def __init__(self, branch_rank: int = BRANCH_RANK) -> None:
+        super().__init__(create_encoders(), TASK_MODALITIES)
+        self.branch = nn.Sequential(TextEncoder(branch_rank), nn.Linear(branch_rank, HIDDEN_SIZE))
+
+    def project_inputs(self, inputs: Mapping[str, Tensor]) -> Tensor:
+        hidden = super().project_inputs(inputs)
+        return hidden + self.branch(inputs["report"]) if "pathology" in inputs else hidden
+
+    def describe_blocks(self) -> list[BlockConfig]:
+        modalities = TASK_MODALITIES["prognosis"]
+        branch = BlockConfig(name="branch.report", tensors=("branch.*",), modalities=modalities)
+        return [*super().describe_blocks(), branch]

@@ -100,14 +100,17 @@ class SiteTrainer:
         inputs = _stack([batch.inputs for batch in batches])
         labels = _stack([batch.labels for batch in batches])
         optimizer = self.federation.create_optimizer(list(parameters.values()))
-        compute_site_losses = vmap(partial(compute_loss, self.federation.model))
+        compute_site_losses = vmap(
+            partial(compute_loss, self.federation.model), randomness="different"
+        )
         for step in range(len(batches[0])):
             optimizer.zero_grad()
-            compute_site_losses(
+            losses = compute_site_losses(
                 parameters,
                 {name: values[:, step] for name, values in inputs.items()},
                 {name: values[:, step] for name, values in labels.items()},
-            ).sum().backward()
+            )
+            torch.autograd.backward(losses.sum())
             optimizer.step()
         return {name: values.detach().numpy() for name, values in parameters.items()}
 

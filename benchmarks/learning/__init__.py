@@ -1,0 +1,1 @@
+"""Model quality experiments. Run them from the repository root with `python -m`."""
