@@ -65,6 +65,7 @@ class MemberCluster:
         self.directory = directory
         self.binary = binary
         self.specs = {name: create_spec(name) for name in names}
+        self.peer_listen_ports = {}
         self.supervisors = {}
         self._tasks = {}
         authority = CertificateAuthority.create(directory / "authority", "test")
@@ -90,6 +91,7 @@ class MemberCluster:
                 binary=self.binary,
                 network=network,
                 listen_host=address.host,
+                peer_listen_port=self.peer_listen_ports.get(name),
             )
             router = Router(check_peer=lambda peer: None)
             supervisor.add_routes(router)

@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from blockfed.metadata.binary import EtcdBinaryError
-from tests.metadata.harness import MemberCluster, run_scenario, wait_until
+from tests.metadata.harness import HOST, MemberCluster, allocate_port, run_scenario, wait_until
 
 
 def has_exited(process):
@@ -45,6 +45,21 @@ def test_cancellation_stops_etcd_even_if_it_is_paused(tmp_path):
         assert not etcd_process.is_running()
 
     run_scenario(tmp_path, "a", scenario)
+
+
+def test_member_binds_peer_listen_port_instead_of_advertised_port(tmp_path):
+    async def scenario(cluster):
+        listen_port = cluster.peer_listen_ports["a"] = allocate_port()
+        cluster.start("a")
+        await cluster.wait_for_state("a")
+
+        connections = cluster.find_etcd_processes("a")[0].net_connections()
+        bound_addresses = {c.laddr for c in connections if c.status == psutil.CONN_LISTEN}
+        assert bound_addresses == {(HOST, listen_port), (HOST, cluster.specs["a"].etcd_client_port)}
+        async with cluster.open_gateway("a") as gateway:
+            assert (await gateway.list_members())[0].peer_urls == [cluster.specs["a"].peer_url]
+
+    run_scenario(tmp_path, "a", scenario, is_started=False)
 
 
 def test_unsupported_binary_is_an_error(tmp_path):

@@ -51,7 +51,7 @@ _RENAMED_FLAGS = {
 }
 # Warnings that every healthy cluster produces.
 _ROUTINE_MESSAGE_PATTERN = re.compile(
-    r"TCP streaming connection|simple token is not|ignoring common name"
+    r"TCP streaming connection|simple token is not|ignoring common name|failed to write status"
 )
 _INVALID_LOG_PATTERN = re.compile(
     r"tocommit\(\d+\) is out of range|conflict with committed entry"
@@ -200,12 +200,15 @@ class EtcdProcess:
         try:
             fields = dict(json.loads(line))
         except (ValueError, TypeError):
-            # Of a Go stack trace, only the first line is logged.
-            fields = {"level": "error", "msg": "unstructured output", "text": line}
+            # These share one `msg` per level, so a Go stack trace is not logged line by line.
+            if line.startswith(("panic", "fatal")):
+                fields = {"level": "error", "msg": "crashed", "text": line}
+            else:
+                fields = {"level": "warn", "msg": "unstructured output", "text": line}
         level, message = fields.pop("level", "warn"), str(fields.pop("msg", ""))
         kind, now = re.sub(r"\w*\d\w*", "", message), get_monotonic_time()
         is_repeated = now - self._log_times.get(kind, -math.inf) < REPEATED_MESSAGE_INTERVAL_SECONDS
-        if is_repeated or level in ("debug", "info") or _ROUTINE_MESSAGE_PATTERN.search(message):
+        if is_repeated or level in ("debug", "info") or _ROUTINE_MESSAGE_PATTERN.search(line):
             return
         self._log_times[kind] = now
         details = {key: fields[key] for key in fields if key not in ("ts", "caller", "stacktrace")}
