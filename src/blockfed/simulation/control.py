@@ -45,7 +45,6 @@ class SiteResult(Record):
     site_index: int
     round_number: int
     base_version: int
-    started_at: float
     accepted_at: float | None = None
     outcome: Outcome | None = None
     refusal_reason: RefusalReason | None = None

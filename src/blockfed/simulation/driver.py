@@ -14,7 +14,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.simulation.audit import check_outcomes, check_site_result
 from blockfed.simulation.collector import Collector
-from blockfed.simulation.control import RoundStart, SiteResult
+from blockfed.simulation.control import RoundStart, SimulationError, SiteResult
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference, Samples
 from blockfed.simulation.report import Report, RoundReport, compute_medians, compute_timings
@@ -25,7 +25,6 @@ from blockfed.transport.leader import LeaderClient
 
 START_DELAY_SECONDS = 0.5  # for the start time to reach every process
 OUTCOME_TIMEOUT_SECONDS = 30
-FRESH_ROUND_FRACTION = 0.97  # of a round that must remain for the first simulated round
 
 
 class ClusterOperator(Protocol):
@@ -89,10 +88,7 @@ class Driver:
         await self._collector.wait_until(
             lambda: len(self._collector.ready_sites) == len(self._sites)
         )
-        latest_number = await self._open_first_round()
-        self._samples = await self._fetch_samples(latest_number)
-        if latest_number == 0:
-            self._errors += self._reference.check_initial_version(self._samples)
+        latest_number = await self._prepare_first_round()
         rounds: list[RoundReport] = []
 
         async def evaluate_rounds() -> None:
@@ -103,17 +99,22 @@ class Driver:
         await run_all([self._start_rounds(latest_number + 1, round_count), evaluate_rounds()])
         return await self._build_report(rounds)
 
-    async def _open_first_round(self) -> int:
-        """Return the latest version's number, at a time when nearly a whole round remains."""
+    async def _prepare_first_round(self) -> int:
+        """Sample the version that the first round builds on, and return its number."""
         status = await self._get_status()
-        minimum_seconds = FRESH_ROUND_FRACTION * self._workload.rounds.duration_seconds
-        if self._workload.has_deadline and status.seconds_to_deadline < minimum_seconds:
-            await asyncio.to_thread(self._cluster.operator.close_round)
-            status = await self._get_status()
-            if status.seconds_to_deadline < minimum_seconds:
-                await self._wait_for_commit(status.latest.number + 1)
-                status = await self._get_status()
-        return status.latest.number
+        if status.site_count > len(self._sites) and not self._workload.has_deadline:
+            raise SimulationError(
+                f"no round can complete: the cluster has {status.site_count} enrolled sites, "
+                f"but the workload has {len(self._sites)}"
+            )
+        number = status.latest.number
+        self._samples = await self._fetch_samples(number)
+        if number == 0:
+            self._errors += self._reference.check_initial_version(self._samples)
+        if self._workload.has_deadline:  # an early close restarts the schedule with a whole round
+            number = await asyncio.to_thread(self._cluster.operator.close_round)
+            self._samples = await self._fetch_samples(number)
+        return number
 
     async def _start_rounds(self, first_number: int, round_count: int) -> None:
         """Without a deadline, a round starts only after the previous one has been verified."""
@@ -196,7 +197,7 @@ class Driver:
         for report in rounds:
             number = report.version_number
             if len(self._collector.find_counted_results(number)) != report.counted_site_count:
-                self._errors.append(f"version {number}: an outcome names it, but its ledger not")
+                self._errors.append(f"version {number}: an outcome is missing from its ledger")
         monitor = self._cluster.monitor
         return Report(
             site_count=len(self._sites),

@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from blockfed.client.fetch import fetch_profile
 from blockfed.concurrency import cancel_tasks, run_all
-from blockfed.deployment.connection import open_network
+from blockfed.deployment.connection import CONNECTION_FILE_NAME, open_network
 from blockfed.errors import ConfigurationError
 from blockfed.security.authority import CertificateAuthority
 from blockfed.simulation.collector import Collector
@@ -42,11 +42,17 @@ class Listener:
 def enroll_sites(
     workload: Workload, operator: ClusterOperator, sites: Sequence[SitePlan], directory: Path
 ) -> dict[str, Path]:
-    """Return the directory of each site, after checking that the cluster fits `workload`."""
+    """Return the directory of each site. Sites that an earlier run enrolled are reused."""
     expected, actual = build_config(workload), operator.get_status().settings
     if (actual.rounds, actual.modalities) != (expected.rounds, expected.modalities):
         raise _build_mismatch_error("[rounds] or [modalities] settings")
-    return operator.enroll_sites({site.name: site.modalities for site in sites}, directory)
+    directories = {site.name: directory / site.name for site in sites}
+    new_sites = {
+        site.name: site.modalities
+        for site in sites
+        if not (directories[site.name] / CONNECTION_FILE_NAME).exists()
+    }
+    return directories | operator.enroll_sites(new_sites, directory)
 
 
 async def run_driver(

@@ -125,10 +125,7 @@ class SimulatedSite:
         network = self._connection.network
         uploaded_bytes, downloaded_bytes = network.uplink.byte_count, network.downlink.byte_count
         self._result = SiteResult(
-            site_index=self._plan.index,
-            round_number=number,
-            base_version=self._version.number,
-            started_at=self._clock.get_time(),
+            site_index=self._plan.index, round_number=number, base_version=self._version.number
         )
         update = GeneratedUpdate(self._plan, self._version, self._table)
         try:
