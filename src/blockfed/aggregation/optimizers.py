@@ -1,10 +1,11 @@
 """The step from a chunk's old values and its accumulator to its new values."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import ml_dtypes
 import numpy as np
+from numpy.typing import NDArray
 
 from blockfed.aggregation.kernels import Values, compute_squared_norm
 from blockfed.model.config import BlockConfig
@@ -46,7 +47,10 @@ def advance_chunk(
 def _compute_step(
     config: BlockConfig, delta: Values, state: Sequence[Values]
 ) -> tuple[Values, Sequence[Values]]:
-    new_state: Sequence[Values]
+    new_state: Sequence[NDArray[Any]]
+    direction: NDArray[Any]
+    first: NDArray[Any]
+    second: NDArray[Any]
     match config.optimizer:
         case "none":
             direction, new_state = delta, ()
@@ -59,9 +63,9 @@ def _compute_step(
             first = first_beta * first + (1 - first_beta) * delta
             second = second_beta * second + (1 - second_beta) * np.square(delta)
             direction, new_state = first / (np.sqrt(second) + config.adam_epsilon), (first, second)
-    return direction * np.float32(config.learning_rate), new_state
+    return (direction * config.learning_rate).astype(np.float32, copy=False), new_state
 
 
 def _is_finite_as(values: Values, dtype: str) -> bool:
-    limit = float(ml_dtypes.finfo(DTYPES[dtype]).max)
+    limit = float(ml_dtypes.finfo(DTYPES[dtype]).max)  # type: ignore[no-untyped-call]
     return -limit <= float(values.min()) and float(values.max()) <= limit

@@ -38,6 +38,7 @@ class Leadership:
     """The right to write for one epoch."""
 
     def __init__(self, store: MetadataStore, record: LeaderRecord, timeout: float) -> None:
+        self.replica = record.replica
         self.epoch = record.epoch
         self.is_lost = False
         self._store = store

@@ -1,6 +1,7 @@
 """The ledger: who was counted in one version, and with which weight. For operators only."""
 
 from enum import StrEnum
+from functools import cached_property
 
 from blockfed.model.record import Record
 
@@ -38,3 +39,7 @@ class Ledger(Record):
     # Cumulative over all versions, so that the latest ledger is enough to open a round.
     last_counted_bases: dict[str, int] = {}  # by site
     latest_norms: dict[str, dict[str, float]] = {}  # by block, then by site
+
+    @cached_property
+    def updates_by_site(self) -> dict[str, AcceptedUpdate]:
+        return {update.site: update for update in self.updates}

@@ -36,7 +36,8 @@ class BlockStatus(Record):
 class WorkerStatus(Record):
     address: Address
     machine: str
-    chunk_count: int  # zero while it is suspended or draining
+    is_assigned: bool  # False while it is suspended or draining
+    chunk_count: int
     staged_memory_bytes: int
     staged_disk_bytes: int
 

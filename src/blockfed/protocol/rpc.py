@@ -54,12 +54,12 @@ class Empty(Record):
 
 
 class Frame(NamedTuple):
-    index: int
+    index: int  # type: ignore[assignment]  # shadows tuple.index
     payload: memoryview  # bytes that must not change after they are passed to the transport
 
 
 class FrameHeader(NamedTuple):
-    index: int
+    index: int  # type: ignore[assignment]  # shadows tuple.index
     size: int
 
 

@@ -1,5 +1,6 @@
 """What a site exchanges with the coordinator and the workers."""
 
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import Annotated, NamedTuple
 
@@ -50,6 +51,11 @@ class Refusal(Record):
 
 def build_refusal(reason: RefusalReason, detail: str) -> Refusal:
     return Refusal(reason=reason, detail=detail[:MAX_DETAIL_LENGTH])
+
+
+def select_refusal(refusals: Sequence[Refusal | None]) -> Refusal | None:
+    """Return the refusal with the highest precedence; of equal ones, the first."""
+    return min(filter(None, refusals), key=lambda refusal: refusal.reason.precedence, default=None)
 
 
 class Outcome(Record):
@@ -113,7 +119,7 @@ class ChunkIndexes(Record):
 
 
 class SiteProfile(Record):
-    schema_json: str
+    encoded_schema: str
     modalities: tuple[str, ...]
 
 

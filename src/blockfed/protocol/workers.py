@@ -32,7 +32,7 @@ class Reconcile(Command):
     live_upload_ids: tuple[Stamp, ...] | None  # None: keep all, and report their grants
     grant_key: str
     revoked_credentials: tuple[str, ...]
-    is_in_placement: bool
+    is_needed: bool  # False: a draining worker may exit
 
 
 class WorkerReport(Record):

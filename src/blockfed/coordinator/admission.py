@@ -1,0 +1,109 @@
+"""Decides which uploads may use staging space. Pure, with time as an input.
+
+Fast uploads are admitted within the workers' memory, so a burst never touches a disk. Slow ones
+would occupy that memory for minutes, so they draw on the disk budget, and those that will miss
+the deadline on half of it at most.
+"""
+
+from collections.abc import Collection, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.coordinator.placement import Placement
+from blockfed.coordinator.uploads import PendingUpload
+from blockfed.model.layout import Layout
+from blockfed.protocol.sites import POLL_SECONDS, UpdateState
+
+SLOW_UPLOAD_SECONDS = 10
+ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
+
+
+class Admission:
+    """The staging accounts of one placement. Every vector has one byte count for each worker."""
+
+    def __init__(
+        self, layout: Layout, placement: Placement, site_counts: Mapping[str, int]
+    ) -> None:
+        self._site_counts = site_counts
+        self._memory_budget = np.array([worker.memory_bytes for worker in placement.workers])
+        self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
+        self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
+        for chunk in layout.get_trainable_chunks(layout.blocks):
+            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.size
+        self._sizes: dict[PendingUpload, NDArray[np.int64]] = {}
+
+    def select_uploads(
+        self, uploads: Collection[PendingUpload], now: float, seconds_to_deadline: float
+    ) -> list[PendingUpload]:
+        """Return the waiting uploads to admit, and update every upload's `is_slow`."""
+        self._sizes = {upload: self._get_size(upload) for upload in uploads}
+        free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
+        free_late_disk = self._disk_budget // 2
+        admitted = [upload for upload in uploads if upload.grant]
+        for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
+            size = self._sizes[upload]
+            if not upload.is_slow and now - upload.granted_at > SLOW_UPLOAD_SECONDS:
+                upload.is_slow = not upload.completion and bool((size <= free_disk).all())
+            if upload.is_slow:
+                free_disk -= size
+                if self._estimate_seconds(upload) > seconds_to_deadline + now - upload.granted_at:
+                    free_late_disk -= size
+            else:
+                free_memory -= size
+
+        selected: list[PendingUpload] = []
+        is_memory_full = False  # later, smaller uploads must not starve a large one
+        for upload in sorted((u for u in uploads if not u.grant), key=self._get_priority):
+            size, seconds = self._sizes[upload], self._estimate_seconds(upload)
+            is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
+            fits_disk = (size <= free_disk).all() and (
+                size * is_late <= free_late_disk.clip(0)
+            ).all()
+            is_first = not admitted and not selected  # one update always fits a worker's budgets
+            if (size > self._memory_budget).any() or seconds > SLOW_UPLOAD_SECONDS:
+                if fits_disk or is_first:
+                    upload.is_slow = True
+                    free_disk -= size
+                    free_late_disk -= size * is_late
+                    selected.append(upload)
+                    continue
+                if is_late:
+                    continue
+            is_memory_full = is_memory_full or bool((size > free_memory).any())
+            if not is_memory_full:
+                free_memory -= size
+                selected.append(upload)
+        return selected
+
+    def _get_size(self, upload: PendingUpload) -> NDArray[np.int64]:
+        if upload in self._sizes:
+            return self._sizes[upload]
+        sizes = [self._block_sizes[block] for block in upload.declaration.example_counts]
+        return np.asarray(np.sum(sizes, axis=0))
+
+    def _estimate_seconds(self, upload: PendingUpload) -> float:
+        rate = upload.bytes_per_second
+        return float(self._sizes[upload].sum()) / rate if rate else 0
+
+    def _get_priority(self, upload: PendingUpload) -> tuple[int, float]:
+        """Rare blocks go first, then long transfers."""
+        blocks = upload.declaration.example_counts
+        return min(self._site_counts[block] for block in blocks), -self._estimate_seconds(upload)
+
+
+def find_expired_uploads(
+    uploads: Collection[PendingUpload], now: float, stall_seconds: float, expiry_seconds: float
+) -> list[PendingUpload]:
+    """Return the uploads to forget, right after an admission.
+
+    A stalled upload keeps its chunks until `expiry_seconds`, unless another one waits for space.
+    """
+    waiting = [upload for upload in uploads if not upload.grant]
+    absent = [upload for upload in waiting if now - upload.active_at > ABSENT_SITE_SECONDS]
+    timeout = stall_seconds if len(waiting) > len(absent) else max(stall_seconds, expiry_seconds)
+    return absent + [
+        upload
+        for upload in uploads
+        if upload.state is UpdateState.UPLOADING and now - upload.progressed_at > timeout
+    ]

@@ -1,0 +1,120 @@
+"""Moves the chunks, and their accumulators, to the workers that are eligible now."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Mapping
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.coordinator.admission import Admission
+from blockfed.coordinator.placement import Placement, place_chunks
+from blockfed.coordinator.term import Assignment, Term
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.sites import Refusal
+from blockfed.protocol.workers import (
+    ASSIGN,
+    LIST_ACCUMULATORS,
+    AccumulatorSource,
+    Assign,
+    ListAccumulators,
+    WorkerInfo,
+)
+
+# A live worker registers again within this time, so waiting for it can save the round.
+VOID_DELAY_SECONDS = 3
+
+Holders = Mapping[int, list[WorkerInfo]]  # by chunk index: the workers with its accumulator
+
+logger = logging.getLogger(__name__)
+
+
+async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
+    """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
+
+    Returns None if no worker is eligible. `may_copy=False` gives the accumulators up.
+    """
+    recorder = term.recorder
+    holders = await _locate_accumulators(term) if may_copy else None
+    workers = term.pool.list_eligible()
+    if not workers:
+        return None
+    if holders is None:
+        await void_round(term, {}, "an accumulator is lost with its owner and its backup")
+
+    placement = place_chunks(term.layout, workers, recorder.site_counts, recorder.placement)
+    stored_chunks = recorder.round.parent.manifest.index_chunks(term.layout)
+    stamp = term.issue_stamp()
+
+    def build_command(position: int, worker: WorkerInfo) -> Assign:
+        backup = placement.backups[position]
+        return Assign(
+            stamp=stamp,
+            worker_id=worker.worker_id,
+            owned_chunks={index: stored_chunks[index] for index in placement.shards[position]},
+            backup=None if backup is None else placement.workers[backup],
+            heads=recorder.round.heads,
+            sources=_select_sources(placement, position, holders or {}),
+        )
+
+    bytes_per_worker = 2 * term.layout.size / len(workers)
+    await term.command_workers(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    if placement != recorder.placement:
+        await recorder.save_placement(placement)
+        logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
+    return Assignment(stamp, placement, Admission(term.layout, placement, recorder.site_counts))
+
+
+async def void_round(term: Term, refusals_by_site: Mapping[str, Refusal], cause: str) -> None:
+    sites = list(term.recorder.round.updates)
+    if sites:
+        logger.warning("voiding round %d: %s", term.recorder.round.number, cause)
+        await term.recorder.void_round(refusals_by_site)
+        term.schedule.await_sites(term.recorder.state.voided_sites, get_monotonic_time())
+        term.publish_changes(sites)
+
+
+async def _locate_accumulators(term: Term) -> Holders | None:
+    """Return the holders of every accumulator of the round, or None if one has no holder."""
+    heads = term.recorder.round.heads
+    needed_count = len(term.layout.get_trainable_chunks(heads))
+    holders: dict[int, list[WorkerInfo]] = defaultdict(list)
+
+    async def list_accumulators(worker: WorkerInfo) -> None:
+        command = ListAccumulators(
+            stamp=term.issue_stamp(), worker_id=worker.worker_id, heads=heads
+        )
+        timeout = term.federation.cluster.worker_timeout_seconds
+        try:
+            reply = await term.pool.send_command(LIST_ACCUMULATORS, command, timeout)
+        except RequestError:
+            return
+        for chunk_index in reply.chunk_indexes:
+            holders[chunk_index].append(worker)
+
+    for delay in (0, VOID_DELAY_SECONDS) if needed_count else ():
+        await asyncio.sleep(delay)
+        holders.clear()
+        members = term.pool.list_responsive()
+        await asyncio.gather(*(list_accumulators(member.info) for member in members))
+        if len(holders) == needed_count:
+            break
+    return holders if len(holders) == needed_count else None
+
+
+def _select_sources(
+    placement: Placement, position: int, holders: Holders
+) -> tuple[AccumulatorSource, ...]:
+    """Return where a worker can copy the accumulators that it must own or back up, but lacks."""
+    worker = placement.workers[position]
+    owners = [position, *(i for i, backup in enumerate(placement.backups) if backup == position)]
+    indexes_by_source: dict[WorkerInfo, list[int]] = defaultdict(list)
+    for owner in owners:
+        for index in placement.shards[owner]:
+            if index in holders and worker not in holders[index]:
+                # A holder outside the placement may be slow or half reachable.
+                source = max(holders[index], key=lambda w: w.worker_id in placement.worker_ids)
+                indexes_by_source[source].append(index)
+    return tuple(
+        AccumulatorSource(worker=source, chunk_indexes=tuple(indexes))
+        for source, indexes in indexes_by_source.items()
+    )

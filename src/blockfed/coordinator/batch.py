@@ -1,0 +1,177 @@
+"""Accepts one batch of complete uploads: prepare, screen, fold, record."""
+
+import logging
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from blockfed.coordinator.assignment import void_round
+from blockfed.coordinator.state import BatchRecord
+from blockfed.coordinator.term import Assignment, Term
+from blockfed.coordinator.uploads import PendingUpload
+from blockfed.model.checksum import add_checksums
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.schema import format_names
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.sites import Completion, Refusal, Stamp, build_refusal, select_refusal
+from blockfed.protocol.workers import FOLD, PREPARE, Fold, FoldMember, Prepare, StagedSummary
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Screening:
+    """The fate of a batch's whole uploads, by site."""
+
+    accepted: dict[str, AcceptedUpdate] = field(default_factory=dict)
+    refusals: dict[str, Refusal] = field(default_factory=dict)
+    norms: dict[str, dict[str, float]] = field(default_factory=dict)
+
+
+async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[PendingUpload]) -> None:
+    recorder = term.recorder
+    completions = {upload: upload.completion for upload in uploads if upload.completion}
+    summaries = await _prepare(term, assignment, [c.upload_id for c in completions.values()])
+    whole_uploads = {
+        upload: parts
+        for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
+        if await _check_upload(term, upload, completion, parts)
+    }
+    if not whole_uploads:
+        return
+
+    screening = _screen(term, whole_uploads)
+    update_ids = {upload.site: upload.declaration.update_id for upload in whole_uploads}
+    members = [
+        FoldMember(upload_id=completions[upload].upload_id, weights=update.weights)
+        for upload in whole_uploads
+        if (update := screening.accepted.get(upload.site))
+    ]
+    batch = BatchRecord(
+        batch_id=term.issue_stamp(),
+        updates=tuple(screening.accepted.values()),
+        refused_norms={s: norms for s, norms in screening.norms.items() if s in screening.refusals},
+    )
+    state, sites = recorder.state, [recorder.sites[site] for site in update_ids]
+
+    def is_still_valid() -> bool:
+        """An operator or a concurrent refusal may have changed what the screening relied on."""
+        return (
+            recorder.state is state
+            and all(recorder.sites.get(site.name) is site for site in sites)
+            and not any(key in recorder.refusals for key in update_ids.items())
+        )
+
+    term.open_batch_id = batch.batch_id
+    try:
+        if members:
+            await _fold(term, assignment, batch.batch_id, members)
+        refusals = {(site, update_ids[site]): value for site, value in screening.refusals.items()}
+        if await recorder.record_batch(batch, refusals, is_still_valid):
+            for upload in whole_uploads:
+                term.uploads.remove(upload)
+    finally:
+        term.open_batch_id = None
+    term.publish_changes(update_ids)
+
+
+async def refuse_early_outliers(term: Term) -> None:
+    """Apply the norm guard to the updates that a block accepted before it had a median."""
+    max_ratio = term.recorder.state.settings.rounds.max_norm_ratio
+    if refusals := term.recorder.round.find_early_outliers(max_ratio):
+        await void_round(term, refusals, f"the norm guard refuses {format_names(refusals)}")
+
+
+async def _prepare(
+    term: Term, assignment: Assignment, upload_ids: Sequence[Stamp]
+) -> list[tuple[StagedSummary, ...]]:
+    """Return every worker's summary of each upload."""
+    stamp = term.issue_stamp()
+    replies = await term.command_workers(
+        assignment.placement.workers,
+        PREPARE,
+        lambda _, worker: Prepare(
+            stamp=stamp,
+            worker_id=worker.worker_id,
+            assignment_id=assignment.id,
+            upload_ids=tuple(upload_ids),
+        ),
+    )
+    return list(zip(*(reply.summaries for reply in replies), strict=True))
+
+
+async def _check_upload(
+    term: Term, upload: PendingUpload, completion: Completion, parts: Sequence[StagedSummary]
+) -> bool:
+    """Return whether the upload is whole and undecided. Otherwise, tell its site what to do."""
+    recorder, blocks = term.recorder, upload.declaration.example_counts
+    chunk_count = sum(len(term.layout.blocks[name].trainable_chunks) for name in blocks)
+    if (
+        await recorder.look_up_update(upload.site, upload.declaration)
+        or upload.site in recorder.round.updates
+        or upload.site not in recorder.sites
+    ):
+        term.uploads.remove(upload)
+    elif sum(part.chunk_count for part in parts) < chunk_count:
+        upload.completion = None
+    elif add_checksums(part.checksum for part in parts) != completion.checksum:
+        logger.warning("the chunks of site %s do not match its checksum", upload.site)
+        term.uploads.remove(upload)  # a new grant starts from nothing
+    else:
+        return True
+    term.publish_changes([upload.site])
+    return False
+
+
+def _screen(term: Term, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]) -> _Screening:
+    recorder, screening = term.recorder, _Screening()
+    for upload, parts in uploads.items():
+        site = recorder.sites[upload.site]
+        non_finite_fault = _find_non_finite_fault(term.layout, parts)
+        faults = [recorder.check_declaration(site, upload.declaration), non_finite_fault]
+        if refusal := select_refusal(faults):
+            screening.refusals[site.name] = refusal
+        if non_finite_fault is None:
+            screening.norms[site.name] = {
+                block: math.sqrt(sum(part.squared_norms.get(block, 0) for part in parts))
+                for block in upload.declaration.example_counts
+            }
+    max_ratio = recorder.state.settings.rounds.max_norm_ratio
+    screening.refusals = (
+        recorder.round.find_outliers(screening.norms, max_ratio) | screening.refusals
+    )
+    for upload in uploads:
+        if upload.site not in screening.refusals:
+            screening.accepted[upload.site] = recorder.round.weigh_update(
+                recorder.sites[upload.site], upload.declaration, screening.norms[upload.site]
+            )
+    return screening
+
+
+def _find_non_finite_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Refusal | None:
+    for part in parts:
+        if part.non_finite_chunk_index is not None:
+            chunk = layout.chunks[part.non_finite_chunk_index]
+            names = format_names([piece.name for piece in chunk.slices], limit=3)
+            detail = f"block {chunk.block!r} has a NaN or an infinity in the chunk of {names}"
+            return build_refusal(RefusalReason.NON_FINITE_VALUE, detail)
+    return None
+
+
+async def _fold(
+    term: Term, assignment: Assignment, batch_id: Stamp, members: Sequence[FoldMember]
+) -> None:
+    workers = assignment.placement.workers
+    await term.command_workers(
+        workers,
+        FOLD,
+        lambda _, worker: Fold(
+            stamp=batch_id,
+            worker_id=worker.worker_id,
+            assignment_id=assignment.id,
+            parents=term.recorder.round.heads,
+            members=tuple(members),
+        ),
+        bytes_per_worker=term.layout.size * (1 + len(members) / 10) / len(workers),
+    )

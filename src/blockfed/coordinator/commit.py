@@ -1,0 +1,105 @@
+"""Turns the open round, or a rollback, into the next committed version."""
+
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Sequence
+
+from blockfed.coordinator.term import Assignment, Term
+from blockfed.coordinator.votes import collect_votes
+from blockfed.model.ledger import Ledger
+from blockfed.model.manifest import BlockEntry
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import VoteRequest
+from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
+
+logger = logging.getLogger(__name__)
+
+
+async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
+    """Have the workers compute the new chunks, and return the candidate version."""
+    open_round, placement = term.recorder.round, assignment.placement
+    total_weights = open_round.compute_total_weights(term.recorder.state.settings)
+    old_chunks = open_round.parent.manifest.index_chunks(term.layout)
+    stamp = term.issue_stamp()
+    replies = await term.command_workers(
+        placement.workers,
+        FINALIZE,
+        lambda position, worker: Finalize(
+            stamp=stamp,
+            worker_id=worker.worker_id,
+            assignment_id=assignment.id,
+            owned_chunks={index: old_chunks[index] for index in placement.shards[position]},
+            heads=open_round.heads,
+            total_weights=total_weights,
+        ),
+        bytes_per_worker=term.layout.size,  # they may all have to read it from one replica
+    )
+    return _build_candidate(term, list(total_weights), replies)
+
+
+def _build_candidate(
+    term: Term, quorate_blocks: Sequence[str], replies: Sequence[FinalizeReply]
+) -> VersionRecord:
+    open_round = term.recorder.round
+    chunks = open_round.parent.manifest.index_chunks(term.layout)
+    squared_norms: Counter[str] = Counter()
+    non_finite_blocks: set[str] = set()
+    for reply in replies:
+        chunks.update(reply.new_chunks)
+        squared_norms.update(reply.squared_step_norms)
+        non_finite_blocks.update(reply.non_finite_blocks)
+    step_norms = {
+        name: math.sqrt(squared_norms[name])
+        for name in quorate_blocks
+        if name not in non_finite_blocks
+    }
+    entries = dict(open_round.parent.manifest.blocks)
+    for name in step_norms:
+        entries[name] = BlockEntry(
+            revision=entries[name].revision + 1,
+            contributor_count=open_round.contributor_counts[name],
+            chunks=tuple(chunks[chunk.index] for chunk in term.layout.blocks[name].chunks),
+        )
+    for name in sorted(non_finite_blocks):
+        logger.error("block %s is held: its result is not finite", name)
+    return _build_record(term, entries, open_round.build_ledger(step_norms, non_finite_blocks))
+
+
+async def build_rollback(term: Term, number: int) -> VersionRecord:
+    """Return a candidate with the content of version `number`. Revisions never repeat."""
+    parent = term.recorder.round.parent
+    restored_entries = (await term.recorder.history.read_version(number)).manifest.blocks
+    entries = dict(parent.manifest.blocks)
+    for name, restored in restored_entries.items():
+        if restored.chunks != entries[name].chunks:
+            entries[name] = restored.replace(revision=entries[name].revision + 1)
+    ledger = Ledger(
+        last_counted_bases=parent.ledger.last_counted_bases,
+        latest_norms=parent.ledger.latest_norms,
+    )
+    return _build_record(term, entries, ledger, rollback_of=number)
+
+
+async def commit_candidate(term: Term, record: VersionRecord) -> None:
+    """Have a majority store `record`, then publish it and open the next round."""
+    routing = term.assignment.placement.routing if term.assignment else None
+    request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=routing)
+    votes = await collect_votes(term.network, term.replicas, request)
+    if not await term.recorder.commit_version(record, votes):
+        raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+    logger.info(
+        "committed version %d with %d updates", record.manifest.number, len(record.ledger.updates)
+    )
+    term.schedule, term.last_error = term.build_schedule(), None
+    term.version_signal.notify()
+    term.publish_changes(list(term.site_signals))
+
+
+def _build_record(
+    term: Term, entries: dict[str, BlockEntry], ledger: Ledger, rollback_of: int | None = None
+) -> VersionRecord:
+    parent, schema_digest = term.recorder.state.latest, term.federation.schema_digest
+    return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)

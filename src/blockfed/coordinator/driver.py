@@ -1,0 +1,166 @@
+"""The leader's control loops. One step runs at a time: assign, fold a batch, or commit."""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.coordinator.admission import find_expired_uploads
+from blockfed.coordinator.assignment import assign_chunks
+from blockfed.coordinator.batch import refuse_early_outliers, run_batch
+from blockfed.coordinator.commit import build_rollback, commit_candidate, finalize_round
+from blockfed.coordinator.term import Assignment, Term
+from blockfed.coordinator.uploads import limit_batch
+from blockfed.metadata.leadership import LeadershipLostError
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.sites import Grant
+from blockfed.security.grants import sign_grant
+from blockfed.transport.leader import Backoff
+
+TICK_SECONDS = 0.25
+ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
+REDECLARATION_SECONDS = 5  # for sites to find a new leader
+MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
+
+logger = logging.getLogger(__name__)
+
+
+class Driver:
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._is_assignment_valid = False
+        self._assignment_attempt_count = 0
+        self._workers_seen_at = get_monotonic_time()
+
+    async def run(self) -> NoReturn:
+        """Lead until the term ends, which raises `LeadershipLostError`."""
+        term = self._term
+        await run_until_first(term.pool.run(), self._run_steps(), self._run_admission())
+
+    async def _run_steps(self) -> NoReturn:
+        await self._recover_uploads()
+        backoff = Backoff()
+        while True:
+            try:
+                await self._run_step()
+            except RequestError as error:
+                logger.warning("round %d: %s", self._term.recorder.round.number, error)
+                self._term.last_error = error
+                self._term.schedule.reopen()
+                await backoff.sleep()
+            else:
+                backoff = Backoff()
+
+    async def _recover_uploads(self) -> None:
+        """Learn from the previous placement's workers which uploads are in progress."""
+        term, placement = self._term, self._term.recorder.placement
+        term.pool.register(placement.workers if placement else ())
+        await term.driver_signal.wait_until(
+            lambda: all(member.report for member in term.pool.members.values()),
+            2 * term.federation.cluster.worker_timeout_seconds,
+        )
+        term.is_recovering = False
+        term.schedule.await_sites(term.uploads.by_site, get_monotonic_time(), REDECLARATION_SECONDS)
+
+    async def _run_step(self) -> None:
+        term = self._term
+        if term.rollback_number is not None:
+            try:
+                await commit_candidate(term, await build_rollback(term, term.rollback_number))
+            finally:
+                term.rollback_number = None  # after a failure, the operator asks again
+            return
+        assignment = await self._ensure_assignment()
+        if assignment is None:
+            await self._wait_for_workers()
+            return
+        await refuse_early_outliers(term)
+
+        now = get_monotonic_time()
+        cutoff = self._get_cutoff(now)
+        uploads = term.uploads.list_complete()
+        if cutoff is not None:
+            uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
+        elif not term.uploads.is_batch_due(term.federation.cluster, now):
+            timeout = min(TICK_SECONDS, term.federation.cluster.batch_delay_seconds)
+            await term.driver_signal.wait(timeout)
+            return
+
+        self._is_assignment_valid = False  # stays so if a worker fails
+        if uploads:
+            await run_batch(term, assignment, limit_batch(uploads))
+            self._is_assignment_valid = True
+        else:
+            candidate = await finalize_round(term, assignment)
+            self._is_assignment_valid = True
+            await commit_candidate(term, candidate)
+
+    def _get_cutoff(self, now: float) -> float | None:
+        recorder = self._term.recorder
+        accepted_sites = recorder.round.updates
+        is_complete = (
+            recorder.state.settings.rounds.close_when_complete
+            and 0 < len(recorder.sites) <= len(accepted_sites)
+            and accepted_sites.keys() >= recorder.sites.keys()
+        )
+        return self._term.schedule.get_cutoff(
+            now, accepted_sites, is_paused=recorder.state.is_paused, is_complete=is_complete
+        )
+
+    async def _ensure_assignment(self) -> Assignment | None:
+        """Return an assignment to exactly the eligible workers, or None if there is no worker."""
+        term, old = self._term, self._term.assignment
+        worker_ids = {worker.worker_id for worker in term.pool.list_eligible()}
+        if old and self._is_assignment_valid and old.placement.worker_ids == worker_ids:
+            self._workers_seen_at = get_monotonic_time()
+            return old
+        self._is_assignment_valid = False
+        new = None
+        if worker_ids:
+            self._workers_seen_at = get_monotonic_time()
+            self._assignment_attempt_count += 1
+            may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS
+            new = await assign_chunks(term, may_copy=may_copy)
+        self._assignment_attempt_count = 0
+        self._is_assignment_valid = True
+        term.assignment = new
+        if old and new and old.placement != new.placement:
+            # These sites were on time, but must now resend the chunks that moved.
+            sites = [upload.site for upload in term.uploads.list_complete()]
+            term.schedule.await_sites(sites, get_monotonic_time())
+        if new:
+            term.publish_changes(term.uploads.by_site)
+        return new
+
+    async def _wait_for_workers(self) -> None:
+        term = self._term
+        timeout = 2 * term.federation.cluster.worker_timeout_seconds
+        if term.recorder.placement and get_monotonic_time() - self._workers_seen_at > timeout:
+            raise LeadershipLostError("no worker is reachable; another replica may reach them")
+        await term.driver_signal.wait(TICK_SECONDS)
+
+    async def _run_admission(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(ADMISSION_INTERVAL_SECONDS)
+            if self._term.assignment:
+                self._admit_uploads(self._term.assignment)
+            await self._term.admission_signal.wait(TICK_SECONDS)
+
+    def _admit_uploads(self, assignment: Assignment) -> None:
+        term, now, state = self._term, get_monotonic_time(), self._term.recorder.state
+        uploads = term.uploads.by_site.values()
+        for upload in assignment.admission.select_uploads(
+            uploads, now, term.schedule.deadline - now
+        ):
+            grant = Grant(
+                upload_id=term.issue_stamp(), site=upload.site, declaration=upload.declaration
+            )
+            upload.set_grant(sign_grant(grant, state.grant_key), now, is_resumed=False)
+            term.uploads.add(upload)
+            term.site_signals[upload.site].notify()
+        stall_seconds = term.federation.cluster.upload_stall_seconds
+        expiry_seconds = 2 * state.settings.rounds.duration_seconds
+        if expired := find_expired_uploads(uploads, now, stall_seconds, expiry_seconds):
+            for upload in expired:
+                term.uploads.remove(upload)
+            term.publish_changes(upload.site for upload in expired)

@@ -1,0 +1,56 @@
+"""The coordinator's view of committed versions."""
+
+from typing import Protocol
+
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Digest
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.sites import Declaration, Outcome
+
+
+class VersionHistory(Protocol):
+    def get_digest(self, number: int) -> Digest | None: ...
+
+    def append(self, record: VersionRecord) -> None:
+        """Note that `record`, the child of a known version, is committed."""
+
+    async def learn(self, latest: VersionId) -> None:
+        """Note that `latest` is committed, and find the digests of all its ancestors."""
+
+    async def read_record(self, version: VersionId) -> VersionRecord: ...
+
+    async def read_version(self, number: int) -> VersionRecord: ...
+
+
+async def find_outcome(
+    history: VersionHistory, latest: VersionRecord, site: str, declaration: Declaration
+) -> Outcome | None:
+    """Return the update's outcome if a version up to `latest` counted it.
+
+    A site's counted bases strictly increase, so only the first version whose ledger reaches the
+    declared base can hold the update.
+    """
+    base = declaration.base.number
+
+    def has_reached_base(record: VersionRecord) -> bool:
+        return record.ledger.last_counted_bases.get(site, -1) >= base
+
+    if not has_reached_base(latest):
+        return None
+    record, low, high = latest, base + 1, latest.manifest.number
+    while low < high:
+        middle = (low + high) // 2
+        candidate = await history.read_version(middle)
+        if has_reached_base(candidate):
+            record, high = candidate, middle
+        else:
+            low = middle + 1
+    update = record.ledger.updates_by_site.get(site)
+    if update is None or (update.update_id, update.base_version) != (declaration.update_id, base):
+        return None
+    health = record.ledger.blocks
+    return Outcome(
+        version_number=record.manifest.number,
+        counted_blocks=[name for name in update.example_counts if not health[name].hold_reason],
+        held_blocks=[name for name in update.example_counts if health[name].hold_reason],
+    )

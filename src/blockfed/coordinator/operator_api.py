@@ -1,0 +1,72 @@
+"""The coordinator's handlers for operators' commands."""
+
+from blockfed.coordinator.site_api import read_retained_version
+from blockfed.coordinator.term import Term
+from blockfed.model.manifest import VersionId
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.operators import Progress, RollbackRequest, SiteBatch, VersionNumber
+from blockfed.protocol.rpc import Empty, Peer
+from blockfed.protocol.sites import POLL_SECONDS
+
+
+async def get_latest(term: Term, _peer: Peer, _request: Empty) -> VersionId:
+    await term.confirm_leadership()
+    return term.recorder.state.latest
+
+
+async def get_record(term: Term, _: Peer, request: VersionNumber) -> VersionRecord:
+    if request.number > term.recorder.state.latest.number:
+        await term.confirm_leadership()
+        await read_retained_version(term, request.number)
+    return await term.recorder.history.read_version(request.number)
+
+
+async def close_round(term: Term, _: Peer, request: VersionNumber) -> Progress:
+    """Close round `number` if it is the open one, so that a retry never closes the next."""
+    if term.recorder.round.number == request.number:
+        term.schedule.is_close_requested = True
+        term.driver_signal.notify()
+    is_committed = await _wait_for_version(term, request.number)
+    return Progress(number=request.number if is_committed else None)
+
+
+async def roll_back(term: Term, _: Peer, request: RollbackRequest) -> Progress:
+    """Restore a version, unless a rollback to it has committed since the operator first asked."""
+    await term.confirm_leadership()
+    state = term.recorder.state
+    if state.min_base_version > request.after:
+        manifest = (await term.recorder.history.read_version(state.min_base_version)).manifest
+        if manifest.rollback_of == request.number:
+            return Progress(number=manifest.number)
+    await read_retained_version(term, request.number)
+    if term.recorder.state is state and term.rollback_number is None:
+        term.rollback_number = request.number
+        term.driver_signal.notify()
+    await _wait_for_version(term, state.latest.number + 1)
+    return Progress(number=None)
+
+
+async def add_sites(term: Term, _: Peer, request: SiteBatch) -> Empty:
+    known_modalities = {name for block in term.layout.schema.blocks for name in block.modalities}
+
+    def check_sites() -> None:
+        for site in request.sites:
+            if unknown := sorted(set(site.modalities) - known_modalities):
+                detail = f"site {site.name!r}: {unknown} are not among {sorted(known_modalities)}"
+                raise RequestError(ErrorCode.BAD_REQUEST, detail)
+            if term.recorder.sites.get(site.name, site) != site:
+                raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is already enrolled")
+
+    await term.recorder.save_sites(request.sites, check_sites)
+    return Empty()
+
+
+async def _wait_for_version(term: Term, number: int) -> bool:
+    def is_committed() -> bool:
+        return term.recorder.state.latest.number >= number
+
+    await term.version_signal.wait_until(
+        lambda: is_committed() or term.leadership.is_lost, POLL_SECONDS
+    )
+    return is_committed()

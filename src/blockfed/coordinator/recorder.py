@@ -1,0 +1,226 @@
+"""The state in etcd, mirrored in the leader's memory. Every write goes through here."""
+
+import asyncio
+import functools
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from blockfed.coordinator import state as keys
+from blockfed.coordinator.history import VersionHistory, find_outcome
+from blockfed.coordinator.placement import Placement
+from blockfed.coordinator.round import OpenRound
+from blockfed.coordinator.state import BatchRecord, ClusterState, RefusalRecord
+from blockfed.metadata.leadership import Leadership
+from blockfed.metadata.store import MetadataStore, Transaction
+from blockfed.model.config import MAX_STALENESS_LIMIT
+from blockfed.model.layout import Layout
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.operators import SiteRecord
+from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
+
+MAX_PRUNED_REFUSALS_PER_COMMIT = 100
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+def serialized(
+    method: Callable[Concatenate["Recorder", Parameters], Awaitable[Result]],
+) -> Callable[Concatenate["Recorder", Parameters], Coroutine[Any, Any, Result]]:
+    """Run `method` alone, and to its end even if a disconnecting caller is cancelled."""
+
+    @functools.wraps(method)
+    async def run(
+        recorder: "Recorder", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        async def run_locked() -> Result:
+            async with recorder.lock:
+                return await method(recorder, *args, **kwargs)
+
+        return await asyncio.shield(run_locked())
+
+    return run
+
+
+class Recorder:
+    """Memory changes only after etcd has, and each decision is rechecked under the lock."""
+
+    def __init__(
+        self,
+        leadership: Leadership,
+        history: VersionHistory,
+        state: ClusterState,
+        open_round: OpenRound,
+    ) -> None:
+        self.lock = asyncio.Lock()
+        self.history = history
+        self.state = state
+        self.round = open_round
+        self.sites: dict[str, SiteRecord] = {}
+        self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
+        self.placement: Placement | None = None
+        self.refusals: dict[tuple[str, str], RefusalRecord] = {}  # by site and update ID
+        self.round_refusal_counts: Counter[str] = Counter()  # by site
+        self._leadership = leadership
+
+    @classmethod
+    async def load(
+        cls,
+        store: MetadataStore,
+        leadership: Leadership,
+        history: VersionHistory,
+        layout: Layout,
+        state: ClusterState,
+    ) -> Self:
+        await history.learn(state.latest)
+        open_round = OpenRound(layout, await history.read_record(state.latest))
+        for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
+            open_round.append_batch(BatchRecord.decode(value))
+        recorder = cls(leadership, history, state, open_round)
+        site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
+        recorder._note_sites([SiteRecord.decode(value) for value in site_values])
+        refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
+        recorder._note_refusals([RefusalRecord.decode(value) for value in refusal_values])
+        if placement_value := await store.get(keys.PLACEMENT_KEY):
+            recorder.placement = Placement.decode(placement_value)
+        return recorder
+
+    async def look_up_update(self, site: str, declaration: Declaration) -> UpdateStatus | None:
+        """Return the update's recorded state, if it has one at the instant of the return."""
+        while True:
+            open_round = self.round
+            outcome = await find_outcome(self.history, open_round.parent, site, declaration)
+            if outcome:
+                return UpdateStatus(state=UpdateState.COMMITTED, outcome=outcome)
+            if self.round is open_round:
+                break
+        if record := self.refusals.get((site, declaration.update_id)):
+            return UpdateStatus(state=UpdateState.REFUSED, refusal=record.refusal)
+        accepted = open_round.updates.get(site)
+        if accepted and accepted.update_id == declaration.update_id:
+            return UpdateStatus(state=UpdateState.ACCEPTED)
+        return None
+
+    def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
+        base_digest = self.history.get_digest(declaration.base.number)
+        return self.round.check_declaration(self.state, site, declaration, base_digest)
+
+    @serialized
+    async def refuse_declaration(
+        self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
+    ) -> None:
+        """Make the declaration's refusal final, unless it has a state or no longer has a fault."""
+        if await self.look_up_update(site.name, declaration) is None and (
+            refusal := select_refusal([fault, self.check_declaration(site, declaration)])
+        ):
+            records = self._build_refusals({(site.name, declaration.update_id): refusal})
+            await self._leadership.write(Transaction(puts=_encode_refusals(records)))
+            self._note_refusals(records)
+
+    @serialized
+    async def record_batch(
+        self,
+        batch: BatchRecord,
+        refusals: Mapping[tuple[str, str], Refusal],
+        is_still_valid: Callable[[], bool],
+    ) -> bool:
+        """Append `batch` to the round. Returns False if `is_still_valid` abandons it."""
+        if not is_still_valid():
+            return False
+        records = self._build_refusals(refusals)
+        key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
+        await self._leadership.write(
+            Transaction(puts={key: batch.encode()} | _encode_refusals(records))
+        )
+        self.round.append_batch(batch)
+        self._note_refusals(records)
+        return True
+
+    @serialized
+    async def void_round(self, refusals_by_site: Mapping[str, Refusal]) -> None:
+        """Drop every batch. The given accepted sites are refused, and the others must resend."""
+        updates = self.round.updates
+        records = self._build_refusals(
+            {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
+        )
+        voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
+        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)))
+        await self._leadership.write(
+            Transaction(
+                puts={keys.STATE_KEY: state.encode()} | _encode_refusals(records),
+                deleted_prefixes=[keys.BATCH_PREFIX],
+            )
+        )
+        self.state = state
+        self.round = OpenRound(self.round.layout, self.round.parent)
+        self._note_refusals(records)
+
+    @serialized
+    async def commit_version(self, record: VersionRecord, votes: Mapping[str, str]) -> bool:
+        """Publish `record` and open the next round, unless a voter has restarted since its vote."""
+        state = self.state.advance(record.id, record.manifest, time.time())
+        # The base of an update that was refused this long ago is stale under any configuration.
+        expired_refusals = [
+            refusal
+            for refusal in self.refusals.values()
+            if state.latest.number - refusal.round_number > MAX_STALENESS_LIMIT
+        ][:MAX_PRUNED_REFUSALS_PER_COMMIT]
+        transaction = Transaction(
+            expected=encode_votes(votes),
+            puts={keys.STATE_KEY: state.encode()},
+            deletes=[refusal.key for refusal in expired_refusals],
+            deleted_prefixes=[keys.BATCH_PREFIX],
+        )
+        if not await self._leadership.write(transaction):
+            return False
+        self.history.append(record)
+        self.state = state
+        self.round = OpenRound(self.round.layout, record)
+        self.round_refusal_counts.clear()
+        for refusal in expired_refusals:
+            del self.refusals[refusal.site, refusal.update_id]
+        return True
+
+    @serialized
+    async def save_placement(self, placement: Placement) -> None:
+        await self._leadership.write(Transaction(puts={keys.PLACEMENT_KEY: placement.encode()}))
+        self.placement = placement
+
+    @serialized
+    async def save_sites(self, sites: Sequence[SiteRecord], check: Callable[[], None]) -> None:
+        """Add or replace `sites`, unless `check` raises."""
+        check()
+        puts = {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
+        await self._leadership.write(Transaction(puts=puts))
+        self._note_sites(sites)
+
+    def _note_sites(self, sites: Sequence[SiteRecord]) -> None:
+        get_permitted_blocks = self.round.layout.get_permitted_blocks
+        for site in sites:
+            if old_site := self.sites.get(site.name):
+                self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
+            self.site_counts.update(get_permitted_blocks(site.modalities))
+            self.sites[site.name] = site
+
+    def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
+        number = self.round.number
+        return [
+            RefusalRecord(site=site, update_id=update_id, round_number=number, refusal=refusal)
+            for (site, update_id), refusal in refusals.items()
+        ]
+
+    def _note_refusals(self, records: Sequence[RefusalRecord]) -> None:
+        for record in records:
+            self.refusals[record.site, record.update_id] = record
+            self.round_refusal_counts[record.site] += record.round_number == self.round.number
+
+
+def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:
+    """Return the comparisons that hold while no voter has restarted."""
+    return {keys.INCARNATION_PREFIX + name: value.encode() for name, value in votes.items()}
+
+
+def _encode_refusals(records: Sequence[RefusalRecord]) -> dict[str, bytes]:
+    return {record.key: record.encode() for record in records}

@@ -1,0 +1,192 @@
+"""The open round, and every decision about it, as pure functions of recorded state."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+
+from blockfed.aggregation.norm_guard import MIN_NORM_COUNT, compute_norm_limit
+from blockfed.aggregation.weights import average_metrics, compute_weight_factor
+from blockfed.coordinator.state import BatchRecord, ClusterState
+from blockfed.model.config import Settings
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
+from blockfed.model.record import Digest
+from blockfed.model.schema import format_names
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.operators import SiteRecord
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
+from blockfed.protocol.workers import Heads
+
+Norms = Mapping[str, float]  # by block
+
+
+class OpenRound:
+    """The round that builds on `parent`. Its content is exactly its recorded batches."""
+
+    def __init__(self, layout: Layout, parent: VersionRecord) -> None:
+        self.layout = layout
+        self.parent = parent
+        self.number = parent.manifest.number + 1
+        self.batch_count = 0
+        self.updates: dict[str, AcceptedUpdate] = {}  # by site
+        self.heads: Heads = {}
+        self.contributor_counts: Counter[str] = Counter()
+        self._norms = defaultdict(
+            dict, {block: dict(norms) for block, norms in parent.ledger.latest_norms.items()}
+        )
+
+    def append_batch(self, batch: BatchRecord) -> None:
+        self.batch_count += 1
+        for update in batch.updates:
+            self.updates[update.site] = update
+            self.contributor_counts.update(update.example_counts.keys())
+            self.heads = self.heads | dict.fromkeys(update.example_counts, batch.batch_id)
+        accepted_norms = {update.site: update.norms for update in batch.updates}
+        for site, norms in (batch.refused_norms | accepted_norms).items():
+            for block, norm in norms.items():
+                self._norms[block][site] = norm
+
+    def check_declaration(
+        self,
+        state: ClusterState,
+        site: SiteRecord,
+        declaration: Declaration,
+        base_digest: Digest | None,
+    ) -> Refusal | None:
+        """Return the first fault, in order of precedence, that needs no tensor to be found."""
+        return self._check_base(state, site, declaration, base_digest) or self._check_blocks(
+            site, declaration.example_counts
+        )
+
+    def weigh_update(
+        self, site: SiteRecord, declaration: Declaration, norms: Norms
+    ) -> AcceptedUpdate:
+        staleness = self.number - 1 - declaration.base.number
+        return AcceptedUpdate(
+            site=site.name,
+            update_id=declaration.update_id,
+            base_version=declaration.base.number,
+            example_counts=declaration.example_counts,
+            weight_factor=compute_weight_factor(site.weight_multiplier, staleness),
+            norms=dict(norms),
+            metrics=declaration.metrics,
+        )
+
+    def find_outliers(self, new_norms: Mapping[str, Norms], max_ratio: float) -> dict[str, Refusal]:
+        """Return the sites of `new_norms` that the guard refuses. All of them join the median."""
+        norms_by_block: dict[str, dict[str, float]] = defaultdict(dict)
+        for site, norms in new_norms.items():
+            for block, norm in norms.items():
+                norms_by_block[block][site] = norm
+        refusals = {}
+        for block, norms_by_site in norms_by_block.items():
+            limit = compute_norm_limit((self._norms[block] | norms_by_site).values(), max_ratio)
+            for site, norm in norms_by_site.items():
+                if norm > limit:
+                    detail = (
+                        f"the delta of block {block!r} has norm {norm:.4g}, above "
+                        f"max_norm_ratio={max_ratio:g} times the sites' median"
+                    )
+                    refusals[site] = build_refusal(RefusalReason.NORM_OUTLIER, detail)
+        return refusals
+
+    def find_early_outliers(self, max_ratio: float) -> dict[str, Refusal]:
+        """Return the accepted sites that passed the guard only by arriving before its median."""
+        old_norms = self.parent.ledger.latest_norms
+        new_blocks = {name for name in self.heads if len(old_norms.get(name, ())) < MIN_NORM_COUNT}
+        early_norms: dict[str, dict[str, float]] = defaultdict(dict)
+        for block in sorted(new_blocks):
+            sites = (site for site, update in self.updates.items() if block in update.norms)
+            for site, _ in zip(sites, range(MIN_NORM_COUNT - 1), strict=False):
+                early_norms[site][block] = self.updates[site].norms[block]
+        return self.find_outliers(early_norms, max_ratio)
+
+    def compute_total_weights(self, settings: Settings) -> dict[str, float]:
+        """Return the denominator of each block that has at least K contributors."""
+        weights: dict[str, list[float]] = defaultdict(list)
+        for update in self.updates.values():
+            for block, weight in update.weights.items():
+                weights[block].append(weight)
+        return {
+            block: math.fsum(block_weights)
+            for block, block_weights in weights.items()
+            if len(block_weights) >= settings.get_min_contributors(self.layout.blocks[block].config)
+        }
+
+    def build_ledger(self, step_norms: Norms, non_finite_blocks: Iterable[str]) -> Ledger:
+        """Return the round's ledger. Exactly the blocks in `step_norms` advance."""
+        updates = tuple(self.updates.values())
+        hold_reasons = dict.fromkeys(non_finite_blocks, HoldReason.NON_FINITE_RESULT)
+        health = {}
+        for block in self.layout.blocks:
+            count = self.contributor_counts[block]
+            if block in step_norms:
+                health[block] = BlockHealth(contributor_count=count, step_norm=step_norms[block])
+            else:
+                previous = self.parent.ledger.blocks.get(block, BlockHealth())
+                health[block] = BlockHealth(
+                    contributor_count=count,
+                    hold_reason=hold_reasons.get(block, HoldReason.TOO_FEW_CONTRIBUTORS),
+                    consecutive_holds=previous.consecutive_holds + 1,
+                )
+        return Ledger(
+            updates=updates,
+            blocks=health,
+            metrics=average_metrics(
+                (update.metrics, max(update.example_counts.values())) for update in updates
+            ),
+            last_counted_bases=self.parent.ledger.last_counted_bases
+            | {update.site: update.base_version for update in updates},
+            latest_norms=self._norms,
+        )
+
+    def _check_base(
+        self,
+        state: ClusterState,
+        site: SiteRecord,
+        declaration: Declaration,
+        base_digest: Digest | None,
+    ) -> Refusal | None:
+        base, latest = declaration.base.number, self.number - 1
+        max_staleness = state.settings.rounds.max_staleness
+        last_counted_base = self.parent.ledger.last_counted_bases.get(site.name, -1)
+        if base > latest or declaration.base.digest != base_digest:
+            reason = RefusalReason.UNKNOWN_BASE_VERSION
+            detail = f"no version {base} with digest {declaration.base.digest} was committed"
+        elif base < state.min_base_version:
+            reason = RefusalReason.BASE_ROLLED_BACK
+            detail = f"base version {base} precedes the rollback at {state.min_base_version}"
+        elif latest - base > max_staleness:
+            reason = RefusalReason.STALE_BASE_VERSION
+            detail = f"base version {base} is {latest - base} rounds old, and {max_staleness=}"
+        elif base <= last_counted_base:
+            reason = RefusalReason.DUPLICATE_UPDATE
+            detail = f"this site was already counted with base version {last_counted_base}"
+        else:
+            return None
+        return build_refusal(reason, f"{detail}; train on a newer version")
+
+    def _check_blocks(self, site: SiteRecord, example_counts: Mapping[str, int]) -> Refusal | None:
+        known_names = {block.name for block in self.layout.schema.blocks}
+        if unknown_names := example_counts.keys() - known_names:
+            detail = f"the model has no block {format_names(unknown_names)}"
+            return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        for name in example_counts:
+            block = self.layout.blocks.get(name)
+            if block is None:
+                detail = f"block {name!r} is private and is never uploaded"
+                return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+            if not block.is_permitted(site.modalities):
+                detail = (
+                    f"block {name!r} needs the modalities {list(block.config.modalities)}, and "
+                    f"site {site.name!r} is enrolled with {list(site.modalities)}"
+                )
+                return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        if not example_counts:
+            return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, "no block is declared")
+        for name, count in example_counts.items():
+            if not 1 <= count <= MAX_EXAMPLE_COUNT:
+                detail = f"block {name!r} has example count {count}, outside 1..{MAX_EXAMPLE_COUNT}"
+                return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+        return None

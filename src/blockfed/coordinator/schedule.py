@@ -1,0 +1,50 @@
+"""Decides when the open round closes. Pure, with monotonic time as an input."""
+
+from collections.abc import Container, Iterable
+
+MIN_EXTENSION_SECONDS = 10
+MAX_EXTENSION_SECONDS = 120
+
+
+class Schedule:
+    """One round's deadline, and its bounded extension for sites that a server fault set back."""
+
+    def __init__(self, now: float, seconds_to_deadline: float, duration_seconds: float) -> None:
+        # The clamp bounds the effect of an earlier leader's wrong clock.
+        self.deadline = now + min(seconds_to_deadline, duration_seconds)
+        self.is_close_requested = False
+        self._extension_seconds = min(
+            max(duration_seconds / 5, MIN_EXTENSION_SECONDS), MAX_EXTENSION_SECONDS
+        )
+        self._awaited_until: dict[str, float] = {}  # by site
+        self._due_at: float | None = None
+        self._cutoff: float | None = None
+
+    def await_sites(self, sites: Iterable[str], now: float, seconds: float | None = None) -> None:
+        """Keep the round open until `sites` are accepted again, for `seconds` at most."""
+        for site in sites:
+            until = now + (seconds or self._extension_seconds)
+            self._awaited_until[site] = max(until, self._awaited_until.get(site, until))
+            self._cutoff = None
+
+    def get_cutoff(
+        self, now: float, accepted_sites: Container[str], *, is_paused: bool, is_complete: bool
+    ) -> float | None:
+        """Return the time by which an upload must be complete, or None while the round is open."""
+        is_due = self.is_close_requested or (
+            not is_paused and (is_complete or now >= self.deadline)
+        )
+        if not is_due:
+            self._due_at = self._cutoff = None
+        elif self._cutoff is None:
+            self._due_at = now if self._due_at is None else self._due_at
+            is_extended = now < self._due_at + self._extension_seconds and any(
+                now < until and site not in accepted_sites
+                for site, until in self._awaited_until.items()
+            )
+            self._cutoff = None if is_extended else now
+        return self._cutoff
+
+    def reopen(self) -> None:
+        """Let the uploads that completed during a failed commit join the next attempt."""
+        self._cutoff = None

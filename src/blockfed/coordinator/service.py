@@ -1,0 +1,150 @@
+"""The coordinator of one replica: it campaigns, leads for a term, and campaigns again."""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn
+
+from blockfed.concurrency import Signal, run_until_first
+from blockfed.coordinator import operator_api, site_api, status
+from blockfed.coordinator.driver import Driver
+from blockfed.coordinator.history import VersionHistory
+from blockfed.coordinator.recorder import Recorder, encode_votes
+from blockfed.coordinator.state import STATE_KEY, ClusterState
+from blockfed.coordinator.term import Term
+from blockfed.coordinator.votes import collect_votes
+from blockfed.deployment.federation import Federation
+from blockfed.metadata.leadership import Election, Leadership, LeadershipLostError
+from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.protocol import operators, sites, workers
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import VoteRequest
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
+from blockfed.protocol.sites import Stamp
+from blockfed.security.grants import generate_grant_key
+from blockfed.transport.leader import Backoff
+
+TERM_START_TIMEOUT_SECONDS = 1
+BOOTSTRAP_ATTEMPT_COUNT = 10
+
+logger = logging.getLogger(__name__)
+
+
+class Coordinator:
+    def __init__(
+        self,
+        name: str,
+        federation: Federation,
+        replicas: Sequence[Address],
+        network: Network,
+        store: MetadataStore,
+        history: VersionHistory,
+    ) -> None:
+        self.term: Term | None = None
+        self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
+        self._name = name
+        self._federation = federation
+        self._replicas = replicas
+        self._network = network
+        self._store = store
+        self._history = history
+        self._term_started = Signal()
+
+    def add_routes(self, router: Router) -> None:
+        self.add_route(router, sites.GET_PROFILE, site_api.get_profile)
+        self.add_route(router, sites.GET_VERSION, site_api.get_version)
+        self.add_route(router, sites.SUBMIT_UPDATE, site_api.submit_update)
+        self.add_route(router, workers.REGISTER_WORKER, _register_worker)
+        self.add_route(router, operators.GET_STATUS, status.get_status)
+        self.add_route(router, operators.GET_LATEST, operator_api.get_latest)
+        self.add_route(router, operators.GET_RECORD, operator_api.get_record)
+        self.add_route(router, operators.CLOSE_ROUND, operator_api.close_round)
+        self.add_route(router, operators.ROLL_BACK, operator_api.roll_back)
+        self.add_route(router, operators.ADD_SITES, operator_api.add_sites)
+
+    def add_route(
+        self,
+        router: Router,
+        endpoint: Call[Request, Reply],
+        handler: Callable[[Term, Peer, Request], Awaitable[Reply]],
+    ) -> None:
+        """Serve `endpoint` while this replica leads, and name the leader while it does not."""
+
+        async def handle(peer: Peer, request: Request) -> Reply:
+            try:
+                return await handler(await self._get_term(), peer, request)
+            except LeadershipLostError as error:
+                raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
+
+        router.add_call(endpoint, handle)
+
+    async def run(self) -> NoReturn:
+        has_led = False
+        while True:
+            leadership = await self.election.campaign(prefer_others=has_led)
+            has_led = True
+            try:
+                await run_until_first(leadership.keep_alive(), self._lead(leadership))
+            except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
+                logger.warning("epoch %d ended: %s", leadership.epoch, error)
+            finally:
+                self.election.leader = None
+                if term := self.term:
+                    self.term = None
+                    term.version_signal.notify()
+                    term.publish_changes(list(term.site_signals))
+
+    async def _lead(self, leadership: Leadership) -> NoReturn:
+        value = await self._store.get(STATE_KEY)
+        state = ClusterState.decode(value) if value else await self._bootstrap(leadership)
+        layout = self._federation.layout
+        recorder = await Recorder.load(self._store, leadership, self._history, layout, state)
+        # If another leader had written between those reads, this write would fail.
+        await leadership.write(Transaction())
+        self.term = Term(self._federation, self._replicas, self._network, leadership, recorder)
+        self._term_started.notify()
+        await Driver(self.term).run()
+
+    async def _bootstrap(self, leadership: Leadership) -> ClusterState:
+        """Commit the initial version, which one replica holds, through the usual vote."""
+        backoff, settings = Backoff(), self._federation.initial_settings
+        for sequence in range(-BOOTSTRAP_ATTEMPT_COUNT, 0):
+            try:
+                record = await self._history.read_record(self._federation.initial_version)
+                stamp = Stamp(leadership.epoch, sequence)
+                request = VoteRequest(stamp=stamp, record=record, routing=None)
+                votes = await collect_votes(self._network, self._replicas, request)
+            except RequestError as error:
+                logger.info("the initial version is not stored yet: %s", error)
+            else:
+                state = ClusterState(
+                    latest=record.id,
+                    deadline=time.time() + settings.rounds.duration_seconds,
+                    settings=settings,
+                    grant_key=generate_grant_key(),
+                    oldest_recent_version=record.manifest.number,
+                )
+                transaction = Transaction(encode_votes(votes), {STATE_KEY: state.encode()})
+                if await leadership.write(transaction):
+                    return state
+            await backoff.sleep()
+        raise LeadershipLostError("no majority stored the initial version")
+
+    async def _get_term(self) -> Term:
+        if self.election.leader == self._name:
+            await self._term_started.wait_until(lambda: bool(self.term), TERM_START_TIMEOUT_SECONDS)
+        if self.term:
+            return self.term
+        leader = self.election.leader
+        if leader is None:
+            raise RequestError(ErrorCode.NO_QUORUM, f"{self._name} cannot reach a majority")
+        if leader == self._name:
+            raise RequestError(ErrorCode.UNAVAILABLE, f"{self._name} has not started to lead yet")
+        raise RequestError(ErrorCode.NOT_LEADER, f"the leader is {leader}", node=leader)
+
+
+async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:
+    if worker.address.node != peer.name:
+        raise RequestError(ErrorCode.FORBIDDEN, f"{peer.name} cannot register {worker.address}")
+    term.pool.register([worker])
+    return Empty()

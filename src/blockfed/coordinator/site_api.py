@@ -1,0 +1,136 @@
+"""The coordinator's handlers for sites."""
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.coordinator.admission import ABSENT_SITE_SECONDS
+from blockfed.coordinator.term import Term
+from blockfed.coordinator.uploads import PendingUpload
+from blockfed.model.manifest import VersionId
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.operators import SiteRecord
+from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.protocol.sites import (
+    POLL_SECONDS,
+    SiteProfile,
+    SubmitRequest,
+    UpdateState,
+    UpdateStatus,
+    UploadPlan,
+    VersionOffer,
+    VersionRequest,
+)
+
+MAX_REFUSALS_PER_ROUND = 256  # for each site, because each one is stored
+
+
+async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
+    modalities = (await _get_site(term, peer)).modalities if peer.role is Role.SITE else ()
+    return SiteProfile(encoded_schema=term.federation.encoded_schema, modalities=modalities)
+
+
+async def get_version(term: Term, peer: Peer, request: VersionRequest) -> VersionOffer:
+    recorder, after = term.recorder, request.after
+    if peer.role is Role.SITE:
+        await _get_site(term, peer)
+    await term.confirm_leadership()
+    _check_ancestor(term, request.highest_seen)
+    # A commit during the wait is itself a write that confirms the leadership.
+    if after is not None:
+        await term.version_signal.wait_until(
+            lambda: recorder.state.latest.number > after or term.leadership.is_lost, POLL_SECONDS
+        )
+        if recorder.state.latest.number <= after:
+            return VersionOffer()
+    record = recorder.round.parent
+    if request.number is not None:
+        record = await read_retained_version(term, request.number)
+    routing = term.assignment.placement.routing if term.assignment else None
+    return VersionOffer(manifest_json=record.manifest_json, routing=routing)
+
+
+async def read_retained_version(term: Term, number: int) -> VersionRecord:
+    state = term.recorder.state
+    if number not in state.retained_versions:
+        problem = "does not exist" if number > state.latest.number else "is no longer retained"
+        detail = f"version {number} {problem}; the latest is {state.latest.number}"
+        raise RequestError(ErrorCode.NOT_FOUND, detail)
+    return await term.recorder.history.read_version(number)
+
+
+async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> UpdateStatus:
+    """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
+    site = await _get_site(term, peer)
+    if request.unreachable_workers:
+        term.pool.report_unreachable(site.name, request.unreachable_workers)
+    deadline = get_monotonic_time() + POLL_SECONDS
+    while True:
+        status = await _advance_update(term, site, request)
+        remaining_seconds = deadline - get_monotonic_time()
+        if status.state not in request.wait_while or remaining_seconds <= 0:
+            return status
+        if term.leadership.is_lost:
+            raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
+        request = request.replace(completion=None)
+        await term.site_signals[site.name].wait(remaining_seconds)
+        site = await _get_site(term, peer)
+
+
+async def _advance_update(term: Term, site: SiteRecord, request: SubmitRequest) -> UpdateStatus:
+    recorder, declaration = term.recorder, request.declaration
+    while (status := await recorder.look_up_update(site.name, declaration)) is None:
+        if recorder.round_refusal_counts[site.name] >= MAX_REFUSALS_PER_ROUND:
+            detail = f"site {site.name!r} had {MAX_REFUSALS_PER_ROUND} refusals in this round"
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+        if not (request.fault or recorder.check_declaration(site, declaration)):
+            return _advance_upload(term, site.name, request)
+        await recorder.refuse_declaration(site, declaration, request.fault)
+    upload = term.uploads.by_site.get(site.name)
+    if upload and upload.declaration.update_id == declaration.update_id:
+        term.uploads.remove(upload)
+    return status
+
+
+def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStatus:
+    now, upload = get_monotonic_time(), term.uploads.by_site.get(site)
+    if upload is None or upload.declaration != request.declaration:
+        # A site's second update waits until its first is final, or abandoned by its process.
+        is_other_active = upload and (
+            upload.completion or now - upload.active_at < ABSENT_SITE_SECONDS
+        )
+        if is_other_active or site in term.recorder.round.updates:
+            return UpdateStatus(state=UpdateState.WAITING)
+        upload = PendingUpload(site, request.declaration, active_at=now)
+        term.uploads.add(upload)
+        term.admission_signal.notify()
+    upload.active_at = now
+    upload.bytes_per_second = request.upload_bytes_per_second
+
+    if upload.grant is None or term.assignment is None:
+        return UpdateStatus(state=UpdateState.WAITING)
+    completion = request.completion
+    if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
+        upload.completion, upload.completed_at = completion, now
+        term.driver_signal.notify()
+    if upload.completion:
+        return UpdateStatus(state=UpdateState.COMPLETE)
+    routing = term.assignment.placement.routing
+    plan = UploadPlan(grant=upload.grant, routing=routing, is_resumed=upload.is_resumed)
+    upload.is_resumed = True
+    return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
+
+
+async def _get_site(term: Term, peer: Peer) -> SiteRecord:
+    site = term.recorder.sites.get(peer.name)
+    if site and site.credential_id == peer.credential_id:
+        return site
+    await term.confirm_leadership()  # a deposed leader does not know the newest sites
+    raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is not enrolled")
+
+
+def _check_ancestor(term: Term, seen: VersionId | None) -> None:
+    if seen and term.recorder.history.get_digest(seen.number) != seen.digest:
+        detail = (
+            f"this site saw a version {seen.number} that is not in the cluster's history, "
+            f"whose latest version is {term.recorder.state.latest.number}"
+        )
+        raise RequestError(ErrorCode.FORKED_HISTORY, detail)

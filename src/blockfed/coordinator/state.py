@@ -1,0 +1,76 @@
+"""The keys and values in etcd."""
+
+from typing import Literal, Self
+
+from blockfed.model.config import Settings
+from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.manifest import Manifest, VersionId
+from blockfed.model.record import Record
+from blockfed.protocol.sites import Refusal, Stamp
+
+STATE_KEY = "state"  # ClusterState
+PLACEMENT_KEY = "placement"  # Placement
+BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
+SITE_PREFIX = "sites/"  # + name: SiteRecord
+REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
+INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
+
+SECONDS_PER_DAY = 86_400
+
+
+class BatchRecord(Record):
+    batch_id: Stamp
+    updates: tuple[AcceptedUpdate, ...]
+    refused_norms: dict[str, dict[str, float]] = {}  # by site, then by block
+
+
+class RefusalRecord(Record):
+    site: str
+    update_id: str
+    round_number: int
+    refusal: Refusal
+
+    @property
+    def key(self) -> str:
+        return f"{REFUSAL_PREFIX}{self.site}/{self.update_id}"
+
+
+class ClusterState(Record):
+    format_version: Literal[1] = 1
+    latest: VersionId
+    deadline: float  # of the open round, in Unix time
+    settings: Settings
+    grant_key: str
+    is_paused: bool = False
+    min_base_version: int = 0  # the last rollback's version
+    voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
+    revoked_credentials: tuple[str, ...] = ()
+    # Retention is a function of this record, so every replica keeps the same versions.
+    oldest_recent_version: int = 0
+    daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
+    pinned_versions: tuple[int, ...] = ()
+
+    @property
+    def retained_versions(self) -> list[int]:
+        recent_versions = range(self.oldest_recent_version, self.latest.number + 1)
+        return sorted({*recent_versions, *self.daily_versions.values(), *self.pinned_versions})
+
+    def advance(self, version: VersionId, manifest: Manifest, now: float) -> Self:
+        """Return the state after `version` commits at the Unix time `now`."""
+        rounds, retention = self.settings.rounds, self.settings.retention
+        # A round that reached its deadline keeps the schedule; an early close restarts it.
+        overdue_seconds = max(0, now - self.deadline) % rounds.duration_seconds
+        recent_count = retention.recent_versions or rounds.max_staleness + 1
+        daily_versions = {int(now // SECONDS_PER_DAY): version.number} | self.daily_versions
+        kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
+        is_rollback = manifest.rollback_of is not None
+        return self.replace(
+            latest=version,
+            deadline=now - overdue_seconds + rounds.duration_seconds,
+            min_base_version=version.number if is_rollback else self.min_base_version,
+            voided_sites=(),
+            oldest_recent_version=max(
+                self.oldest_recent_version, version.number - recent_count + 1
+            ),
+            daily_versions={day: daily_versions[day] for day in kept_days},
+        )

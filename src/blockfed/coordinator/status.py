@@ -1,0 +1,103 @@
+"""The snapshot of the cluster that operators see."""
+
+import asyncio
+from collections import Counter
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.coordinator.term import Term
+from blockfed.model.ledger import BlockHealth, HoldReason
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
+from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
+from blockfed.protocol.rpc import Address, Empty, Peer
+from blockfed.protocol.sites import UpdateState
+
+REPLICA_STATUS_TIMEOUT_SECONDS = 1
+ALERT_HOLD_COUNT = 3
+
+
+async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
+    await term.confirm_leadership()
+    statuses = await asyncio.gather(*(_get_replica_status(term, a) for a in term.replicas))
+    replicas = {a.node: status for a, status in zip(term.replicas, statuses, strict=True)}
+    recorder, state = term.recorder, term.recorder.state
+    update_counts = Counter(upload.state.value for upload in term.uploads.by_site.values())
+    update_counts[UpdateState.ACCEPTED] = len(recorder.round.updates)
+    update_counts[UpdateState.REFUSED] = recorder.round_refusal_counts.total()
+    blocks = _describe_blocks(term)
+    return ClusterStatus(
+        federation=term.federation.name,
+        leader=term.leadership.replica,
+        latest=state.latest,
+        retained_versions=tuple(state.retained_versions),
+        seconds_to_deadline=term.schedule.deadline - get_monotonic_time(),
+        is_paused=state.is_paused,
+        settings=state.settings,
+        site_count=len(recorder.sites),
+        update_counts=update_counts,
+        blocks=blocks,
+        workers=_describe_workers(term),
+        replicas=replicas,
+        alerts=tuple(_list_alerts(term, blocks, replicas)),
+    )
+
+
+async def _get_replica_status(term: Term, address: Address) -> ReplicaStatus | None:
+    try:
+        return await term.network.call(
+            address, GET_REPLICA_STATUS, Empty(), REPLICA_STATUS_TIMEOUT_SECONDS
+        )
+    except RequestError:
+        return None
+
+
+def _describe_blocks(term: Term) -> dict[str, BlockStatus]:
+    open_round, settings = term.recorder.round, term.recorder.state.settings
+    return {
+        name: BlockStatus(
+            revision=open_round.parent.manifest.blocks[name].revision,
+            min_contributors=settings.get_min_contributors(block.config),
+            contributor_count=open_round.contributor_counts[name],
+            last_round=open_round.parent.ledger.blocks.get(name, BlockHealth()),
+        )
+        for name, block in term.layout.blocks.items()
+    }
+
+
+def _describe_workers(term: Term) -> tuple[WorkerStatus, ...]:
+    chunk_counts = {}
+    if term.assignment:
+        placement = term.assignment.placement
+        for worker, shard in zip(placement.workers, placement.shards, strict=True):
+            chunk_counts[worker.worker_id] = len(shard)
+    return tuple(
+        WorkerStatus(
+            address=member.info.address,
+            machine=member.info.machine,
+            is_assigned=worker_id in chunk_counts,
+            chunk_count=chunk_counts.get(worker_id, 0),
+            staged_memory_bytes=member.report.staged_memory_bytes,
+            staged_disk_bytes=member.report.staged_disk_bytes,
+        )
+        for worker_id, member in term.pool.members.items()
+        if member.report
+    )
+
+
+def _list_alerts(
+    term: Term, blocks: dict[str, BlockStatus], replicas: dict[str, ReplicaStatus | None]
+) -> list[str]:
+    alerts = [] if term.assignment else ["no worker is available"]
+    if term.last_error:
+        alerts.append(f"a step of the open round failed and was retried: {term.last_error}")
+    for name, replica in replicas.items():
+        alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
+    for name, block in blocks.items():
+        health = block.last_round
+        is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT
+        if is_non_finite or health.consecutive_holds >= ALERT_HOLD_COUNT:
+            alerts.append(
+                f"block {name} was held in the last {health.consecutive_holds} rounds: "
+                f"{health.hold_reason}"
+            )
+    return alerts

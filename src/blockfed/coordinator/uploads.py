@@ -1,0 +1,106 @@
+"""The updates between declaration and acceptance. Soft state, with time as an input."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from blockfed.model.config import MAX_BLOCK_COUNT, ClusterConfig
+from blockfed.protocol.sites import Completion, Declaration, Grant, Stamp, UpdateState
+
+# One batch is one etcd transaction, which holds at most 128 operations and 1.5 MiB.
+MAX_BATCH_UPDATES = 100
+MAX_BATCH_BLOCKS = MAX_BLOCK_COUNT
+
+
+@dataclass(eq=False)
+class PendingUpload:
+    site: str
+    declaration: Declaration
+    active_at: float  # the last request or staged chunk
+    bytes_per_second: float | None = None
+    # Set by admission.
+    grant: Grant | None = None
+    granted_at: float = 0
+    progressed_at: float = 0  # the last staged chunk
+    is_slow: bool = False
+    is_resumed: bool = False
+    # Set when the site reports completion, and cleared if a worker lacks chunks.
+    completion: Completion | None = None
+    completed_at: float = 0
+
+    @property
+    def state(self) -> UpdateState:
+        if self.grant is None:
+            return UpdateState.WAITING
+        return UpdateState.COMPLETE if self.completion else UpdateState.UPLOADING
+
+    def set_grant(self, grant: Grant, now: float, *, is_resumed: bool) -> None:
+        self.grant, self.is_resumed = grant, is_resumed
+        self.granted_at = self.progressed_at = now
+
+
+class UploadTable:
+    """At most one pending upload for each site."""
+
+    def __init__(self) -> None:
+        self.by_site: dict[str, PendingUpload] = {}
+        self.by_upload_id: dict[Stamp, PendingUpload] = {}
+
+    def add(self, upload: PendingUpload) -> None:
+        """Insert `upload` in place of the site's other one, or index its new grant."""
+        if (other := self.by_site.get(upload.site)) and other is not upload:
+            self.remove(other)
+        self.by_site[upload.site] = upload
+        if upload.grant:
+            self.by_upload_id[upload.grant.upload_id] = upload
+
+    def remove(self, upload: PendingUpload) -> None:
+        if self.by_site.get(upload.site) is upload:
+            del self.by_site[upload.site]
+            if upload.grant:
+                del self.by_upload_id[upload.grant.upload_id]
+
+    def adopt_grant(self, grant: Grant, now: float) -> None:
+        """Continue an upload that an earlier leader admitted, unless the site has a newer one."""
+        upload = self.by_site.get(grant.site)
+        if upload and upload.grant:
+            if upload.grant.upload_id >= grant.upload_id:
+                return
+            upload = None
+        if upload is None:
+            upload = PendingUpload(grant.site, grant.declaration, active_at=now)
+        if upload.declaration == grant.declaration:
+            upload.set_grant(grant, now, is_resumed=True)
+            self.add(upload)
+
+    def record_progress(self, upload_ids: Iterable[Stamp], now: float) -> None:
+        for upload_id in upload_ids:
+            if upload := self.by_upload_id.get(upload_id):
+                upload.active_at = upload.progressed_at = now
+
+    def list_complete(self) -> list[PendingUpload]:
+        uploads = (upload for upload in self.by_upload_id.values() if upload.completion)
+        return sorted(uploads, key=lambda upload: upload.completed_at)
+
+    def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
+        """Return whether to fold now. A larger batch costs less backup traffic per update."""
+        complete = self.list_complete()
+        if not complete:
+            return False
+        uploading_count = len(self.by_upload_id) - len(complete)
+        is_anyone_waiting = len(self.by_site) > len(self.by_upload_id)
+        return (
+            len(complete) >= config.batch_size
+            or uploading_count == 0
+            or (is_anyone_waiting and len(complete) >= uploading_count)
+            or now - complete[0].completed_at >= config.batch_delay_seconds
+        )
+
+
+def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
+    """Return the longest prefix of `uploads` that fits in one transaction."""
+    block_count = 0
+    for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):
+        block_count += len(upload.declaration.example_counts) + len(upload.declaration.metrics)
+        if count and block_count > MAX_BATCH_BLOCKS:
+            return uploads[:count]
+    return uploads[:MAX_BATCH_UPDATES]

@@ -1,0 +1,172 @@
+"""The leader's contact with the workers: membership, reconciliation and commands."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Address, Call, Network, Reply
+from blockfed.protocol.workers import RECONCILE, AnyCommand, Reconcile, WorkerInfo, WorkerReport
+
+RECONCILE_INTERVAL_SECONDS = 1
+RETRY_INTERVAL_SECONDS = 0.2
+MIN_SUSPENSION_SECONDS = 5
+MAX_SUSPENSION_SECONDS = 600
+MIN_REPORTING_SITES = 2
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Member:
+    info: WorkerInfo
+    report: WorkerReport | None = None  # None until its first reply
+    staged_at: float = 0  # the last time that it reported a staged chunk
+    link_failure_count: int = 0  # failed transfers to or from other workers
+    reporting_sites: set[str] = field(default_factory=set)  # those that cannot reach it
+    lost: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class WorkerPool:
+    """A worker is a member while it answers. A suspended member only lends its accumulators."""
+
+    def __init__(
+        self,
+        network: Network,
+        timeout: float,
+        build_reconcile: Callable[[WorkerInfo], Reconcile],
+        on_report: Callable[[WorkerReport], None],
+        on_change: Callable[[], None],
+    ) -> None:
+        self.members: dict[str, Member] = {}  # by worker ID
+        self._network = network
+        self._timeout = timeout
+        self._build_reconcile = build_reconcile
+        self._on_report = on_report
+        self._on_change = on_change
+        self._new_members: asyncio.Queue[Member] = asyncio.Queue()
+        self._generation = 0  # of the state that a reconcile carries
+        self._generation_changed = Signal()
+        self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
+
+    async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(self._monitor(await self._new_members.get()))
+
+    def register(self, workers: Iterable[WorkerInfo]) -> None:
+        for info in workers:
+            if info.worker_id not in self.members:
+                self.members[info.worker_id] = member = Member(info)
+                self._new_members.put_nowait(member)
+
+    def request_reconcile(self) -> None:
+        self._generation += 1
+        self._generation_changed.notify()
+
+    def list_responsive(self) -> list[Member]:
+        return [member for member in self.members.values() if member.report]
+
+    def list_eligible(self) -> list[WorkerInfo]:
+        """Return the workers that should own chunks. Suspended ones serve if no other can."""
+        now = get_monotonic_time()
+        workers = [m.info for m in self.members.values() if m.report and not m.report.is_draining]
+        healthy = [w for w in workers if self._suspensions.get(w.worker_id, (0, 0))[0] <= now]
+        return healthy or workers
+
+    async def send_command(
+        self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
+    ) -> Reply:
+        """Return the worker's reply. A failure suspends the worker that is to blame."""
+        member = self.members.get(command.worker_id)
+        if member is None:
+            raise RequestError(ErrorCode.UNREACHABLE, f"worker {command.worker_id} is lost")
+        call = self._network.call(member.info.address, endpoint, command, timeout)
+        try:
+            return await run_until_first(call, self._raise_when_lost(member))
+        except RequestError as error:
+            if error.code is ErrorCode.PEER_UNREACHABLE:
+                self._blame_link(member, self.members.get(error.node or ""), str(error))
+            elif error.code is not ErrorCode.MISSING_STATE:
+                self._suspend(member, str(error))
+            raise
+
+    def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
+        """Suspend a worker that several sites cannot reach and that no site uploads to."""
+        unreachable = set(addresses)
+        members = [m for m in self.members.values() if m.info.address in unreachable]
+        if len(members) >= len(self.list_eligible()):
+            return  # the fault is the site's
+        for member in members:
+            member.reporting_sites.add(site)
+            is_idle = get_monotonic_time() - member.staged_at > self._timeout
+            if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
+                self._suspend(member, f"unreachable for {len(member.reporting_sites)} sites")
+
+    async def _monitor(self, member: Member) -> None:
+        answered_at = get_monotonic_time()
+        while True:
+            generation = self._generation
+            command = self._build_reconcile(member.info)
+            try:
+                report = await self._network.call(
+                    member.info.address, RECONCILE, command, self._timeout
+                )
+            except RequestError as error:
+                is_gone = error.code in (ErrorCode.CONNECTION_REFUSED, ErrorCode.STALE_COMMAND)
+                if is_gone or get_monotonic_time() - answered_at >= self._timeout:
+                    self._remove(member, error)
+                    return
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                continue
+            answered_at = get_monotonic_time()
+            self._note_report(member, report)
+            if generation == self._generation:
+                await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
+
+    def _note_report(self, member: Member, report: WorkerReport) -> None:
+        previous, member.report = member.report, report
+        if report.active_upload_ids:
+            member.staged_at = get_monotonic_time()
+            member.reporting_sites.clear()
+        self._on_report(report)
+        if previous is None or previous.is_draining != report.is_draining:
+            self._on_change()
+
+    def _remove(self, member: Member, error: RequestError) -> None:
+        logger.warning("worker %s is lost: %s", member.info.address, error)
+        del self.members[member.info.worker_id]
+        member.lost.set()
+        self._on_change()
+
+    def _blame_link(self, caller: Member, callee: Member | None, cause: str) -> None:
+        """Suspend one end of a broken link: the one that has been part of more of them."""
+        if callee:
+            caller.link_failure_count += 1
+            callee.link_failure_count += 1
+            self._suspend(max(callee, caller, key=lambda end: end.link_failure_count), cause)
+
+    def _suspend(self, member: Member, cause: str) -> None:
+        now, worker_id = get_monotonic_time(), member.info.worker_id
+        self._suspensions = {
+            key: (end, duration)
+            for key, (end, duration) in self._suspensions.items()
+            if now < end + MAX_SUSPENSION_SECONDS
+        }
+        end, duration = self._suspensions.get(worker_id, (now, 0))
+        if now >= end:
+            duration = min(max(4 * duration, MIN_SUSPENSION_SECONDS), MAX_SUSPENSION_SECONDS)
+            logger.warning(
+                "worker %s is suspended for %g s: %s", member.info.address, duration, cause
+            )
+            self._suspensions[worker_id] = (now + duration, duration)
+            member.reporting_sites.clear()
+            self._on_change()
+
+    @staticmethod
+    async def _raise_when_lost(member: Member) -> NoReturn:
+        await member.lost.wait()
+        raise RequestError(ErrorCode.UNREACHABLE, f"worker {member.info.address} is lost")
