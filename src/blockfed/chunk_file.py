@@ -1,0 +1,31 @@
+"""A sparse file that holds each chunk at its offset in the layout."""
+
+import os
+import tempfile
+import weakref
+from pathlib import Path
+from typing import Self
+
+from blockfed.model.layout import Chunk
+
+
+class ChunkFile:
+    """Closed with its last reference, so a thread that is still using it is always safe."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        weakref.finalize(self, os.close, descriptor)
+
+    @classmethod
+    def create_anonymous(cls, directory: Path) -> Self:
+        """Return a file without a name, which not even a crash leaves behind."""
+        with tempfile.TemporaryFile(dir=directory) as file:
+            return cls(os.dup(file.fileno()))
+
+    def read(self, chunk: Chunk) -> memoryview:
+        return memoryview(os.pread(self.descriptor, chunk.size, chunk.offset))
+
+    def write(self, chunk: Chunk, payload: memoryview) -> None:
+        written = 0
+        while written < len(payload):
+            written += os.pwrite(self.descriptor, payload[written:], chunk.offset + written)

@@ -1,0 +1,104 @@
+"""Keeps the chunks of the retained and the candidate versions on this replica's disk."""
+
+import asyncio
+import logging
+from collections.abc import Collection, Mapping
+
+from blockfed.coordinator.state import ClusterState
+from blockfed.model.record import Digest
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Address
+from blockfed.replica.chunk_store import ChunkStore
+from blockfed.replica.history import History
+from blockfed.replica.record_store import RecordStore
+from blockfed.transport.download import ChunkDownloader
+
+MAX_PARALLEL_WRITES = 16  # concurrent syncs share one journal commit
+
+logger = logging.getLogger(__name__)
+
+
+class Archive:
+    def __init__(
+        self,
+        chunks: ChunkStore,
+        records: RecordStore,
+        history: History,
+        downloader: ChunkDownloader,
+    ) -> None:
+        self.stored_version: int | None = None  # the latest whose chunks are all on this disk
+        self._chunks = chunks
+        self._records = records
+        self._history = history
+        self._downloader = downloader
+        self._candidates: dict[int, VersionRecord] = {}  # pinned until their number commits
+        self._retained_digests: dict[int, frozenset[Digest]] = {}  # by version number
+        self._collection_lock = asyncio.Lock()
+
+    async def store_candidate(
+        self, record: VersionRecord, sources: Mapping[Digest, Address]
+    ) -> None:
+        """Pin `record`, in place of an abandoned candidate, and sync all of it to the disk."""
+        async with self._collection_lock:
+            self._candidates[record.manifest.number] = record
+        await self._copy_chunks(record.chunk_digests, sources)
+        await asyncio.to_thread(self._records.write_candidate, record)
+
+    async def synchronize(self, state: ClusterState, skipped_number: int | None) -> list[int]:
+        """Delete what `state` does not retain and copy what it does, newest first.
+
+        Returns the versions that are still incomplete. A vote is copying `skipped_number`.
+        """
+        await self._history.learn(state.latest)
+        self._retained_digests = {
+            number: self._retained_digests.get(number)
+            or (await self._history.read_version(number)).chunk_digests
+            for number in state.retained_versions
+        }
+        await self._collect_garbage(state.latest.number)
+        await self._history.save()
+        await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
+
+        present_digests = set(await asyncio.to_thread(self._chunks.list_digests))
+        incomplete_numbers = []
+        for number, digests in sorted(self._retained_digests.items(), reverse=True):
+            if number == skipped_number:
+                continue
+            try:
+                if not digests <= present_digests:
+                    await self._copy_chunks(digests, {})
+                self.stored_version = max(number, self.stored_version or 0)
+            except RequestError as error:
+                logger.warning("cannot copy version %d: %s", number, error)
+                incomplete_numbers.append(number)
+        return incomplete_numbers
+
+    async def _collect_garbage(self, latest_number: int) -> None:
+        async with self._collection_lock:
+            self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
+            kept_digests = frozenset[Digest]().union(
+                *self._retained_digests.values(),
+                *(candidate.chunk_digests for candidate in self._candidates.values()),
+            )
+            await asyncio.to_thread(self._chunks.remove_except, kept_digests)
+
+    async def _copy_chunks(
+        self, digests: Collection[Digest], sources: Mapping[Digest, Address]
+    ) -> None:
+        """Make every chunk of `digests` durable. Those without a source come from a peer."""
+        missing_digests = await asyncio.to_thread(self._chunks.list_missing, digests)
+        writes: set[asyncio.Task[None]] = set()
+
+        async def store(digest: Digest, payload: memoryview) -> None:
+            while len(writes) >= MAX_PARALLEL_WRITES:
+                finished, _ = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
+                writes.difference_update(finished)
+                await asyncio.gather(*finished)
+            writes.add(asyncio.create_task(asyncio.to_thread(self._chunks.write, digest, payload)))
+
+        try:
+            await self._downloader.download({d: sources.get(d) for d in missing_digests}, store)
+        finally:
+            await asyncio.gather(*writes)
+        await asyncio.to_thread(self._chunks.sync)

@@ -1,0 +1,51 @@
+"""Immutable chunks on disk, one file each, named by digest. Every method blocks."""
+
+import logging
+import os
+from collections.abc import Container, Iterable
+from pathlib import Path
+
+from blockfed.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
+from blockfed.model.record import Digest, compute_digest
+
+logger = logging.getLogger(__name__)
+
+
+class ChunkStore:
+    def __init__(self, directory: Path) -> None:
+        self.directory = create_directory(directory)
+        self.corrupt_count = 0
+        for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+
+    def write(self, digest: Digest, payload: memoryview) -> None:
+        """Store a chunk. It is durable after the next `sync`."""
+        replace_file(self.directory / digest, payload)
+
+    def sync(self) -> None:
+        sync_directory(self.directory)
+
+    def read(self, digest: Digest) -> memoryview | None:
+        """Return the chunk if it is intact. A corrupt one is deleted, so that it gets repaired."""
+        path = self.directory / digest
+        try:
+            payload = memoryview(path.read_bytes())
+        except FileNotFoundError:
+            return None
+        if compute_digest(payload) == digest:
+            return payload
+        logger.error("chunk %s is corrupt", path)
+        path.unlink(missing_ok=True)
+        self.corrupt_count += 1
+        return None
+
+    def list_digests(self) -> list[Digest]:
+        return [name for name in os.listdir(self.directory) if not name.endswith(TEMPORARY_SUFFIX)]
+
+    def list_missing(self, digests: Iterable[Digest]) -> list[Digest]:
+        return sorted(set(digests).difference(self.list_digests()))
+
+    def remove_except(self, kept_digests: Container[Digest]) -> None:
+        for digest in self.list_digests():
+            if digest not in kept_digests:
+                (self.directory / digest).unlink(missing_ok=True)

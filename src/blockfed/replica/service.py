@@ -1,0 +1,240 @@
+"""One replica: it votes, follows the committed state, repairs its disk, and may lead."""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+from blockfed.concurrency import Signal, cancel_tasks, run_until_first
+from blockfed.coordinator.service import Coordinator
+from blockfed.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
+from blockfed.deployment.federation import Federation
+from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.model.manifest import VersionId
+from blockfed.model.version import VersionRecord
+from blockfed.protocol import replicas as endpoints
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import ReplicaStatus, Vote, VoteRequest
+from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
+from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest, Stamp
+from blockfed.replica.archive import Archive
+from blockfed.replica.chunk_store import ChunkStore
+from blockfed.replica.history import History
+from blockfed.replica.record_store import RecordStore
+from blockfed.security.revocation import check_revocation
+from blockfed.transport.download import ChunkDownloader
+
+POLL_INTERVAL_SECONDS = 0.25
+VOTE_POLL_SECONDS = 2
+REPAIR_INTERVAL_SECONDS = 5
+SCRUB_BYTES_PER_SECOND = 8 << 20
+SCRUB_PAUSE_SECONDS = 10  # between two passes
+MIN_SCRUB_INTERVAL_SECONDS = 0.05  # between two files
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _Ballot:
+    """The work for the newest vote request. It continues after the coordinator stops waiting."""
+
+    stamp: Stamp
+    number: int
+    task: asyncio.Task[RequestError | None]
+
+
+class Replica:
+    def __init__(
+        self,
+        name: str,
+        federation: Federation,
+        replicas: Sequence[Address],
+        network: Network,
+        store: MetadataStore,
+        data_directory: Path,
+    ) -> None:
+        self.name = name
+        self.state: ClusterState | None = None  # as last read from etcd
+        self._layout = federation.layout
+        self._store = store
+        # A restart may bring an old or empty disk, so it invalidates this replica's open vote.
+        self._incarnation_id = secrets.token_hex(8)
+        self._is_caught_up = False
+        self._alerts: dict[str, str] = {}  # by the activity that failed
+        self._ballot: _Ballot | None = None
+        self._is_registered = False
+        self._is_maintenance_due = False
+        self._changed = Signal()
+
+        peers = [address for address in replicas if address.node != name]
+        records = RecordStore(data_directory)
+        self._chunks = ChunkStore(data_directory / "chunks")
+        self._history = History(records, network, peers)
+        downloader = ChunkDownloader(network, peers, federation.cluster.worker_timeout_seconds)
+        self._archive = Archive(self._chunks, records, self._history, downloader)
+        self.coordinator = Coordinator(name, federation, replicas, network, store, self._history)
+
+        self.router = router = Router(self._check_peer)
+        router.add_call(endpoints.VOTE, self._vote)
+        router.add_call(endpoints.READ_RECORD, self._read_record)
+        router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
+        router.add_download(READ_CHUNKS, self._read_chunks)
+        self.coordinator.add_routes(router)
+
+    async def run(self) -> NoReturn:
+        try:
+            await run_until_first(
+                self._follow_state(), self._maintain_disk(), self._scrub(), self.coordinator.run()
+            )
+        finally:
+            await cancel_tasks([self._ballot.task] if self._ballot else [])
+
+    async def _follow_state(self) -> NoReturn:
+        """Register this process, and only then read: every commit by an earlier vote is seen."""
+        while True:
+            try:
+                if not self._is_registered:
+                    await self._register()
+                value = await self._store.get(STATE_KEY)
+            except StoreUnavailableError:
+                pass
+            else:
+                state = ClusterState.decode(value) if value else None
+                if state != self.state or not self._is_registered:
+                    self.state, self._is_registered = state, True
+                    self._request_maintenance()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _register(self) -> None:
+        # The comparison keeps an earlier process's delayed registration from replacing this one.
+        key = INCARNATION_PREFIX + self.name
+        while (value := await self._store.get(key)) != self._incarnation_id.encode():
+            await self._store.transact(
+                Transaction({key: value}, {key: self._incarnation_id.encode()})
+            )
+
+    async def _maintain_disk(self) -> NoReturn:
+        await self._changed.wait_until(lambda: self._is_registered)
+        while True:
+            self._is_maintenance_due = False
+            try:
+                await self._synchronize(self.state)
+            except (RequestError, OSError) as error:
+                self._raise_alert("synchronize", f"cannot catch up: {error}")
+            await self._changed.wait_until(
+                lambda: self._is_maintenance_due,
+                REPAIR_INTERVAL_SECONDS if self._is_caught_up else POLL_INTERVAL_SECONDS,
+            )
+
+    def _request_maintenance(self) -> None:
+        self._is_maintenance_due = True
+        self._changed.notify()
+
+    async def _synchronize(self, state: ClusterState | None) -> None:
+        self._alerts.pop("synchronize", None)
+        if state:
+            ballot = self._ballot
+            copying_number = ballot.number if ballot and not ballot.task.done() else None
+            if numbers := await self._archive.synchronize(state, copying_number):
+                self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
+        self._is_caught_up = True
+        self._changed.notify()
+
+    async def _scrub(self) -> NoReturn:
+        """Read every file again and again, slowly. `_maintain_disk` repairs what is corrupt."""
+        while True:
+            await asyncio.sleep(SCRUB_PAUSE_SECONDS)
+            for digest in await asyncio.to_thread(self._chunks.list_digests):
+                size = len(await self._read_chunk(digest) or b"")
+                await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
+            for number in range(self._history.highest_number + 1):
+                if self._history.get_digest(number):
+                    await self._history.scrub(number)
+                await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
+
+    async def _vote(self, _: Peer, request: VoteRequest) -> Vote:
+        if self._ballot and request.stamp < self._ballot.stamp:
+            raise RequestError(ErrorCode.STALE_COMMAND, f"{self.name} has a newer candidate")
+        if self._ballot is None or request.stamp > self._ballot.stamp:
+            previous_task = self._ballot.task if self._ballot else None
+            task = asyncio.create_task(self._store_candidate(request, previous_task))
+            self._ballot = _Ballot(request.stamp, request.record.manifest.number, task)
+            task.add_done_callback(lambda _: self._request_maintenance())
+        task = self._ballot.task
+        await asyncio.wait([task], timeout=VOTE_POLL_SECONDS)
+        if not task.done() or task.cancelled():
+            return Vote(incarnation_id=None)
+        if error := task.result():
+            raise error
+        return Vote(incarnation_id=self._incarnation_id)
+
+    async def _store_candidate(
+        self, request: VoteRequest, previous_task: asyncio.Task[RequestError | None] | None
+    ) -> RequestError | None:
+        """Sync the candidate and all of its ancestors' records. Returns the reason to decline."""
+        await cancel_tasks([previous_task] if previous_task else [])
+        await self._changed.wait_until(lambda: self._is_caught_up)
+        manifest, routing = request.record.manifest, request.routing
+        try:
+            if manifest.number <= self._history.highest_number and (
+                self._history.get_digest(manifest.number) != request.record.digest
+                or manifest.number < self._history.highest_number
+            ):
+                detail = f"version {self._history.highest_number} is already committed"
+                raise RequestError(ErrorCode.STALE_COMMAND, detail)
+            if manifest.parent_digest:
+                parent = VersionId(number=manifest.number - 1, digest=manifest.parent_digest)
+                await self._history.learn(parent)
+                await self._history.save()
+            sources = {
+                digest: routing.get_address(index)
+                for index, chunk in manifest.index_chunks(self._layout).items()
+                for digest in chunk.digests
+                if routing
+            }
+            await self._archive.store_candidate(request.record, sources)
+        except RequestError as error:
+            return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
+        except OSError as error:
+            self._raise_alert("vote", f"cannot store version {manifest.number}: {error}")
+            return RequestError(ErrorCode.STORAGE_FULL, f"{self.name} declines: {error}")
+        self._alerts.pop("vote", None)
+        return None
+
+    async def _read_record(self, _: Peer, version: VersionId) -> VersionRecord:
+        if record := await self._history.read_local_record(version):
+            return record
+        raise RequestError(ErrorCode.NOT_FOUND, f"{self.name} lacks version {version.number}")
+
+    async def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
+        for position, digest in enumerate(request.digests):
+            if (payload := await self._read_chunk(digest)) is not None:
+                yield Frame(position, payload)
+
+    async def _read_chunk(self, digest: str) -> memoryview | None:
+        corrupt_count = self._chunks.corrupt_count
+        payload = await asyncio.to_thread(self._chunks.read, digest)
+        if self._chunks.corrupt_count > corrupt_count:
+            self._request_maintenance()
+        return payload
+
+    async def _get_status(self, _peer: Peer, _request: Empty) -> ReplicaStatus:
+        return ReplicaStatus(
+            name=self.name,
+            stored_version=self._archive.stored_version,
+            is_caught_up=self._is_caught_up,
+            free_disk_bytes=shutil.disk_usage(self._chunks.directory).free,
+            alerts=tuple(self._alerts.values()),
+        )
+
+    def _check_peer(self, peer: Peer) -> None:
+        state = self.coordinator.term.recorder.state if self.coordinator.term else self.state
+        check_revocation(peer, state.revoked_credentials if state else None)
+
+    def _raise_alert(self, activity: str, message: str) -> None:
+        logger.error("%s", message)
+        self._alerts[activity] = message

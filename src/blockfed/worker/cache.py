@@ -1,0 +1,78 @@
+"""Committed and candidate chunks, by digest. What is missing is read from a replica."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable, Sequence
+
+from blockfed.model.record import Digest, compute_digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Frame
+from blockfed.transport.download import ChunkDownloader
+
+UNPINNED_BUDGET_BYTES = 64 << 20
+CHUNKS_PER_READ = 16
+
+
+class ChunkCache:
+    """Pinned chunks are the worker's shard. Others are kept within a budget, oldest out first."""
+
+    def __init__(self, downloader: ChunkDownloader) -> None:
+        self._downloader = downloader
+        self._download_lock = asyncio.Lock()  # many sites miss the same chunk at once
+        self._pinned: dict[Digest, memoryview | None] = {}
+        self._unpinned: dict[Digest, memoryview] = {}
+        self._unpinned_bytes = 0
+
+    def pin(self, digests: Iterable[Digest]) -> None:
+        """Make `digests` the only pinned chunks."""
+        self._pinned = {digest: self._get(digest) for digest in digests}
+
+    def add_pinned(self, payload: memoryview) -> Digest:
+        digest = compute_digest(payload)
+        self._pinned[digest] = payload
+        return digest
+
+    def list_missing(self) -> list[Digest]:
+        return [digest for digest, payload in self._pinned.items() if payload is None]
+
+    async def load(self, digests: Sequence[Digest]) -> dict[Digest, memoryview]:
+        """Return the chunks of `digests` that this worker or some replica has."""
+        payloads: dict[Digest, memoryview] = {}
+
+        def find_missing() -> list[Digest]:
+            payloads.update((d, payload) for d in digests if (payload := self._get(d)) is not None)
+            return [digest for digest in digests if digest not in payloads]
+
+        async def store(digest: Digest, payload: memoryview) -> None:
+            payloads[digest] = payload
+            self._put(digest, payload)
+
+        if find_missing():
+            async with self._download_lock:
+                try:
+                    if missing := find_missing():
+                        await self._downloader.download(dict.fromkeys(missing), store)
+                except RequestError as error:
+                    if error.code is not ErrorCode.NOT_FOUND:
+                        raise RequestError(ErrorCode.UNAVAILABLE, str(error)) from None
+        return payloads
+
+    async def stream(self, digests: Sequence[Digest]) -> AsyncIterator[Frame]:
+        for start in range(0, len(digests), CHUNKS_PER_READ):
+            group = digests[start : start + CHUNKS_PER_READ]
+            payloads = await self.load(group)
+            for position, digest in enumerate(group, start):
+                if digest in payloads:
+                    yield Frame(position, payloads[digest])
+
+    def _get(self, digest: Digest) -> memoryview | None:
+        payload = self._pinned.get(digest)
+        return self._unpinned.get(digest) if payload is None else payload
+
+    def _put(self, digest: Digest, payload: memoryview) -> None:
+        if digest in self._pinned:
+            self._pinned[digest] = payload
+        elif digest not in self._unpinned:
+            self._unpinned[digest] = payload
+            self._unpinned_bytes += len(payload)
+            while self._unpinned_bytes > UNPINNED_BUDGET_BYTES:
+                self._unpinned_bytes -= len(self._unpinned.pop(next(iter(self._unpinned))))

@@ -1,0 +1,265 @@
+"""One worker: its handlers, and its contact with the coordinator. All of its state is soft."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+from typing import NoReturn
+
+from blockfed.aggregation.kernels import view_bytes, view_values
+from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
+from blockfed.deployment.federation import Federation
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind
+from blockfed.protocol import sites, workers
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import (
+    Address,
+    Empty,
+    Frame,
+    FrameHeader,
+    FrameReader,
+    Network,
+    Peer,
+    Router,
+)
+from blockfed.protocol.sites import ChunkIndexes, ChunkRequest, Grant, Stamp
+from blockfed.protocol.workers import Command, Reconcile, ShardCommand, StagedSummary, WorkerInfo
+from blockfed.security.grants import is_grant_authentic
+from blockfed.security.revocation import check_revocation
+from blockfed.transport.download import ChunkDownloader
+from blockfed.worker.accumulators import Accumulators
+from blockfed.worker.cache import CHUNKS_PER_READ, ChunkCache
+from blockfed.worker.shard import Shard
+from blockfed.worker.staging import StagedUpload, Staging
+
+SILENCE_SECONDS = 2  # without a reconcile, after which the worker registers again
+REGISTRATION_INTERVAL_SECONDS = 0.2
+MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
+
+
+class Worker:
+    def __init__(
+        self,
+        info: WorkerInfo,
+        federation: Federation,
+        replicas: Sequence[Address],
+        network: Network,
+        spill_directory: Path,
+    ) -> None:
+        self.info = info
+        self._layout = federation.layout
+        self._replicas = replicas
+        self._network = network
+        self._timeout = federation.cluster.worker_timeout_seconds
+        self._staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
+        self._accumulators = Accumulators(self._layout)
+        self._cache = ChunkCache(ChunkDownloader(network, replicas, self._timeout))
+        self._shard: Shard | None = None
+        self._epoch = 0
+        self._reconcile: Reconcile | None = None  # the newest one
+        self._reconciled_at = -math.inf
+        # A grant below this stamp is valid only if it is among the live IDs.
+        self._live_stamp = Stamp(0, 0)
+        self._live_upload_ids: frozenset[Stamp] = frozenset()
+        self._active_upload_ids: set[Stamp] = set()
+        self._is_draining = False
+        self._changed = Signal()
+
+        self.router = router = Router(self._check_peer)
+        router.add_upload(sites.STAGE_CHUNKS, self._stage_chunks)
+        router.add_call(sites.LIST_STAGED_CHUNKS, self._list_staged_chunks)
+        router.add_download(sites.READ_CHUNKS, self._read_chunks)
+        router.add_call(workers.RECONCILE, self._apply_reconcile)
+        router.add_call(workers.LIST_ACCUMULATORS, self._list_accumulators)
+        router.add_call(workers.ASSIGN, self._assign)
+        router.add_call(workers.PREPARE, self._prepare)
+        router.add_call(workers.FOLD, self._fold)
+        router.add_call(workers.FINALIZE, self._finalize)
+        router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
+        router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
+
+    async def run(self) -> NoReturn:
+        await run_until_first(*map(self._stay_registered, self._replicas), self._warm_cache())
+
+    async def drain(self, timeout: float) -> None:
+        """Return once the other workers have taken over this one's chunks, or after `timeout`."""
+        self._is_draining = True
+        deadline = get_monotonic_time() + timeout
+        while self._has_leader() and get_monotonic_time() < deadline:
+            await self._changed.wait(REGISTRATION_INTERVAL_SECONDS)
+            if self._reconcile and not self._reconcile.is_needed:
+                return
+
+    def _has_leader(self) -> bool:
+        return get_monotonic_time() - self._reconciled_at < SILENCE_SECONDS
+
+    async def _stay_registered(self, replica: Address) -> NoReturn:
+        while True:
+            if not self._has_leader():
+                with contextlib.suppress(RequestError):
+                    await self._network.call(
+                        replica, workers.REGISTER_WORKER, self.info, self._timeout
+                    )
+            await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
+
+    async def _warm_cache(self) -> NoReturn:
+        """Read newly owned chunks before a site or `finalize` needs them."""
+        while True:
+            missing = self._cache.list_missing()[:CHUNKS_PER_READ]
+            with contextlib.suppress(RequestError):
+                if missing and await self._cache.load(missing):
+                    continue
+            await self._changed.wait()
+
+    # Requests from sites.
+
+    def _check_peer(self, peer: Peer) -> None:
+        check_revocation(peer, self._reconcile.revoked_credentials if self._reconcile else None)
+
+    async def _stage_chunks(self, peer: Peer, grant: Grant, frames: FrameReader) -> Empty:
+        upload = self._open_upload(peer, grant)
+        if upload.stream_count >= MAX_STREAMS_PER_UPLOAD:
+            detail = f"an upload may use {MAX_STREAMS_PER_UPLOAD} streams for each worker"
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+        upload.stream_count += 1
+        try:
+            while header := await frames.read_header():
+                await self._stage_chunk(upload, header, frames)
+        finally:
+            upload.stream_count -= 1
+        return Empty()
+
+    async def _stage_chunk(
+        self, upload: StagedUpload, header: FrameHeader, frames: FrameReader
+    ) -> None:
+        chunk, upload_id = self._get_declared_chunk(upload.grant, header), upload.grant.upload_id
+
+        def check_ownership() -> None:
+            if self._staging.uploads.get(upload_id) is not upload:
+                raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
+            if self._shard is None or chunk.index not in self._shard.chunks:
+                detail = f"{self.info.address} does not own chunk {chunk.index}"
+                raise RequestError(ErrorCode.STALE_GRANT, detail)
+
+        check_ownership()
+        payload = await frames.read_payload()
+        if chunk.index not in upload.chunks:
+            self._active_upload_ids.add(upload_id)
+        await self._staging.add_chunk(upload, chunk, payload, check_ownership)
+
+    def _get_declared_chunk(self, grant: Grant, header: FrameHeader) -> Chunk:
+        if header.index >= len(self._layout.chunks):
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no chunk {header.index}")
+        chunk = self._layout.chunks[header.index]
+        if chunk.block not in grant.declaration.example_counts:
+            detail = f"chunk {chunk.index} belongs to the undeclared block {chunk.block!r}"
+        elif chunk.kind is TensorKind.CONSTANT:
+            detail = f"chunk {chunk.index} holds constants, which are never uploaded"
+        elif header.size != chunk.size:
+            detail = f"chunk {chunk.index} has {header.size} bytes; expected {chunk.size}"
+        else:
+            return chunk
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+    async def _list_staged_chunks(self, peer: Peer, grant: Grant) -> ChunkIndexes:
+        return ChunkIndexes(chunk_indexes=tuple(self._open_upload(peer, grant).chunks))
+
+    def _open_upload(self, peer: Peer, grant: Grant) -> StagedUpload:
+        is_authentic = self._reconcile and is_grant_authentic(grant, self._reconcile.grant_key)
+        if not is_authentic or grant.site != peer.name:
+            raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
+        if self._is_upload_obsolete(grant.upload_id):
+            raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
+        return self._staging.open_upload(grant)
+
+    def _is_upload_obsolete(self, upload_id: Stamp) -> bool:
+        return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
+
+    def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
+        return self._cache.stream(request.digests)
+
+    # Commands from the coordinator, and from other workers on its behalf.
+
+    def _fence(self, command: Command) -> None:
+        if command.worker_id != self.info.worker_id:
+            raise RequestError(ErrorCode.STALE_COMMAND, "the command is for an earlier process")
+        if command.stamp.epoch < self._epoch:
+            detail = f"epoch {command.stamp.epoch} is older than epoch {self._epoch}"
+            raise RequestError(ErrorCode.STALE_COMMAND, detail)
+        self._epoch = command.stamp.epoch
+
+    def _get_shard(self, command: ShardCommand) -> Shard:
+        self._fence(command)
+        if self._shard is None or self._shard.id != command.assignment_id:
+            detail = f"assignment {command.assignment_id} is not the current one"
+            raise RequestError(ErrorCode.MISSING_STATE, detail)
+        return self._shard
+
+    async def _apply_reconcile(self, _: Peer, command: Reconcile) -> workers.WorkerReport:
+        self._fence(command)
+        if self._reconcile is None or command.stamp > self._reconcile.stamp:
+            self._reconcile, self._reconciled_at = command, get_monotonic_time()
+            self._accumulators.remove_obsolete(command)
+            if command.live_upload_ids is not None:
+                self._live_stamp = command.stamp
+                self._live_upload_ids = frozenset(command.live_upload_ids)
+                self._staging.remove_uploads(self._is_upload_obsolete)
+            self._changed.notify()
+        active_upload_ids, self._active_upload_ids = self._active_upload_ids, set()
+        uploads = self._staging.uploads.values() if command.live_upload_ids is None else ()
+        return workers.WorkerReport(
+            is_draining=self._is_draining,
+            active_upload_ids=tuple(sorted(active_upload_ids)),
+            grants=tuple(upload.grant for upload in uploads),
+            staged_memory_bytes=self._staging.memory_bytes,
+            staged_disk_bytes=self._staging.disk_bytes,
+        )
+
+    async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:
+        self._fence(command)
+        return ChunkIndexes(chunk_indexes=tuple(self._accumulators.list_chunks(command.heads)))
+
+    async def _assign(self, _: Peer, command: workers.Assign) -> Empty:
+        self._fence(command)
+        if self._shard and command.stamp < self._shard.id:
+            raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
+        shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
+        self._shard = shard
+        self._staging.remove_chunks(lambda index: index not in shard.chunks)
+        self._cache.pin(workers.list_digests(command.owned_chunks))
+        self._changed.notify()
+        await shard.restore_accumulators()
+        return Empty()
+
+    async def _prepare(self, _: Peer, command: workers.Prepare) -> workers.PrepareReply:
+        self._get_shard(command)
+        uploads = map(self._staging.uploads.get, command.upload_ids)
+        return workers.PrepareReply(
+            summaries=tuple(upload.summarize() if upload else StagedSummary() for upload in uploads)
+        )
+
+    async def _fold(self, _: Peer, command: workers.Fold) -> Empty:
+        await self._get_shard(command).fold(command, self._staging)
+        return Empty()
+
+    async def _finalize(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
+        return await self._get_shard(command).finalize(command, self._cache)
+
+    async def _store_backup(self, _: Peer, command: Command, frames: FrameReader) -> Empty:
+        self._fence(command)
+        while header := await frames.read_header():
+            values = view_values(await frames.read_payload())
+            self._accumulators.put(header.index, command.stamp, values)
+        return Empty()
+
+    async def _read_accumulators(
+        self, _: Peer, request: workers.ReadAccumulators
+    ) -> AsyncIterator[Frame]:
+        self._fence(request)
+        for index in request.chunk_indexes:
+            chunk = self._layout.chunks[index]
+            yield Frame(
+                index, view_bytes(self._accumulators.get(chunk, request.heads[chunk.block]))
+            )

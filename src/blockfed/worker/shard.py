@@ -1,0 +1,152 @@
+"""The computations on one worker's chunks: restore, fold with backup, and finalize."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
+
+from blockfed.aggregation.kernels import fold_chunks, view_bytes, view_values
+from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.concurrency import run_all
+from blockfed.model.layout import Layout
+from blockfed.model.manifest import StoredChunk
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Frame, Network
+from blockfed.protocol.workers import (
+    BACK_UP_ACCUMULATORS,
+    READ_ACCUMULATORS,
+    AccumulatorSource,
+    Assign,
+    Command,
+    Finalize,
+    FinalizeReply,
+    Fold,
+    ReadAccumulators,
+    WorkerInfo,
+    list_digests,
+)
+from blockfed.worker.accumulators import Accumulators
+from blockfed.worker.cache import ChunkCache
+from blockfed.worker.staging import Staging
+
+
+class Shard:
+    """The chunks of one assignment."""
+
+    def __init__(
+        self,
+        assignment: Assign,
+        layout: Layout,
+        network: Network,
+        peer_timeout: float,
+        accumulators: Accumulators,
+    ) -> None:
+        self.id = assignment.stamp
+        chunks = (layout.chunks[index] for index in assignment.owned_chunks)
+        self.chunks = {c.index: c for c in chunks if c.kind is not TensorKind.CONSTANT}
+        self._assignment = assignment
+        self._layout = layout
+        self._network = network
+        self._peer_timeout = peer_timeout
+        self._accumulators = accumulators
+
+    async def restore_accumulators(self) -> None:
+        await run_all(map(self._copy_accumulators, self._assignment.sources))
+
+    async def fold(self, command: Fold, staging: Staging) -> None:
+        """Create the batch's accumulators, and stream each to the backup as it is computed."""
+        frames = self._compute_accumulators(command, staging)
+        backup = self._assignment.backup
+        if backup is None:
+            async for _ in frames:
+                pass
+            return
+        request = Command(stamp=command.stamp, worker_id=backup.worker_id)
+        with _blame_peer(backup):
+            await self._network.upload(
+                backup.address, BACK_UP_ACCUMULATORS, request, frames, self._peer_timeout
+            )
+
+    async def finalize(self, command: Finalize, cache: ChunkCache) -> FinalizeReply:
+        """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
+        cache.pin(list_digests(command.owned_chunks))
+        chunks = [chunk for chunk in self.chunks.values() if chunk.block in command.total_weights]
+        digests = list_digests({c.index: command.owned_chunks[c.index] for c in chunks})
+        payloads = await cache.load(digests)
+        if missing := set(digests) - payloads.keys():
+            raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
+        new_chunks = {}
+        squared_step_norms: dict[str, float] = defaultdict(float)
+        non_finite_blocks = set()
+        for chunk in chunks:
+            old = command.owned_chunks[chunk.index]
+            step = advance_chunk(
+                self._layout.blocks[chunk.block].config,
+                chunk,
+                view_values(payloads[old.digest]),
+                [view_values(payloads[digest]) for digest in old.optimizer_digests],
+                self._accumulators.get(chunk, command.heads[chunk.block]),
+                command.total_weights[chunk.block],
+            )
+            if step is None:
+                non_finite_blocks.add(chunk.block)
+                continue
+            digest, *optimizer_digests = (
+                cache.add_pinned(view_bytes(values))
+                for values in (step.values, *step.optimizer_state)
+            )
+            new_chunks[chunk.index] = StoredChunk(
+                digest=digest, optimizer_digests=tuple(optimizer_digests)
+            )
+            squared_step_norms[chunk.block] += step.squared_step_norm
+            await asyncio.sleep(0)
+        return FinalizeReply(
+            new_chunks=new_chunks,
+            squared_step_norms=squared_step_norms,
+            non_finite_blocks=tuple(sorted(non_finite_blocks)),
+        )
+
+    async def _compute_accumulators(self, command: Fold, staging: Staging) -> AsyncIterator[Frame]:
+        for chunk in self.chunks.values():
+            members = [member for member in command.members if chunk.block in member.weights]
+            if not members:
+                continue
+            parent_id = command.parents.get(chunk.block)
+            values = fold_chunks(
+                self._accumulators.get(chunk, parent_id) if parent_id else None,
+                [await staging.read_payload(member.upload_id, chunk) for member in members],
+                [member.weights[chunk.block] for member in members],
+            )
+            self._accumulators.put(chunk.index, command.stamp, values)
+            yield Frame(chunk.index, view_bytes(values))
+            await asyncio.sleep(0)
+
+    async def _copy_accumulators(self, source: AccumulatorSource) -> None:
+        heads = self._assignment.heads
+        request = ReadAccumulators(
+            stamp=self.id,
+            worker_id=source.worker.worker_id,
+            heads=heads,
+            chunk_indexes=source.chunk_indexes,
+        )
+        with _blame_peer(source.worker):
+            async with self._network.download(
+                source.worker.address, READ_ACCUMULATORS, request, self._peer_timeout
+            ) as frames:
+                while header := await frames.read_header():
+                    batch_id = heads[self._layout.chunks[header.index].block]
+                    values = view_values(await frames.read_payload())
+                    self._accumulators.put(header.index, batch_id, values)
+
+
+@contextmanager
+def _blame_peer(peer: WorkerInfo) -> Iterator[None]:
+    """Tell the coordinator that a failed transfer may be the other worker's fault."""
+    try:
+        yield
+    except RequestError as error:
+        if error.code is ErrorCode.MISSING_STATE:
+            raise
+        detail = f"transfer with {peer.address} failed: {error}"
+        raise RequestError(ErrorCode.PEER_UNREACHABLE, detail, node=peer.worker_id) from None

@@ -1,0 +1,129 @@
+"""The chunks of uploads that are not folded yet, in memory up to a budget and then on disk."""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from blockfed.aggregation.kernels import compute_squared_norm, view_values
+from blockfed.chunk_file import ChunkFile
+from blockfed.model.checksum import add_checksums, compute_chunk_checksum
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.sites import Grant, Stamp
+from blockfed.protocol.workers import StagedSummary
+
+
+@dataclass(frozen=True, slots=True)
+class StagedChunk:
+    chunk: Chunk
+    payload: memoryview | None  # None: in the spill file
+    checksum: int
+    squared_norm: float
+
+
+class StagedUpload:
+    """A staged chunk never changes, so what `prepare` saw is what `fold` reads."""
+
+    def __init__(self, grant: Grant) -> None:
+        self.grant = grant
+        self.chunks: dict[int, StagedChunk] = {}
+        self.spilling_indexes: set[int] = set()
+        self.spill_file: ChunkFile | None = None
+        self.stream_count = 0
+
+    def summarize(self) -> StagedSummary:
+        squared_norms: dict[str, float] = defaultdict(float)
+        non_finite_index = None
+        for index, staged in self.chunks.items():
+            if not math.isfinite(staged.squared_norm):
+                non_finite_index = index
+            elif staged.chunk.kind is TensorKind.PARAMETER:
+                squared_norms[staged.chunk.block] += staged.squared_norm
+        return StagedSummary(
+            chunk_count=len(self.chunks),
+            checksum=add_checksums(staged.checksum for staged in self.chunks.values()),
+            squared_norms=squared_norms,
+            non_finite_chunk_index=non_finite_index,
+        )
+
+
+class Staging:
+    def __init__(self, memory_budget: int, disk_budget: int, spill_directory: Path) -> None:
+        self.uploads: dict[Stamp, StagedUpload] = {}
+        self.memory_bytes = 0
+        self.disk_bytes = 0
+        self._memory_budget = memory_budget
+        self._disk_budget = disk_budget
+        self._spill_directory = spill_directory
+
+    def open_upload(self, grant: Grant) -> StagedUpload:
+        if grant.upload_id not in self.uploads:
+            self.uploads[grant.upload_id] = StagedUpload(grant)
+        return self.uploads[grant.upload_id]
+
+    async def add_chunk(
+        self, upload: StagedUpload, chunk: Chunk, payload: memoryview, check: Callable[[], None]
+    ) -> None:
+        """Stage `payload`, unless the chunk is staged already. `check` runs last and may raise."""
+        if chunk.index in upload.chunks or chunk.index in upload.spilling_indexes:
+            return
+        checksum = compute_chunk_checksum(chunk.index, payload)
+        squared_norm = compute_squared_norm(view_values(payload))
+        is_spilled = self.memory_bytes + chunk.size > self._memory_budget
+        if is_spilled:
+            await self._spill(upload, chunk, payload)
+        check()
+        staged = StagedChunk(chunk, None if is_spilled else payload, checksum, squared_norm)
+        upload.chunks[chunk.index] = staged
+        self._account(staged, 1)
+
+    async def read_payload(self, upload_id: Stamp, chunk: Chunk) -> memoryview:
+        upload = self.uploads.get(upload_id)
+        if upload and (staged := upload.chunks.get(chunk.index)):
+            if staged.payload is not None:
+                return staged.payload
+            if upload.spill_file:
+                payload = await asyncio.to_thread(upload.spill_file.read, chunk)
+                if compute_chunk_checksum(chunk.index, payload) == staged.checksum:
+                    return payload
+            self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt
+        detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
+        raise RequestError(ErrorCode.MISSING_STATE, detail)
+
+    def remove_uploads(self, is_obsolete: Callable[[Stamp], bool]) -> None:
+        for upload_id in list(filter(is_obsolete, self.uploads)):
+            self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
+
+    def remove_chunks(self, is_obsolete: Callable[[int], bool]) -> None:
+        for upload in self.uploads.values():
+            self._remove_chunks(upload, is_obsolete)
+
+    def _remove_chunks(self, upload: StagedUpload, is_obsolete: Callable[[int], bool]) -> None:
+        for index in list(filter(is_obsolete, upload.chunks)):
+            self._account(upload.chunks.pop(index), -1)
+
+    def _account(self, staged: StagedChunk, sign: int) -> None:
+        if staged.payload is None:
+            self.disk_bytes += sign * staged.chunk.size
+        else:
+            self.memory_bytes += sign * staged.chunk.size
+
+    async def _spill(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
+        if self.disk_bytes + chunk.size > self._disk_budget:
+            raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are used up")
+        self.disk_bytes += chunk.size
+        upload.spilling_indexes.add(chunk.index)
+        try:
+            upload.spill_file = upload.spill_file or ChunkFile.create_anonymous(
+                self._spill_directory
+            )
+            await asyncio.to_thread(upload.spill_file.write, chunk, payload)
+        except OSError as error:
+            raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
+        finally:
+            self.disk_bytes -= chunk.size
+            upload.spilling_indexes.remove(chunk.index)
