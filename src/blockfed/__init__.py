@@ -1,1 +1,23 @@
 """Federated training that aggregates each block of a model from the sites that trained it."""
+
+from blockfed.client.client import Client, Submission
+from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.operator import Operator
+from blockfed.client.version_cache import Version
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
+from blockfed.protocol.sites import Outcome
+
+__all__ = [
+    "BlockfedError",
+    "Client",
+    "ConfigurationError",
+    "Operator",
+    "Outcome",
+    "RefusalReason",
+    "RequestError",
+    "Submission",
+    "UpdateRefusedError",
+    "Version",
+    "VersionUnavailableError",
+]

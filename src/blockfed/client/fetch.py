@@ -36,8 +36,8 @@ class Profile:
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
     reply = await leader.call(GET_PROFILE, Empty())
-    layout = Layout(Schema.decode(reply.schema_json))
-    return Profile(layout, compute_digest(reply.schema_json.encode()), reply.modalities)
+    layout = Layout(Schema.decode(reply.encoded_schema))
+    return Profile(layout, compute_digest(reply.encoded_schema.encode()), reply.modalities)
 
 
 class ChunkSink(Protocol):

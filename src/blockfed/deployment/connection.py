@@ -6,6 +6,7 @@ from typing import TypeVar
 from pydantic import ValidationError
 
 from blockfed.errors import ConfigurationError
+from blockfed.files import write_file_durably
 from blockfed.model.record import Record, describe_validation_error
 from blockfed.protocol.rpc import Address
 from blockfed.transport.client import HttpNetwork
@@ -30,6 +31,10 @@ def read_record(path: Path, record_type: type[AnyRecord]) -> AnyRecord:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
     except ValidationError as error:
         raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
+
+
+def write_record(path: Path, record: Record) -> None:
+    write_file_durably(path, f"{record.model_dump_json(indent=2)}\n".encode())
 
 
 def open_network(directory: Path) -> tuple[HttpNetwork, Connection]:

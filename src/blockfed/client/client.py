@@ -1,0 +1,116 @@
+"""The framework-neutral client of one site."""
+
+import os
+from collections.abc import Mapping
+from typing import Any
+
+from blockfed.client.session import Session
+from blockfed.client.site import PendingUpdate, Site
+from blockfed.client.upload import ProgressCallback
+from blockfed.client.version_cache import Version
+from blockfed.model.schema import Schema
+from blockfed.protocol.sites import Outcome
+
+
+class Submission:
+    """An update that the client resends, if the cluster asks, until its outcome is final."""
+
+    def __init__(self, session: Session, update: PendingUpdate) -> None:
+        self.update_id = update.declaration.update_id
+        self.base_version = update.declaration.base.number
+        self._session = session
+        self._update = update
+
+    def wait(self, timeout: float | None = None) -> Outcome:
+        """Return how the update was counted, or raise `UpdateRefusedError`."""
+        task = self._update.task
+        if task.done() and not task.cancelled():
+            return task.result()
+        return self._session.run(self._update.wait_until_committed(), timeout)
+
+
+class Client(Session):
+    """Every call retries through outages, for `timeout` seconds in all or else without limit.
+
+    Opening a client resumes the updates that an earlier process left in the site's outbox.
+    """
+
+    def __init__(self, site_directory: str | os.PathLike[str]) -> None:
+        super().__init__(site_directory)
+        self._site = Site(self.directory, self._leader)
+        self.run(self._site.resume_updates(), None)
+
+    @property
+    def pending_submissions(self) -> list[Submission]:
+        """The updates without a final outcome."""
+        return [Submission(self, update) for update in list(self._site.pending_updates.values())]
+
+    def get_schema(self, timeout: float | None = None) -> Schema:
+        return self.run(self._site.get_profile(), timeout).layout.schema
+
+    def get_modalities(self, timeout: float | None = None) -> tuple[str, ...]:
+        """Return the modalities that this site is enrolled with."""
+        return self.run(self._site.get_profile(), timeout).modalities
+
+    def fetch_version(
+        self,
+        number: int | None = None,
+        *,
+        site_blocks_only: bool = False,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        """Return the latest version, or version `number` if it is not below one seen before.
+
+        `site_blocks_only` leaves out the blocks that need a modality that the site lacks.
+        `on_progress(completed_bytes, total_bytes)` is called from the client's thread.
+        """
+        fetch = self._site.fetch_version(
+            number=number, site_blocks_only=site_blocks_only, on_progress=on_progress
+        )
+        return self.run(fetch, timeout)
+
+    def wait_for_version(
+        self,
+        after: int,
+        *,
+        site_blocks_only: bool = False,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        """Return the latest version as soon as its number is above `after`."""
+        fetch = self._site.fetch_version(
+            after=after, site_blocks_only=site_blocks_only, on_progress=on_progress
+        )
+        return self.run(fetch, timeout)
+
+    def submit_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        *,
+        metrics: Mapping[str, float] | None = None,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Submission:
+        """Send the trained `tensors` of the blocks in `example_counts`, and return once accepted.
+
+        Raises `UpdateRefusedError`. After a timeout the update stays in the outbox and is still
+        sent; submitting the same content from the same base again is a retry.
+        """
+
+        async def submit() -> PendingUpdate:
+            update = await self._site.submit_update(
+                base, tensors, example_counts, metrics, on_progress
+            )
+            await update.wait_until_accepted()
+            return update
+
+        return Submission(self, self.run(submit(), timeout))
+
+    def _describe_wait(self) -> str | None:
+        return self._site.describe_wait()
+
+    async def _stop_background_work(self) -> None:
+        await self._site.close()

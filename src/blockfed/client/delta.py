@@ -1,0 +1,105 @@
+"""Turns trained tensors into the chunks of an update, and finds their faults."""
+
+import math
+import operator
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.aggregation.kernels import Values, compute_squared_norm, view_bytes
+from blockfed.client.version_cache import Version
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.schema import DTYPES, TensorKind, format_names
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.sites import Refusal, build_refusal
+
+
+class DeltaEncoder:
+    """`faults` is complete once `generate_chunks` is exhausted."""
+
+    def __init__(
+        self,
+        layout: Layout,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, Any],
+    ) -> None:
+        self.faults: list[Refusal] = []
+        self.example_counts = {
+            str(name)[:100] or "?": self._convert_count(name, count)
+            for name, count in example_counts.items()
+        }
+        self._layout = layout
+        self._base = base
+        self._tensors = tensors
+        self._block_names = [name for name in self.example_counts if self._check_block(name)]
+        if unknown_names := {str(name) for name in tensors} - layout.schema.tensors.keys():
+            detail = f"the model has no tensor {format_names(unknown_names)}"
+            self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+
+    def generate_chunks(self) -> Iterator[tuple[Chunk, memoryview]]:
+        """Yield each chunk's payload, which is valid until the next one is requested."""
+        buffer = np.empty(self._layout.schema.chunk_bytes // 4, np.float32)
+        name, trained = "", None
+        for chunk in self._layout.get_trainable_chunks(self._block_names):
+            values = buffer[: chunk.size // 4]
+            with np.errstate(all="ignore"):
+                for piece in chunk.slices:
+                    if piece.name != name:
+                        name, trained = piece.name, self._read_tensor(piece.name)
+                    part = 0 if trained is None else trained[piece.start : piece.stop]
+                    values[piece.chunk_range] = part
+                if chunk.kind is TensorKind.PARAMETER:
+                    # Relative to what the site loaded, which is rounded for a 16-bit tensor.
+                    master = self._base.content[chunk.byte_range].view(np.float32)
+                    values -= master.astype(DTYPES[chunk.dtype], copy=False)
+            self._check_finite(chunk, values)
+            yield chunk, view_bytes(values)
+
+    def _convert_count(self, block_name: str, count: Any) -> int:
+        if hasattr(count, "__index__") and not isinstance(count, bool):
+            return operator.index(count)
+        detail = f"block {block_name!r} has example count {count!r}; expected a positive integer"
+        self._add_fault(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+        return 1
+
+    def _check_block(self, name: str) -> bool:
+        if name in self._base.block_revisions:
+            return True
+        if name in self._layout.blocks:
+            detail = f"block {name!r} needs a modality that this site lacks"
+            self._add_fault(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        elif any(block.name == name for block in self._layout.schema.blocks):
+            detail = f"block {name!r} is private and is never uploaded"
+            self._add_fault(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        else:
+            detail = f"the model has no block {name!r}; it has {format_names(self._layout.blocks)}"
+            self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+        return False
+
+    def _read_tensor(self, name: str) -> NDArray[Any] | None:
+        expected = self._layout.schema.tensors[name]
+        try:
+            tensor = np.asarray(self._tensors[name])
+        except KeyError:
+            detail = f"tensor {name!r} of the declared block {expected.block!r} is missing"
+        else:
+            if tensor.shape != expected.shape:
+                detail = f"tensor {name!r} has shape {tensor.shape}; expected {expected.shape}"
+            elif tensor.dtype.kind != "f" and tensor.dtype != DTYPES["BF16"]:
+                detail = f"tensor {name!r} has dtype {tensor.dtype}; expected a floating-point one"
+            else:
+                return tensor.reshape(-1)
+        self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+        return None
+
+    def _check_finite(self, chunk: Chunk, values: Values) -> None:
+        if not math.isfinite(compute_squared_norm(values)):
+            names = [p.name for p in chunk.slices if not np.isfinite(values[p.chunk_range]).all()]
+            detail = f"tensor {format_names(names)} has a NaN or an infinity"
+            self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
+
+    def _add_fault(self, reason: RefusalReason, detail: str) -> None:
+        self.faults.append(build_refusal(reason, detail))

@@ -1,0 +1,125 @@
+"""The operator's client."""
+
+import tempfile
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from pydantic import ValidationError
+
+from blockfed.client.fetch import VersionFetcher, fetch_profile
+from blockfed.client.session import Session
+from blockfed.client.upload import ProgressCallback
+from blockfed.client.version_cache import VersionCache
+from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
+from blockfed.deployment.model_file import write_safetensors
+from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import describe_validation_error
+from blockfed.model.version import VersionRecord
+from blockfed.protocol import operators
+from blockfed.protocol.operators import (
+    MAX_SITES_PER_REQUEST,
+    ClusterStatus,
+    Progress,
+    RollbackRequest,
+    SiteBatch,
+    SiteRecord,
+    VersionNumber,
+)
+from blockfed.protocol.rpc import Call, Empty, Peer, Reply, Request, Role
+from blockfed.security.authority import CertificateAuthority, generate_credential_id
+
+
+class Operator(Session):
+    """Operates the federation whose directory `blockfed init` wrote."""
+
+    def call(
+        self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
+    ) -> Reply:
+        return self.run(self._leader.call(endpoint, request), timeout)
+
+    def get_status(self, timeout: float | None = None) -> ClusterStatus:
+        return self.call(operators.GET_STATUS, Empty(), timeout)
+
+    def get_record(self, number: int, timeout: float | None = None) -> VersionRecord:
+        """Return the manifest and the ledger of a version. Both are kept forever."""
+        return self.call(operators.GET_RECORD, VersionNumber(number=number), timeout)
+
+    def close_round(self, timeout: float | None = None) -> int:
+        """Close the open round now, and return its version's number once it is committed."""
+
+        async def close() -> int:
+            latest = await self._leader.call(operators.GET_LATEST, Empty())
+            return await self._poll(operators.CLOSE_ROUND, VersionNumber(number=latest.number + 1))
+
+        return self.run(close(), timeout)
+
+    def roll_back(self, number: int, timeout: float | None = None) -> int:
+        """Commit the content of version `number` again, and return its new number."""
+
+        async def roll_back() -> int:
+            latest = await self._leader.call(operators.GET_LATEST, Empty())
+            request = RollbackRequest(number=number, after=latest.number)
+            return await self._poll(operators.ROLL_BACK, request)
+
+        return self.run(roll_back(), timeout)
+
+    def export_version(
+        self,
+        path: Path,
+        number: int | None = None,
+        *,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> int:
+        """Write a retained version, by default the latest, as safetensors. Returns its number."""
+        profile = self.run(fetch_profile(self._leader), timeout)
+        schema, block_names = profile.layout.schema, list(profile.layout.blocks)
+        with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+            cache = VersionCache(Path(directory), profile.layout)
+            fetch = VersionFetcher(self._leader, profile).fetch(
+                cache, block_names, number=number, on_progress=on_progress
+            )
+            version = cache.open_version(*self.run(fetch, timeout), block_names)
+            headers = {name: schema.tensors[name] for name in version.tensors}
+            write_safetensors(path, headers, version.tensors.__getitem__, schema.file_metadata)
+        return version.number
+
+    def enroll_sites(
+        self,
+        sites: Mapping[str, Sequence[str]],
+        output_directory: Path,
+        *,
+        weight_multiplier: float = 1,
+        timeout: float | None = None,
+    ) -> dict[str, Path]:
+        """Enroll `sites`, given as modalities by name, and write their directories, keys included.
+
+        This is for sites that the operator runs, as in tests. A hospital makes its own key.
+        """
+        try:
+            records = [
+                SiteRecord(
+                    name=name,
+                    credential_id=generate_credential_id(),
+                    modalities=tuple(modalities),
+                    weight_multiplier=weight_multiplier,
+                )
+                for name, modalities in sites.items()
+            ]
+        except ValidationError as error:
+            raise ConfigurationError(f"invalid site: {describe_validation_error(error)}") from None
+        authority = CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
+        for start in range(0, len(records), MAX_SITES_PER_REQUEST):
+            batch = SiteBatch(sites=tuple(records[start : start + MAX_SITES_PER_REQUEST]))
+            self.call(operators.ADD_SITES, batch, timeout)
+            for site in batch.sites:
+                peer = Peer(Role.SITE, site.name, site.credential_id)
+                authority.issue_credentials(peer, output_directory / site.name)
+                write_record(output_directory / site.name / CONNECTION_FILE_NAME, self.connection)
+        return {name: output_directory / name for name in sites}
+
+    async def _poll(self, endpoint: Call[Request, Progress], request: Request) -> int:
+        while (number := (await self._leader.call(endpoint, request)).number) is None:
+            pass
+        return number

@@ -1,0 +1,110 @@
+"""Updates on the site's disk, kept until their outcome is final."""
+
+import contextlib
+import json
+import logging
+import os
+import tempfile
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Literal
+
+from blockfed.chunk_file import ChunkFile
+from blockfed.client.delta import DeltaEncoder
+from blockfed.deployment.connection import read_record
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
+from blockfed.model.checksum import compute_chunk_checksum
+from blockfed.model.layout import Chunk
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Record, compute_digest
+from blockfed.protocol.sites import Declaration
+
+ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
+
+logger = logging.getLogger(__name__)
+
+
+class CorruptOutboxError(BlockfedError):
+    """An update's file changed on disk, so it can no longer be sent."""
+
+
+class OutboxRecord(Record):
+    format_version: Literal[1] = 1
+    declaration: Declaration
+    checksums: dict[int, int]  # by chunk index
+
+
+class OutboxEntry:
+    def __init__(self, record: OutboxRecord, file: ChunkFile) -> None:
+        self.declaration = record.declaration
+        self._checksums = record.checksums
+        self._file = file
+
+    async def read_chunk(self, chunk: Chunk) -> memoryview:
+        payload = self._file.read(chunk)
+        if compute_chunk_checksum(chunk.index, payload) != self._checksums[chunk.index]:
+            detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
+            raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
+        return payload
+
+
+class Outbox:
+    """Every method blocks."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = create_directory(directory)
+
+    def add(
+        self, base: VersionId, encoder: DeltaEncoder, metrics: Mapping[str, float]
+    ) -> OutboxEntry:
+        """Encode an update. It is stored, durably, only if the encoder found no fault."""
+        descriptor, temporary_path = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=self._directory)
+        file, checksums = ChunkFile(descriptor), {}
+        try:
+            for chunk, payload in encoder.generate_chunks():
+                checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+                if not encoder.faults:
+                    file.write(chunk, payload)
+            # The ID depends on nothing but the content, so submitting it again is a retry.
+            faults = [fault.detail for fault in encoder.faults]
+            identity = [base.number, base.digest, encoder.example_counts, checksums, faults]
+            declaration = Declaration(
+                update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
+                base=base,
+                example_counts=encoder.example_counts,
+                metrics=dict(metrics),
+            )
+            record = OutboxRecord(declaration=declaration, checksums=checksums)
+            if not encoder.faults:
+                os.fsync(descriptor)
+                os.replace(temporary_path, self._directory / f"{declaration.update_id}.chunks")
+                write_file_durably(
+                    self._directory / f"{declaration.update_id}.json", record.encode()
+                )
+        finally:
+            Path(temporary_path).unlink(missing_ok=True)
+        return OutboxEntry(record, file)
+
+    def load_entries(self) -> list[OutboxEntry]:
+        """Return the stored updates, oldest base first, and delete what a crash left behind."""
+        entries = []
+        for path in list(self._directory.iterdir()):
+            with contextlib.suppress(FileNotFoundError):
+                if path.suffix == ".json":
+                    file = ChunkFile(os.open(path.with_suffix(".chunks"), os.O_RDONLY))
+                    try:
+                        entries.append(OutboxEntry(read_record(path, OutboxRecord), file))
+                    except ConfigurationError as error:
+                        logger.error("skipping an update in the outbox: %s", error)
+                elif (
+                    not path.with_suffix(".json").exists()
+                    and time.time() - path.stat().st_mtime > ORPHAN_AGE_SECONDS
+                ):
+                    path.unlink()
+        return sorted(entries, key=lambda entry: entry.declaration.base.number)
+
+    def remove(self, update_id: str) -> None:
+        for suffix in (".json", ".chunks"):
+            (self._directory / f"{update_id}{suffix}").unlink(missing_ok=True)

@@ -1,0 +1,78 @@
+"""A connection to the cluster with its own event loop thread, for blocking callers."""
+
+import asyncio
+import os
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import CancelledError, Future
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from blockfed.deployment.connection import open_network
+from blockfed.errors import BlockfedError
+from blockfed.transport.leader import LeaderClient
+from blockfed.transport.runtime import run_event_loop
+
+Result = TypeVar("Result")
+
+
+class Session:
+    def __init__(self, directory: str | os.PathLike[str]) -> None:
+        self.directory = Path(directory)
+        self._network, self.connection = open_network(self.directory)
+        self._leader = LeaderClient(self._network, self.connection.replicas)
+        self._stop_requested = asyncio.Event()
+        self._is_closed = False
+        started: Future[asyncio.AbstractEventLoop] = Future()
+        self._thread = threading.Thread(
+            target=lambda: run_event_loop(self._serve(started)), name="blockfed", daemon=True
+        )
+        self._thread.start()
+        self._loop = started.result()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self._loop.call_soon_threadsafe(self._stop_requested.set)
+            self._thread.join()
+
+    def run(self, coroutine: Coroutine[Any, Any, Result], timeout: float | None) -> Result:
+        """Block until `coroutine` ends. A `TimeoutError` names the last cause of the delay."""
+        if self._is_closed:
+            coroutine.close()
+            raise BlockfedError("the client is closed")
+        future = asyncio.run_coroutine_threadsafe(self._limit(coroutine, timeout), self._loop)
+        try:
+            return future.result()
+        except CancelledError:
+            raise BlockfedError("the client was closed") from None
+        finally:
+            future.cancel()  # after a KeyboardInterrupt
+
+    def _describe_wait(self) -> str | None:
+        return None
+
+    async def _stop_background_work(self) -> None:
+        pass
+
+    async def _limit(self, coroutine: Coroutine[Any, Any, Result], timeout: float | None) -> Result:
+        try:
+            async with asyncio.timeout(timeout) as limit:
+                return await coroutine
+        except TimeoutError:
+            if not limit.expired():
+                raise
+            cause = self._leader.describe_errors() or self._describe_wait() or "no result yet"
+            raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
+
+    async def _serve(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+        async with self._network:
+            started.set_result(asyncio.get_running_loop())
+            await self._stop_requested.wait()
+            await self._stop_background_work()

@@ -1,0 +1,193 @@
+"""One site's state and operations, for asyncio. `Client` is its blocking interface."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from pydantic import TypeAdapter, ValidationError
+
+from blockfed.client.delta import DeltaEncoder
+from blockfed.client.fetch import Profile, VersionFetcher, fetch_profile
+from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
+from blockfed.client.upload import ProgressCallback, UpdateSender
+from blockfed.client.version_cache import Version, VersionCache
+from blockfed.concurrency import cancel_tasks
+from blockfed.deployment.connection import read_record, write_record
+from blockfed.errors import BlockfedError
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import describe_validation_error
+from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.sites import (
+    SUBMIT_UPDATE,
+    Declaration,
+    Metrics,
+    Outcome,
+    Refusal,
+    SubmitRequest,
+    select_refusal,
+)
+from blockfed.transport.leader import LeaderClient
+
+FAULT_REPORT_TIMEOUT_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+class PendingUpdate:
+    """An update that is being sent in the background."""
+
+    def __init__(self, declaration: Declaration) -> None:
+        self.declaration = declaration
+        self.sender: UpdateSender | None = None
+        self.settled = asyncio.Event()  # accepted, or ended in any way
+        self.task: asyncio.Task[Outcome]
+
+    async def wait_until_accepted(self) -> None:
+        await self.settled.wait()
+        if self.task.done():
+            self.task.result()
+
+    async def wait_until_committed(self) -> Outcome:
+        return await asyncio.shield(self.task)
+
+
+class Site:
+    def __init__(self, directory: Path, leader: LeaderClient) -> None:
+        self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
+        self._directory = directory
+        self._leader = leader
+        self._outbox = Outbox(directory / "outbox")
+        self._profile: Profile | None = None
+        self._fetcher: VersionFetcher | None = None
+        self._upload_bytes_per_second: float | None = None
+
+    async def resume_updates(self) -> None:
+        for entry in self._outbox.load_entries():
+            self._start_update(entry, None)
+
+    async def close(self) -> None:
+        await cancel_tasks(update.task for update in self.pending_updates.values())
+
+    async def get_profile(self) -> Profile:
+        self._profile = self._profile or await fetch_profile(self._leader)
+        return self._profile
+
+    async def fetch_version(
+        self,
+        *,
+        number: int | None = None,
+        after: int | None = None,
+        site_blocks_only: bool = False,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        profile = await self.get_profile()
+        layout = profile.layout
+        block_names = list(layout.blocks)
+        if site_blocks_only:
+            block_names = layout.get_permitted_blocks(profile.modalities)
+        self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
+        while True:
+            fetcher.highest_seen = self._read_highest_seen()
+            cache = VersionCache(self._directory / "cache", layout)
+            version, manifest = await fetcher.fetch(
+                cache, block_names, number=number, after=after, on_progress=on_progress
+            )
+            # A concurrent fetch, even by another process, may have exposed a higher version.
+            if await asyncio.to_thread(self._raise_highest_seen, version):
+                return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+
+    async def submit_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        metrics: Mapping[str, float] | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> PendingUpdate:
+        """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
+        encoder = DeltaEncoder((await self.get_profile()).layout, base, tensors, example_counts)
+        entry = await asyncio.to_thread(
+            self._outbox.add, base.id, encoder, validate_metrics(metrics or {})
+        )
+        if fault := select_refusal(encoder.faults):
+            refusal = await self._report_fault(entry.declaration, fault)
+            raise UpdateRefusedError(refusal.reason, refusal.detail)
+        return self._start_update(entry, on_progress)
+
+    def describe_wait(self) -> str | None:
+        """Return the last reason why an operation could not proceed."""
+        senders = [update.sender for update in self.pending_updates.values() if update.sender]
+        errors = [owner.last_error for owner in (self._fetcher, *senders) if owner]
+        causes = [*filter(None, errors), *(f"the update is {sender.state}" for sender in senders)]
+        return str(causes[0]) if causes else None
+
+    def _start_update(
+        self, entry: OutboxEntry, on_progress: ProgressCallback | None
+    ) -> PendingUpdate:
+        update_id = entry.declaration.update_id
+        if update_id in self.pending_updates:
+            return self.pending_updates[update_id]
+        update = self.pending_updates[update_id] = PendingUpdate(entry.declaration)
+
+        def finish(task: asyncio.Task[Outcome]) -> None:
+            del self.pending_updates[update_id]
+            update.settled.set()
+            if not task.cancelled() and (error := task.exception()):
+                logger.info("update %s failed: %s", update_id, error)
+
+        update.task = asyncio.create_task(self._send_update(update, entry, on_progress))
+        update.task.add_done_callback(finish)
+        return update
+
+    async def _send_update(
+        self, update: PendingUpdate, entry: OutboxEntry, on_progress: ProgressCallback | None
+    ) -> Outcome:
+        layout = (await self.get_profile()).layout
+        sender = update.sender = UpdateSender(
+            self._leader, layout, entry, on_progress, self._upload_bytes_per_second
+        )
+        try:
+            await sender.wait_until_accepted()
+            self._upload_bytes_per_second = sender.bytes_per_second
+            update.settled.set()
+            outcome = await sender.wait_until_committed()
+        except (UpdateRefusedError, CorruptOutboxError):
+            self._outbox.remove(entry.declaration.update_id)
+            raise
+        await asyncio.to_thread(self._outbox.remove, entry.declaration.update_id)
+        return outcome
+
+    async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:
+        """Let the coordinator record the refusal, and name a fault of higher precedence."""
+        request = SubmitRequest(declaration=declaration, fault=fault)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FAULT_REPORT_TIMEOUT_SECONDS):
+                return (await self._leader.call(SUBMIT_UPDATE, request)).refusal or fault
+        return fault
+
+    def _read_highest_seen(self) -> VersionId | None:
+        path = self._directory / "highest-version.json"
+        return read_record(path, VersionId) if path.exists() else None
+
+    def _raise_highest_seen(self, version: VersionId) -> bool:
+        """Record `version` as seen. Returns False if a higher one was seen."""
+        with (self._directory / "highest-version.lock").open("ab") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            seen = self._read_highest_seen()
+            if seen is None or version.number > seen.number:
+                write_record(self._directory / "highest-version.json", version)
+            return seen is None or version.number >= seen.number
+
+
+_METRICS_ADAPTER: TypeAdapter[dict[str, float]] = TypeAdapter(Metrics)
+
+
+def validate_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
+    try:
+        return _METRICS_ADAPTER.validate_python(metrics)
+    except ValidationError as error:
+        raise BlockfedError(f"invalid metrics: {describe_validation_error(error)}") from None

@@ -1,0 +1,118 @@
+"""A site's copy of versions on disk: one sparse file each, verified whenever it is reopened."""
+
+import asyncio
+import contextlib
+import mmap
+import os
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.chunk_file import ChunkFile
+from blockfed.files import create_directory
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import Manifest, StoredChunk, VersionId
+from blockfed.model.record import compute_digest
+from blockfed.model.schema import DTYPES
+
+
+@dataclass(frozen=True, eq=False)
+class Version:
+    """One whole version. Changing `tensors` in place affects nothing but this object."""
+
+    number: int
+    digest: str
+    block_revisions: dict[str, int]
+    tensors: dict[str, NDArray[Any]] = field(repr=False)
+    content: NDArray[np.uint8] = field(repr=False)  # read-only, in the layout's order
+
+    @property
+    def id(self) -> VersionId:
+        return VersionId(number=self.number, digest=self.digest)
+
+
+class VersionCache:
+    """The sink of one fetch. It reuses equal chunks of earlier, even unfinished, fetches."""
+
+    def __init__(self, directory: Path, layout: Layout) -> None:
+        self._directory = create_directory(directory)
+        self._layout = layout
+        self._version: VersionId | None = None
+        self._missing: dict[int, Chunk] = {}
+
+    async def begin(
+        self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
+    ) -> Iterable[Chunk]:
+        if version != self._version:
+            missing = await asyncio.to_thread(self._open_file, version, manifest, chunks)
+            self._version, self._missing = version, {chunk.index: chunk for chunk in missing}
+        return self._missing.values()
+
+    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+        self._file.write(chunk, payload)
+        self._missing.pop(chunk.index, None)
+
+    def open_version(
+        self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
+    ) -> Version:
+        """Map the fetched version, and delete the files of the others."""
+        for path in self._directory.iterdir():
+            if path.stem != version.digest:
+                path.unlink(missing_ok=True)
+        private_content = self._map_file(mmap.ACCESS_COPY)
+        tensors = {
+            name: self._layout.view_tensor(private_content, name).astype(
+                DTYPES[self._layout.schema.tensors[name].dtype], copy=False
+            )
+            for block_name in block_names
+            for name in self._layout.blocks[block_name].tensor_names
+        }
+        revisions = {name: manifest.blocks[name].revision for name in block_names}
+        content = self._map_file(mmap.ACCESS_READ)
+        return Version(version.number, version.digest, revisions, tensors, content)
+
+    def _open_file(
+        self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
+    ) -> list[Chunk]:
+        """Fill the version's file from the local ones, and return the chunks that remain."""
+        expected = manifest.index_chunks(self._layout)
+        missing = list(chunks)
+        path = self._directory / f"{version.digest}.chunks"
+        is_new = not path.exists()
+        self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
+        os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
+        if not is_new:
+            missing = [c for c in missing if not _is_intact(self._file.read(c), expected[c.index])]
+        for other_path in self._directory.glob("*.manifest"):
+            if missing and other_path.stem != version.digest:
+                with contextlib.suppress(FileNotFoundError, ValueError, KeyError):
+                    missing = self._copy_equal_chunks(other_path, missing, expected)
+        path.with_suffix(".manifest").write_bytes(manifest.encode())
+        return missing
+
+    def _copy_equal_chunks(
+        self, manifest_path: Path, chunks: list[Chunk], expected: dict[int, StoredChunk]
+    ) -> list[Chunk]:
+        available = Manifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
+        file = ChunkFile(os.open(manifest_path.with_suffix(".chunks"), os.O_RDONLY))
+        missing = []
+        for chunk in chunks:
+            stored = expected[chunk.index]
+            if available[chunk.index].digest == stored.digest and _is_intact(
+                payload := file.read(chunk), stored
+            ):
+                self._file.write(chunk, payload)
+            else:
+                missing.append(chunk)
+        return missing
+
+    def _map_file(self, access: int) -> NDArray[np.uint8]:
+        return np.frombuffer(mmap.mmap(self._file.descriptor, 0, access=access), np.uint8)
+
+
+def _is_intact(payload: memoryview, stored: StoredChunk) -> bool:
+    return compute_digest(payload) == stored.digest
