@@ -1,0 +1,80 @@
+"""Options and output that several commands share."""
+
+import json
+import logging
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from pydantic import ByteSize, TypeAdapter, ValidationError
+from pydantic_core import to_jsonable_python
+from rich import progress
+from rich.console import Console
+from rich.table import Table
+
+from blockfed.client.upload import ProgressCallback
+
+DEFAULT_DIRECTORY = Path("federation")
+DEFAULT_TIMEOUT_SECONDS = 30
+
+DirectoryOption = Annotated[
+    Path,
+    typer.Option(
+        "--directory",
+        "-d",
+        envvar="BLOCKFED_DIRECTORY",
+        help="The federation's directory, written by `blockfed init`.",
+    ),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON value.")]
+TimeoutOption = Annotated[
+    float | None, typer.Option(min=0, help="Seconds to keep retrying through an outage.")
+]
+
+# Names come from users, so nothing that is printed is read as markup.
+console = Console(markup=False, highlight=False, emoji=False)
+
+
+def parse_size(text: str) -> int:
+    """Return the bytes in a size such as `512MiB` or `2GB`."""
+    try:
+        return int(TypeAdapter(ByteSize).validate_python(text))
+    except ValidationError:
+        raise typer.BadParameter(f"{text!r} is not a size such as 512MiB or 2GB") from None
+
+
+def print_json(value: Any) -> None:
+    print(json.dumps(to_jsonable_python(value, inf_nan_mode="strings")))
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = Table(box=None, pad_edge=False, header_style="bold")
+    for header in headers:
+        table.add_column(header, overflow="fold")
+    for row in rows:
+        table.add_row(*map(str, row))
+    console.print(table)
+
+
+@contextmanager
+def show_transfer(description: str) -> Iterator[ProgressCallback]:
+    """Show a progress bar on the standard error, if that is a terminal."""
+    columns = (progress.BarColumn(), progress.DownloadColumn(), progress.TransferSpeedColumn())
+    with progress.Progress(
+        description,
+        *columns,
+        console=Console(stderr=True),
+        transient=True,
+        disable=not sys.stderr.isatty(),
+    ) as bar:
+        task = bar.add_task(description, total=None)
+        yield lambda completed, total: bar.update(task, completed=completed, total=total)
+
+
+def configure_logging(node_name: str) -> None:
+    logging.basicConfig(
+        level=logging.INFO, format=f"%(asctime)s %(levelname)s {node_name} %(message)s"
+    )

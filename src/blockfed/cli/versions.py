@@ -1,0 +1,140 @@
+"""Commands on the history of versions."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from blockfed.cli.common import (
+    DEFAULT_DIRECTORY,
+    DEFAULT_TIMEOUT_SECONDS,
+    DirectoryOption,
+    JsonOption,
+    TimeoutOption,
+    console,
+    print_json,
+    print_table,
+    show_transfer,
+)
+from blockfed.cli.rounds import COMMIT_TIMEOUT_SECONDS
+from blockfed.client.operator import Operator
+from blockfed.model.version import VersionRecord
+
+NumberArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest.")]
+
+
+def list_versions(
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    limit: Annotated[int, typer.Option(min=1, help="How many of the newest versions.")] = 20,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """List the newest versions."""
+    with Operator(directory) as operator:
+        status = operator.get_status(timeout)
+        summaries: list[dict[str, Any]] = [
+            _summarize(operator.get_record(number, timeout))
+            | {"is_retained": number in status.retained_versions}
+            for number in range(status.latest.number + 1)[-limit:]
+        ]
+    if as_json:
+        print_json(summaries)
+        return
+    print_table(
+        ("version", "created", "updates", "held blocks", "tensors", "digest"),
+        (
+            (
+                summary["number"],
+                summary["created_at"],
+                summary["update_count"],
+                len(summary["held_blocks"]),
+                "retained" if summary["is_retained"] else "deleted",
+                summary["digest"][:12],
+            )
+            for summary in summaries
+        ),
+    )
+
+
+def show_version(
+    number: NumberArgument = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Show a version's blocks and metrics. With --json, also every counted update."""
+    with Operator(directory) as operator:
+        number = operator.get_status(timeout).latest.number if number is None else number
+        record = operator.get_record(number, timeout)
+    summary, ledger = _summarize(record), record.ledger
+    blocks = {
+        name: {"revision": entry.revision}
+        | (ledger.blocks[name].model_dump() if name in ledger.blocks else {})
+        for name, entry in record.manifest.blocks.items()
+    }
+    if as_json:
+        print_json(summary | {"blocks": blocks, "updates": ledger.updates})
+        return
+    console.print(f"Version {number}, created {summary['created_at']}, digest {record.digest}")
+    if record.manifest.rollback_of is not None:
+        console.print(f"It restores version {record.manifest.rollback_of}.")
+    print_table(
+        ("block", "revision", "contributors", "step norm", "held"),
+        (
+            (
+                name,
+                block["revision"],
+                block.get("contributor_count", 0),
+                f"{block.get('step_norm', 0):.3g}",
+                block.get("hold_reason") or "",
+            )
+            for name, block in blocks.items()
+        ),
+    )
+    if ledger.metrics:
+        print_table(("metric", "mean"), ((k, f"{v:.6g}") for k, v in ledger.metrics.items()))
+
+
+def export_version(
+    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")],
+    number: NumberArgument = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a retained version's shared tensors as a safetensors file."""
+    with Operator(directory) as operator, show_transfer("Exporting") as on_progress:
+        number = operator.export_version(output, number, timeout=timeout, on_progress=on_progress)
+    if as_json:
+        print_json({"version_number": number, "path": output})
+    else:
+        print(f"Wrote version {number} to {output}.")
+
+
+def roll_back(
+    number: Annotated[int, typer.Argument(min=0, help="A retained version.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Commit an earlier version's content again, and refuse every update with an older base."""
+    with Operator(directory) as operator:
+        new_number = operator.roll_back(number, timeout)
+    if as_json:
+        print_json({"version_number": new_number, "rollback_of": number})
+    else:
+        print(f"Committed version {new_number} with the content of version {number}.")
+
+
+def _summarize(record: VersionRecord) -> dict[str, Any]:
+    manifest, ledger = record.manifest, record.ledger
+    return {
+        "number": manifest.number,
+        "digest": record.digest,
+        "created_at": datetime.fromtimestamp(manifest.created_at, UTC).isoformat("T", "seconds"),
+        "rollback_of": manifest.rollback_of,
+        "update_count": len(ledger.updates),
+        "held_blocks": [name for name, health in ledger.blocks.items() if health.hold_reason],
+        "metrics": ledger.metrics,
+    }

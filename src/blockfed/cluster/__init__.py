@@ -1,0 +1,1 @@
+"""Creates a federation, and runs its nodes as processes."""

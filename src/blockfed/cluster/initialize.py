@@ -1,0 +1,178 @@
+"""Creates a federation's directory: authorities, node directories and version 0."""
+
+import ipaddress
+import shutil
+import tempfile
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from blockfed.deployment import nodes
+from blockfed.deployment.connection import CONNECTION_FILE_NAME, Connection, write_record
+from blockfed.deployment.federation import Federation
+from blockfed.deployment.model_file import ModelFile
+from blockfed.deployment.nodes import ReplicaConfig, WorkerConfig
+from blockfed.errors import ConfigurationError
+from blockfed.files import create_directory, sync_directory
+from blockfed.metadata.peers import MemberSpec
+from blockfed.model.config import FederationConfig, parse_config
+from blockfed.model.layout import Block, Layout
+from blockfed.model.ledger import Ledger
+from blockfed.model.manifest import BlockEntry, StoredChunk
+from blockfed.model.record import compute_digest
+from blockfed.model.schema import TensorKind, build_schema
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.rpc import Address, Peer, Role
+from blockfed.replica.chunk_store import ChunkStore
+from blockfed.replica.record_store import RecordStore
+from blockfed.security.authority import CertificateAuthority, generate_credential_id
+
+PARALLEL_WRITES = 16
+
+
+def read_config(path: Path) -> FederationConfig:
+    try:
+        return parse_config(path.read_text("utf-8-sig"))
+    except (OSError, UnicodeDecodeError, ConfigurationError) as error:
+        raise ConfigurationError(f"{path}: {error}") from None
+
+
+def initialize_federation(
+    config_path: Path,
+    model_path: Path,
+    directory: Path,
+    members: Sequence[MemberSpec],
+    workers: Sequence[Address],
+) -> Federation:
+    """Create `directory` whole or not at all. It must not exist, or be empty."""
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise ConfigurationError(f"{directory} already exists and is not empty")
+    if len(members) % 2 == 0:
+        raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
+    config, model = read_config(config_path), ModelFile(model_path)
+    layout = Layout(build_schema(config, model.headers, model.metadata))
+
+    directory = directory.absolute()
+    draft = Path(
+        tempfile.mkdtemp(prefix=f".{directory.name}-", dir=create_directory(directory.parent))
+    )
+    try:
+        first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
+        record = _store_initial_version(layout, model, first_replica / nodes.DATA_DIRECTORY_NAME)
+        federation = Federation(
+            name=config.name,
+            encoded_schema=layout.schema.model_dump_json(),
+            cluster=config.cluster,
+            initial_version=record.id,
+            initial_settings=config.settings,
+        )
+        shutil.copyfile(config_path, draft / "federation.toml")
+        _write_operator_files(draft, federation, members)
+        for member in members:
+            write_replica_directory(draft, federation, members, member.address)
+        for address in workers:
+            write_worker_directory(draft, federation, [m.address for m in members], address)
+        draft.replace(directory)
+        sync_directory(directory.parent)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+    return federation
+
+
+def write_replica_directory(
+    directory: Path, federation: Federation, members: Sequence[MemberSpec], address: Address
+) -> Path:
+    node_directory = _write_node_files(directory, federation, Role.REPLICA, address)
+    CertificateAuthority(directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME).issue_etcd_credentials(
+        address.node, [address.host], node_directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
+    )
+    config = ReplicaConfig(
+        name=address.node, members=tuple(members), listen_host=get_listen_host(address.host)
+    )
+    write_record(node_directory / nodes.REPLICA_FILE_NAME, config)
+    return node_directory
+
+
+def write_worker_directory(
+    directory: Path, federation: Federation, replicas: Sequence[Address], address: Address
+) -> Path:
+    node_directory = _write_node_files(directory, federation, Role.WORKER, address)
+    config = WorkerConfig(
+        address=address, replicas=tuple(replicas), listen_host=get_listen_host(address.host)
+    )
+    write_record(node_directory / nodes.WORKER_FILE_NAME, config)
+    return node_directory
+
+
+def get_listen_host(host: str) -> str:
+    """Return what to bind: a node that advertises a loopback address stays off the network."""
+    try:
+        address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
+    except ValueError:
+        return "0.0.0.0"
+    return str(address if address.is_loopback else type(address)(0))
+
+
+def _write_operator_files(
+    directory: Path, federation: Federation, members: Sequence[MemberSpec]
+) -> None:
+    CertificateAuthority.create(directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME, "etcd")
+    authority = CertificateAuthority.create(
+        directory / nodes.AUTHORITY_DIRECTORY_NAME, federation.name
+    )
+    authority.issue_credentials(
+        Peer(Role.OPERATOR, "operator", generate_credential_id()), directory
+    )
+    replicas = tuple(member.address for member in members)
+    write_record(
+        directory / CONNECTION_FILE_NAME, Connection(federation=federation.name, replicas=replicas)
+    )
+    write_record(directory / nodes.FEDERATION_FILE_NAME, federation)
+
+
+def _write_node_files(
+    directory: Path, federation: Federation, role: Role, address: Address
+) -> Path:
+    node_directory = create_directory(directory / nodes.NODES_DIRECTORY_NAME / address.node)
+    authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
+    authority.issue_credentials(Peer(role, address.node, generate_credential_id()), node_directory)
+    write_record(node_directory / nodes.FEDERATION_FILE_NAME, federation)
+    return node_directory
+
+
+def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Path) -> VersionRecord:
+    """Store version 0 as a candidate. The other replicas copy it when they vote for it."""
+    chunk_store = ChunkStore(data_directory / "chunks")
+
+    def store_chunk(payload: memoryview) -> StoredChunk:
+        digest = compute_digest(payload)
+        chunk_store.write(digest, payload)
+        return StoredChunk(digest=digest)
+
+    entries = {}
+    with ThreadPoolExecutor(PARALLEL_WRITES) as executor:
+        for name, block in layout.blocks.items():
+            chunks = executor.map(store_chunk, _read_block(layout, model, block))
+            entries[name] = BlockEntry(revision=0, contributor_count=0, chunks=tuple(chunks))
+    chunk_store.sync()
+    schema_digest = compute_digest(layout.schema.encode())
+    record = VersionRecord.build(None, schema_digest, entries, Ledger(), time.time())
+    RecordStore(data_directory).write_candidate(record)
+    return record
+
+
+def _read_block(layout: Layout, model: ModelFile, block: Block) -> list[memoryview]:
+    content = np.empty(layout.size, np.uint8)  # only this block's pages are ever touched
+    for name in block.tensor_names:
+        stored = layout.view_tensor(content, name)
+        stored[...] = model[name]
+        is_trainable = layout.schema.tensors[name].kind is not TensorKind.CONSTANT
+        if is_trainable and not np.isfinite(stored).all():
+            raise ConfigurationError(
+                f"tensor {name!r} has a NaN or an infinity; if it is a mask or another fixed "
+                "value, list it in model.constants"
+            )
+    return [content[chunk.byte_range].data for chunk in block.chunks]

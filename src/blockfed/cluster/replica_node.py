@@ -1,0 +1,78 @@
+"""Runs one replica, with its etcd member, from its directory."""
+
+import fcntl
+import logging
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, contextmanager
+from pathlib import Path
+
+from blockfed.cluster.shutdown import wait_for_shutdown
+from blockfed.concurrency import run_until_first
+from blockfed.deployment import nodes
+from blockfed.deployment.connection import read_record
+from blockfed.deployment.federation import Federation
+from blockfed.deployment.nodes import ReplicaConfig
+from blockfed.errors import ConfigurationError
+from blockfed.files import create_directory
+from blockfed.metadata.binary import find_etcd_binary
+from blockfed.metadata.etcd import EtcdStore
+from blockfed.metadata.member import MemberSupervisor
+from blockfed.replica.service import Replica
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.server import serve_router
+from blockfed.transport.tls import Credentials
+
+logger = logging.getLogger(__name__)
+
+
+def run_replica(directory: Path, data_directory: Path | None = None) -> None:
+    """Run until SIGTERM or SIGINT."""
+    config = read_record(directory / nodes.REPLICA_FILE_NAME, ReplicaConfig)
+    binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)
+    data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
+    tune_process()
+    with _lock_directory(data_directory):
+        run_event_loop(_serve(directory, data_directory, config, binary))
+
+
+async def _serve(
+    directory: Path, data_directory: Path, config: ReplicaConfig, etcd_binary: Path | None
+) -> None:
+    federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
+    credentials = Credentials(directory)
+    etcd_credentials_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
+    async with AsyncExitStack() as stack:
+        network = await stack.enter_async_context(HttpNetwork(credentials))
+        supervisor = etcd_binary and MemberSupervisor(
+            name=config.name,
+            members=config.members,
+            data_directory=data_directory / "etcd",
+            credentials_directory=etcd_credentials_directory,
+            binary=etcd_binary,
+            network=network,
+            listen_host=config.listen_host,
+            peer_listen_port=config.etcd_peer_listen_port,
+        )
+        endpoints = [supervisor.client_url] if supervisor else config.external_etcd_endpoints
+        store = await stack.enter_async_context(EtcdStore(endpoints, etcd_credentials_directory))
+        replica = Replica(config.name, federation, config.replicas, network, store, data_directory)
+        if supervisor:
+            supervisor.add_routes(replica.router)
+        port = config.listen_port or config.address.port
+        await stack.enter_async_context(
+            serve_router(replica.router, credentials, config.listen_host, port)
+        )
+        logger.info("serving as %s", config.address)
+        services = [replica.run(), *([supervisor.run()] if supervisor else [])]
+        await run_until_first(wait_for_shutdown(), *services)
+
+
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    with (directory / "lock").open("ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigurationError(f"another replica is using {directory}") from None
+        yield

@@ -1,0 +1,104 @@
+"""Runs a machine's worker processes from their directory."""
+
+import logging
+import os
+import secrets
+from pathlib import Path
+
+import psutil
+
+from blockfed.cluster.process import NodeProcess, supervise_processes
+from blockfed.cluster.shutdown import wait_for_shutdown
+from blockfed.concurrency import run_until_first
+from blockfed.deployment import nodes
+from blockfed.deployment.connection import read_record
+from blockfed.deployment.federation import Federation
+from blockfed.deployment.nodes import WorkerConfig
+from blockfed.errors import ConfigurationError
+from blockfed.files import create_directory
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.server import serve_router
+from blockfed.transport.tls import Credentials
+from blockfed.worker.service import Worker
+
+DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles
+DEFAULT_DISK_BYTES = 8 << 30
+DRAIN_TIMEOUT_SECONDS = 30
+
+logger = logging.getLogger(__name__)
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | None = None) -> None:
+    """Run until SIGTERM or SIGINT, then hand the chunks to the other workers."""
+    federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
+    data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
+    process_count = config.process_count or count_cores()
+    memory_bytes, disk_bytes = resolve_staging_budgets(federation, config, process_count)
+    if process_count > 1:
+        options = {
+            "--processes": 1,
+            "--host": config.address.host,
+            "--machine": config.machine or config.address.host,
+            "--staging-memory": memory_bytes,
+            "--staging-disk": disk_bytes,
+            "--data": data_directory,
+        }
+        arguments = ["worker", str(directory), *(f"{k}={v}" for k, v in options.items())]
+        ports = range(config.address.port, config.address.port + process_count)
+        supervise_processes([NodeProcess([*arguments, f"--port={port}"]) for port in ports])
+        return
+    info = WorkerInfo(
+        worker_id=secrets.token_hex(8),
+        address=config.address,
+        machine=config.machine or config.address.host,
+        memory_bytes=memory_bytes,
+        disk_bytes=disk_bytes,
+    )
+    tune_process()
+    run_event_loop(_serve(Credentials(directory), data_directory, federation, config, info))
+
+
+def resolve_staging_budgets(
+    federation: Federation, config: WorkerConfig, process_count: int
+) -> tuple[int, int]:
+    """Return each process's (memory, disk) budget. Together they must hold any one update."""
+    layout = federation.layout
+    update_bytes = sum(chunk.size for chunk in layout.get_trainable_chunks(layout.blocks))
+    memory_bytes, disk_bytes = config.staging_memory_bytes, config.staging_disk_bytes
+    if memory_bytes is None:
+        share_count = max(process_count, os.cpu_count() or 1)
+        memory_bytes = int(psutil.virtual_memory().total * DEFAULT_MEMORY_FRACTION / share_count)
+    if disk_bytes is None:
+        disk_bytes = max(DEFAULT_DISK_BYTES, 2 * update_bytes)
+    if memory_bytes + disk_bytes < update_bytes:
+        raise ConfigurationError(
+            f"the staging budgets, {memory_bytes} bytes of memory and {disk_bytes} of disk, are "
+            f"below the largest possible update of {update_bytes} bytes"
+        )
+    return memory_bytes, disk_bytes
+
+
+async def _serve(
+    credentials: Credentials,
+    data_directory: Path,
+    federation: Federation,
+    config: WorkerConfig,
+    info: WorkerInfo,
+) -> None:
+    async with HttpNetwork(credentials) as network:
+        worker = Worker(info, federation, config.replicas, network, data_directory)
+
+        async def drain_at_shutdown() -> None:
+            await wait_for_shutdown()
+            await worker.drain(DRAIN_TIMEOUT_SECONDS)
+
+        port = config.listen_port or config.address.port
+        async with serve_router(worker.router, credentials, config.listen_host, port):
+            logger.info("serving as %s", config.address)
+            await run_until_first(drain_at_shutdown(), worker.run())
