@@ -5,7 +5,7 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,7 +21,7 @@ class ModelFile(Mapping[str, NDArray[Any]]):
 
     def __init__(self, path: Path) -> None:
         try:
-            self._file: Any = safe_open(path, framework="numpy")
+            self._file = cast(Any, safe_open(path, framework="numpy"))
         except (OSError, SafetensorError) as error:
             raise ConfigurationError(f"cannot read {path} as a safetensors file: {error}") from None
         self.metadata: dict[str, str] = self._file.metadata() or {}
