@@ -37,7 +37,6 @@ def run_setting(
     server_class=InMemoryServer,
     merged_prefixes=(),
     block_settings=None,
-    crash_count=0,
     late_rare_site_count=0,
     **round_settings,
 ):
@@ -48,7 +47,7 @@ def run_setting(
     federation = replace(
         federation,
         blocks=[block.replace(**block_settings or {}) for block in blocks],
-        schedule=Schedule(round_count, late_site_indices=late_indices, crash_count=crash_count),
+        schedule=Schedule(round_count, late_site_indices=late_indices),
         rounds=RoundConfig(**round_settings),
     )
     return list(train_in_memory(federation, server_class(federation)))
@@ -64,9 +63,8 @@ SETTINGS = {
     "rate-3": {"block_settings": {"learning_rate": 3}},
     "nesterov-0.5": {"block_settings": NESTEROV},
     "nesterov-0.9": {"block_settings": NESTEROV | {"momentum": 0.9, "learning_rate": 0.7}},
-    **{f"9-absent-K={k}": {"crash_count": 9, "min_contributors": k} for k in (1, 3, 5, 7)},
-    **{f"12-late-K={k}": {"late_rare_site_count": 12, "min_contributors": k} for k in (1, 5, 7)},
-    **{f"12-late-S={s}": {"late_rare_site_count": 12, "max_staleness": s} for s in (0, 3, 12, 36)},
+    **{f"12-late-K={k}": {"late_rare_site_count": 12, "min_contributors": k} for k in (1, 3, 5, 7)},
+    **{f"12-late-S={s}": {"late_rare_site_count": 12, "max_staleness": s} for s in (0, 3, 36)},
     "12-late-undiscounted": {"late_rare_site_count": 12, "server_class": UndiscountedServer},
     "12-late-nesterov-0.5": {"late_rare_site_count": 12, "block_settings": NESTEROV},
 }

@@ -3,21 +3,21 @@
 import multiprocessing
 import signal
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import Generic, Self, TypeVar
 
 import torch
 
 from blockfed.errors import BlockfedError
+from blockfed.transport.runtime import tune_process
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
-HandlerFactory = Callable[[], AbstractContextManager[Callable[[Request], Reply]]]
 
 
 class ChildProcess(Generic[Request, Reply]):
-    """Call `configure` once, then `send` and `receive` alternately."""
+    """Call `configure` once. Then `receive` returns one reply for each `send`, in order."""
 
     def __init__(self, name: str) -> None:
         context = multiprocessing.get_context("spawn")
@@ -34,9 +34,9 @@ class ChildProcess(Generic[Request, Reply]):
         self._process.join()
         self._connection.close()
 
-    def configure(self, open_handler: HandlerFactory[Request, Reply]) -> None:
+    def configure(self, create_handler: Callable[[], Callable[[Request], Reply]]) -> None:
         """Separate from the constructor, so that several children import PyTorch concurrently."""
-        self._connection.send(open_handler)
+        self._connection.send(create_handler)
 
     def send(self, request: Request) -> None:
         self._connection.send(request)
@@ -55,6 +55,8 @@ class ChildProcess(Generic[Request, Reply]):
 def _serve(connection: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent handles Ctrl-C
     torch.set_num_threads(1)
-    with suppress(EOFError, BrokenPipeError), connection.recv()() as handle:
+    tune_process()
+    with suppress(EOFError, ConnectionError):
+        handle = connection.recv()()
         while True:
             connection.send(handle(connection.recv()))

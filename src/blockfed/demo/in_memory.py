@@ -34,11 +34,7 @@ class InMemoryServer:
 
     def commit_round(self, updates: Sequence[Update]) -> Arrays:
         rounds = self._federation.rounds
-        accepted_updates = [
-            update
-            for update in updates
-            if not update.job.is_crashing and update.job.staleness <= rounds.max_staleness
-        ]
+        accepted_updates = [u for u in updates if u.job.staleness <= rounds.max_staleness]
         for block_name, optimizer in self._optimizers.items():
             contributors = [
                 update

@@ -30,7 +30,7 @@ class TrainingJob:
     site_index: int
     start_round: int
     submit_round: int
-    is_crashing: bool  # the upload is interrupted, and the update is lost
+    is_crashing: bool  # the site crashes mid-upload in `start_round`, and resumes in the next round
     delta_scale: float
 
     @property
@@ -58,13 +58,16 @@ def plan_jobs(seed: int, sites: Sequence[Site], schedule: Schedule) -> list[Trai
     next_rounds = dict.fromkeys(indices, 1)
     jobs = []
     for number in range(1, schedule.round_count + 1):
-        crashing_indices = crash_rng.permutation(crash_candidates)[: schedule.crash_count].tolist()
+        candidates = [index for index in crash_candidates if next_rounds[index] == number]
+        crashing_indices = crash_rng.permutation(candidates)[: schedule.crash_count].tolist()
         for index in [index for index in indices if next_rounds[index] == number]:
             delay_range = delay_ranges.get(index)
             delay = int(rng.integers(*delay_range, endpoint=True)) if delay_range else 0
+            is_crashing = index in crashing_indices
+            delay += is_crashing
             scale = FAULTY_DELTA_SCALE if index == schedule.faulty_site_index else 1
             jobs.append(
-                TrainingJob(index, number, number + delay, index in crashing_indices, scale)
+                TrainingJob(index, number, number + delay, is_crashing, scale)
             )
             next_rounds[index] = number + delay + 1
     return jobs

@@ -1,0 +1,111 @@
+"""Many simulated hospitals in one process, each with its own certificate, disk and connections."""
+
+import asyncio
+import threading
+from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from contextlib import AsyncExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import aiofastnet
+
+from blockfed.client.site import Site
+from blockfed.client.version_cache import Version
+from blockfed.concurrency import run_all
+from blockfed.demo.federation import Federation
+from blockfed.demo.schedule import TrainingJob
+from blockfed.demo.training import SiteTrainer, Update
+from blockfed.deployment.connection import open_network
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.transport.leader import LeaderClient
+
+ROUND_TIMEOUT_SECONDS = 120
+
+
+@dataclass(frozen=True)
+class RoundPlan:
+    starting_jobs: Sequence[TrainingJob]
+    submitting_jobs: Sequence[TrainingJob]
+
+
+class Hospital:
+    """The client of one site, which runs one job at a time."""
+
+    base: Version
+    update: Update
+    refusal_reason: RefusalReason | None = None
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._resources = AsyncExitStack()
+
+    async def connect(self) -> None:
+        network, connection = open_network(self._directory)
+        await self._resources.enter_async_context(network)
+        self._site = Site(self._directory, LeaderClient(network, connection.replicas))
+        self._resources.push_async_callback(self._site.close)
+        await self._site.resume_updates()
+
+    async def fetch_base(self) -> None:
+        self.base = await self._site.fetch_version(site_blocks_only=True)
+
+    async def submit_update(self) -> None:
+        """Return once the update is accepted or refused."""
+        self.refusal_reason = None
+        try:
+            if self.update.job.is_crashing:
+                await self.connect()
+                (pending_update,) = self._site.pending_updates.values()
+            else:
+                pending_update = await self._site.submit_update(
+                    self.base, self.update.tensors, self.update.example_counts
+                )
+            await pending_update.wait_until_accepted()
+        except UpdateRefusedError as error:
+            self.refusal_reason = error.reason
+
+    async def crash_during_upload(self) -> None:
+        """Stop half-way through the upload, and keep nothing but the site's directory."""
+        has_crashed = asyncio.Event()
+
+        def interrupt_upload(sent_bytes: int, total_bytes: int) -> None:
+            if 2 * sent_bytes >= total_bytes:
+                has_crashed.set()
+                raise asyncio.CancelledError
+
+        await self._site.submit_update(
+            self.base, self.update.tensors, self.update.example_counts, None, interrupt_upload
+        )
+        await has_crashed.wait()
+        await self._resources.aclose()
+
+
+class SiteHost:
+    """Handles one `RoundPlan` per call. Between calls, the clients keep resending on request."""
+
+    def __init__(self, federation: Federation, directories: Mapping[int, Path]) -> None:
+        self._trainer = SiteTrainer(federation)
+        self._hospitals = {index: Hospital(path) for index, path in directories.items()}
+        self._loop = aiofastnet.loop_factory()()
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
+        self._run_all(hospital.connect() for hospital in self._hospitals.values())
+
+    def __call__(self, plan: RoundPlan) -> dict[int, RefusalReason]:
+        """Return the reason for each refused update, by site index."""
+        hospitals = self._hospitals
+        starting_jobs = [job for job in plan.starting_jobs if job.site_index in hospitals]
+        self._run_all(hospitals[job.site_index].fetch_base() for job in starting_jobs)
+        updates = self._trainer.run_jobs(
+            starting_jobs, lambda job: hospitals[job.site_index].base.tensors
+        )
+        for update in updates:
+            hospitals[update.job.site_index].update = update
+        crashing_indices = [job.site_index for job in starting_jobs if job.is_crashing]
+        self._run_all(hospitals[index].crash_during_upload() for index in crashing_indices)
+        indices = [job.site_index for job in plan.submitting_jobs if job.site_index in hospitals]
+        self._run_all(hospitals[index].submit_update() for index in indices)
+        return {index: reason for index in indices if (reason := hospitals[index].refusal_reason)}
+
+    def _run_all(self, operations: Iterable[Awaitable[None]]) -> None:
+        future = asyncio.run_coroutine_threadsafe(run_all(operations), self._loop)
+        future.result(ROUND_TIMEOUT_SECONDS)
