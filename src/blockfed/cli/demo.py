@@ -19,7 +19,9 @@ def run_demo(
     site_count: Annotated[
         int, typer.Option("--sites", min=20, max=4000, help="Site count; the mix is kept.")
     ] = 400,
-    round_count: Annotated[int, typer.Option("--rounds", min=1, max=1000, help="Round count.")] = 40,
+    round_count: Annotated[
+        int, typer.Option("--rounds", min=1, max=1000, help="Round count.")
+    ] = 40,
     seed: Annotated[int, typer.Option(min=0, help="Selects the data and the initial model.")] = 0,
     output_directory: Annotated[
         Path, typer.Option("--output", file_okay=False, help="The directory for the report.")

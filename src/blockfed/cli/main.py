@@ -5,6 +5,7 @@ import sys
 import typer
 
 from blockfed.cli import nodes, rounds, versions
+from blockfed.cli.demo import run_demo
 from blockfed.cli.simulate import simulate
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.errors import BlockfedError
@@ -23,6 +24,7 @@ def add_group(name: str, description: str) -> typer.Typer:
     return group
 
 
+app.command("demo")(run_demo)
 app.command("simulate")(simulate)
 app.command("init")(nodes.init)
 app.command("replica")(nodes.replica)

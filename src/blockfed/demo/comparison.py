@@ -1,5 +1,7 @@
 """The demo: block-wise training on a cluster beside whole-model FedAvg on the same sites."""
 
+import os
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Generator
@@ -14,7 +16,6 @@ from blockfed.demo.evaluation import TaskAucs, get_common_auc, get_pathology_auc
 from blockfed.demo.federation import Federation
 from blockfed.demo.in_memory import InMemoryServer, train_in_memory
 from blockfed.demo.on_cluster import RoundResult, train_on_cluster
-from blockfed.simulation.resources import get_core_count
 
 MAX_PROCESS_COUNT = 12  # beyond this, the coordinator limits the round rate
 PROCESS_MEMORY_BYTES = 500 << 20
@@ -75,8 +76,9 @@ def compare_methods(federation: Federation) -> Generator[Comparison, None, None]
 
 def choose_process_count(site_count: int) -> int:
     """Return how many site processes fit the machine, leaving cores for the cluster and FedAvg."""
+    core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count()
     memory_limit = (psutil.virtual_memory().available - FIXED_MEMORY_BYTES) // PROCESS_MEMORY_BYTES
-    return max(1, min(MAX_PROCESS_COUNT, get_core_count() // 2, memory_limit, site_count // 25))
+    return max(1, min(MAX_PROCESS_COUNT, (core_count or 1) // 2, memory_limit, site_count // 25))
 
 
 def _start_fedavg(federation: Federation) -> Callable[[None], TaskAucs]:

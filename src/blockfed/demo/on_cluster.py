@@ -38,7 +38,9 @@ class RoundResult:
     refusals: dict[int, RefusalReason]  # by site index
 
 
-def train_on_cluster(federation: Federation, process_count: int) -> Generator[RoundResult, None, None]:
+def train_on_cluster(
+    federation: Federation, process_count: int
+) -> Generator[RoundResult, None, None]:
     """Yield every version from 1 on. The sites run in `process_count` processes."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="blockfed-demo-")))

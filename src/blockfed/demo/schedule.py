@@ -66,8 +66,6 @@ def plan_jobs(seed: int, sites: Sequence[Site], schedule: Schedule) -> list[Trai
             is_crashing = index in crashing_indices
             delay += is_crashing
             scale = FAULTY_DELTA_SCALE if index == schedule.faulty_site_index else 1
-            jobs.append(
-                TrainingJob(index, number, number + delay, is_crashing, scale)
-            )
+            jobs.append(TrainingJob(index, number, number + delay, is_crashing, scale))
             next_rounds[index] = number + delay + 1
     return jobs
