@@ -4,17 +4,16 @@ import contextlib
 import math
 import os
 import re
+import signal
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
-from pydantic import ByteSize, TypeAdapter
 
-from blockfed import Operator
+from blockfed.cli.common import JsonOption, parse_size
 from blockfed.errors import ConfigurationError
-from blockfed.security.authority import CertificateAuthority
 from blockfed.simulation.control import SimulationError
 from blockfed.simulation.display import print_report
 from blockfed.simulation.federation import write_federation
@@ -26,7 +25,7 @@ from blockfed.simulation.resources import (
     choose_process_count,
     choose_staging_memory_bytes,
 )
-from blockfed.simulation.runner import Listener, enroll_sites, run_driver, run_follower
+from blockfed.simulation.runner import enroll_sites, run_driver, run_follower
 from blockfed.simulation.workload import (
     MAX_SITE_COUNT,
     Workload,
@@ -55,7 +54,7 @@ def _parse_positive_number(text: str) -> float:
 
 
 _NUMBER = {"parser": _parse_positive_number, "metavar": "NUMBER"}
-_SIZE = {"parser": TypeAdapter(ByteSize).validate_python, "metavar": "SIZE"}
+_SIZE = {"parser": parse_size, "metavar": "SIZE"}
 
 
 def simulate(
@@ -77,7 +76,7 @@ def simulate(
     round_seconds: Annotated[
         float | None, _option(WORKLOAD_PANEL, "Round duration; link rates follow it.", **_NUMBER)
     ] = None,
-    as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
+    as_json: JsonOption = False,
     site_processes: Annotated[int | None, _option(SITE_PANEL, "Process count.", min=1)] = None,
     site_cores: Annotated[
         str | None, _option(SITE_PANEL, "Cores to run on, such as 16-31.", metavar="CORES")
@@ -126,6 +125,7 @@ def simulate(
     process_count = site_processes or choose_process_count(round_bytes, cores, machine_fraction)
 
     tune_process()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is deleted
     with contextlib.ExitStack() as stack:
         monitor = None
         if federation is None:
@@ -145,16 +145,12 @@ def simulate(
                 lambda: [node.pid for node in cluster.replicas],
                 lambda: [node.pid for node in cluster.workers],
             )
-        operator = stack.enter_context(Operator(federation))
-        directories = enroll_sites(workload, operator, own_sites, federation / "simulated-sites")
+        directories = enroll_sites(workload, own_sites, federation)
         own_shard = Shard(workload, own_sites, directories, process_count, cores)
         if driver_address and shard_index > 0:
             run_event_loop(run_follower(own_shard, driver_address))
             return
-        listener = driver_address and Listener(
-            driver_address, CertificateAuthority(federation / "authority")
-        )
-        report = run_event_loop(run_driver(own_shard, operator, rounds, monitor, listener))
+        report = run_event_loop(run_driver(own_shard, federation, rounds, monitor, driver_address))
     _finish(report, as_json)
 
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from typing import NoReturn
 
 from blockfed.concurrency import Signal, cancel_tasks
 from blockfed.model.record import compute_digest
@@ -17,6 +18,8 @@ from blockfed.simulation.control import (
     answer_clock_probes,
 )
 from blockfed.simulation.workload import Workload
+
+STOP_TIMEOUT_SECONDS = 5
 
 
 class Collector:
@@ -57,11 +60,18 @@ class Collector:
     async def wait_until(self, condition: Callable[[], bool], timeout: float | None = None) -> None:
         await self._changed.wait_until(condition, timeout)
 
-    async def raise_first_error(self) -> None:
+    async def raise_first_error(self) -> NoReturn:
         raise await self._errors.get()
+
+    async def stop_processes(self) -> None:
+        """Announce the end of the simulation, and wait for each process to close its channel."""
+        self.broadcast(RoundStart(number=0, start_at=0))
+        await asyncio.wait(self._readers.values(), timeout=STOP_TIMEOUT_SECONDS)
 
     async def close(self) -> None:
         await cancel_tasks(self._readers.values())
+        for channel in self._readers:
+            channel.close()
 
     async def _read_reports(self, channel: Channel) -> None:
         try:

@@ -2,16 +2,21 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from blockfed.client.fetch import Profile
 from blockfed.concurrency import run_all
 from blockfed.model.manifest import VersionId
-from blockfed.model.version import VersionRecord
-from blockfed.protocol.operators import ClusterStatus
+from blockfed.protocol.operators import (
+    CLOSE_ROUND,
+    GET_RECORD,
+    GET_STATUS,
+    ClusterStatus,
+    VersionNumber,
+)
+from blockfed.protocol.rpc import Empty
 from blockfed.simulation.audit import check_outcomes, check_site_result
 from blockfed.simulation.collector import Collector
 from blockfed.simulation.control import RoundStart, SimulationError, SiteResult
@@ -25,20 +30,6 @@ from blockfed.transport.leader import LeaderClient
 
 START_DELAY_SECONDS = 0.5  # for the start time to reach every process
 OUTCOME_TIMEOUT_SECONDS = 30
-
-
-class ClusterOperator(Protocol):
-    """The part of `blockfed.Operator` that a simulation uses."""
-
-    def enroll_sites(
-        self, sites: Mapping[str, Sequence[str]], output_directory: Path
-    ) -> dict[str, Path]: ...
-
-    def get_status(self) -> ClusterStatus: ...
-
-    def get_record(self, number: int) -> VersionRecord: ...
-
-    def close_round(self, timeout: float | None = None) -> int: ...
 
 
 class _Usage(NamedTuple):
@@ -55,9 +46,8 @@ class _CommittedRound:
 
 @dataclass(frozen=True)
 class Cluster:
-    """The driver's access to the servers. `leader` has a site's certificate, but no link."""
+    """The driver's access to the servers. `leader` has the operator's certificate."""
 
-    operator: ClusterOperator
     leader: LeaderClient
     profile: Profile
     monitor: ServerMonitor | None
@@ -81,7 +71,6 @@ class Driver:
         self._reference = Reference(workload, cluster.profile.layout, round_bytes)
         self._versions: dict[int, VersionId] = {}
         self._committed: asyncio.Queue[_CommittedRound] = asyncio.Queue()
-        self._operator_lock = asyncio.Lock()
         self._errors: list[str] = []
 
     async def run(self, round_count: int) -> Report:
@@ -112,7 +101,9 @@ class Driver:
         if number == 0:
             self._errors += self._reference.check_initial_version(self._samples)
         if self._workload.has_deadline:  # an early close restarts the schedule with a whole round
-            number = await asyncio.to_thread(self._cluster.operator.close_round)
+            number += 1
+            await self._cluster.leader.call(CLOSE_ROUND, VersionNumber(number=number))
+            await self._wait_for_commit(number)
             self._samples = await self._fetch_samples(number)
         return number
 
@@ -172,8 +163,7 @@ class Driver:
 
     async def _verify_version(self, number: int) -> list[SiteResult]:
         """Check version `number` against its parent, and return the updates that it counts."""
-        async with self._operator_lock:
-            ledger = (await asyncio.to_thread(self._cluster.operator.get_record, number)).ledger
+        ledger = (await self._cluster.leader.call(GET_RECORD, VersionNumber(number=number))).ledger
         # A late site's outcome may still be on its way. The ledger only says how long to wait.
         await self._collector.wait_until(
             lambda: len(self._collector.find_counted_results(number)) >= len(ledger.updates),
@@ -215,8 +205,7 @@ class Driver:
         )
 
     async def _get_status(self) -> ClusterStatus:
-        async with self._operator_lock:
-            return await asyncio.to_thread(self._cluster.operator.get_status)
+        return await self._cluster.leader.call(GET_STATUS, Empty())
 
     async def _wait_for_commit(self, number: int) -> None:
         await fetch_manifest(self._cluster.leader, self._cluster.profile, after=number - 1)

@@ -72,7 +72,7 @@ async def _start_process(assignment_path: Path, cores: Sequence[int] | None) -> 
     parent_socket, child_socket = socket.socketpair()
     with child_socket:
         process = subprocess.Popen(
-            [sys.executable, "-m", "blockfed.simulation.site_process", assignment_path],
+            [sys.executable, "-P", "-m", "blockfed.simulation.site_process", assignment_path],
             stdin=child_socket.fileno(),
             env=os.environ | dict.fromkeys(BLAS_THREAD_VARIABLES, "1"),
             process_group=0,  # Ctrl-C reaches only the parent, which then stops this process

@@ -1,0 +1,170 @@
+"""`blockfed simulate` against real clusters."""
+
+import contextlib
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from blockfed.testing import LocalCluster
+from blockfed.testing.ports import HOST, PortReservations
+
+SMALL_TUVARA = ("tuvara", "--sites", "12", "--scale", "0.001")
+DEADLINE_WORKLOAD = """
+site_count = 9
+blocks = [
+    { name = "trunk", parameter_count = 20_000 },
+    { name = "rare", parameter_count = 20_000, modalities = ["rare"] },
+]
+modalities.rare = { site_count = 2 }
+cluster.chunk_bytes = 8192
+rounds = { close = "deadline", duration_seconds = 6, max_staleness = 1, arrival = [0.1, 0.2] }
+links = { median_mbit_per_second = 10, round_trip_ms = [5, 20] }
+faults = [
+    { kind = "crash", site_count = 1, modality = "rare" },
+    { kind = "slow", site_count = 1, upload_rounds = [1.1, 1.1] },
+    { kind = "offline", site_count = 1, offline_rounds = [1, 1] },
+    { kind = "offline", site_count = 1, offline_rounds = [2, 2] },
+]
+"""
+
+
+@pytest.fixture
+def start_simulation():
+    with contextlib.ExitStack() as stack:
+
+        def start(*arguments):
+            command = [sys.executable, "-m", "blockfed", "simulate", "--json", *map(str, arguments)]
+            pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+            process = stack.enter_context(subprocess.Popen(command, text=True, **pipes))
+            stack.callback(process.terminate)
+            return process
+
+        yield start
+
+
+@pytest.fixture
+def cluster(tmp_path, start_simulation):
+    paths = read_output(start_simulation(*SMALL_TUVARA, "--write-federation", tmp_path)).split()
+    with LocalCluster(*paths, tmp_path / "cluster", worker_count=3, partitionable=False) as cluster:
+        yield cluster
+
+
+def read_output(process):
+    output, errors = process.communicate()
+    assert process.returncode == 0, errors
+    return output
+
+
+def read_report(process):
+    return json.loads(read_output(process).splitlines()[-1])
+
+
+def read_error(process):
+    _, errors = process.communicate()
+    assert process.returncode != 0
+    assert "Traceback" not in errors
+    return errors
+
+
+def test_local_run_reports_verified_rounds(start_simulation):
+    report = read_report(start_simulation(*SMALL_TUVARA, "--rounds", 2, "--workers", 2))
+
+    assert report["verified"]
+    assert report["verified_every_element"]
+    assert report["site_count"] == report["counted_site_count"] == 12
+    # Thousands of parameters times sites, for the trunk and the five modalities.
+    expected_bytes = 4000 * (60 * 12 + 116 * 12 + 89 * 9 + 30 * 4 + 102 * 3 + 203 * 5)
+    assert report["uploaded_bytes"] == report["downloaded_bytes"] == expected_bytes
+    assert 0 < report["turnaround_p99_seconds"] <= report["turnaround_max_seconds"]
+    assert report["server_cpu_seconds"] > 0
+    assert report["site_cpu_seconds"] > 0
+    assert report["worker_peak_rss_bytes"] > 10**7
+    assert [figures["version_number"] for figures in report["rounds"]] == [1, 2]
+
+
+def test_deadline_run_verifies_stale_refused_resumed_and_held_updates(start_simulation, tmp_path):
+    (path := tmp_path / "workload.toml").write_text(DEADLINE_WORKLOAD)
+
+    report = read_report(start_simulation(path, "--workers", 2, "--replicas", 1))
+
+    assert report["verified"]
+    assert report["on_time_site_count"] == 6
+    assert report["all_on_time_sites_counted"]
+    assert [figures["stale_site_count"] for figures in report["rounds"]] == [0, 2, 0]
+    assert [figures["refused_site_count"] for figures in report["rounds"]] == [0, 0, 1]
+    assert report["downloaded_bytes"] == 6 * 80_000  # the held block is not fetched
+    assert 0 < report["deadline_to_commit_seconds"] < 6
+
+
+def test_run_survives_the_loss_of_the_leader_and_a_worker(start_simulation, cluster):
+    leader = cluster.get_leader()
+    process = start_simulation(
+        *SMALL_TUVARA,
+        *("--links", "tuvara-day", "--rounds", 2, "--federation", cluster.federation_directory),
+    )
+    while not cluster.operator.get_status(60).update_counts.get("uploading"):
+        assert process.poll() is None
+
+    leader.kill()
+    cluster.workers[0].kill()
+
+    report = read_report(process)
+    assert report["verified"]
+    assert report["counted_site_count"] == 12
+    assert report["turnaround_max_seconds"] > report["slowest_link_seconds"] / 2 > 0
+
+
+def test_shards_merge_into_one_report_and_a_later_run_reuses_their_sites(start_simulation, cluster):
+    arguments = (*SMALL_TUVARA, "--rounds", 1, "--federation", cluster.federation_directory)
+    with contextlib.closing(PortReservations()) as ports:
+        shard_arguments = ("--site-processes", 1, "--driver", f"{HOST}:{ports.reserve_port()}")
+        follower = start_simulation(*arguments, *shard_arguments, "--shard", "1/2")
+        report = read_report(start_simulation(*arguments, *shard_arguments, "--shard", "0/2"))
+        read_output(follower)
+
+    assert report["verified"]
+    assert (report["counted_site_count"], report["site_process_count"]) == (12, 2)
+    assert read_report(start_simulation(*arguments))["rounds"][0]["version_number"] == 2
+    assert "blocks or tensors differ" in read_error(start_simulation(*arguments, "--scale", 0.002))
+
+
+def test_wrong_weight_on_the_server_fails_the_run(start_simulation, cluster):
+    directory = cluster.federation_directory
+    modalities = ["report", "xray", "ecg", "mri", "pathology"]
+    cluster.operator.enroll_sites(
+        {"simulated-00000": modalities}, directory / "simulated-sites", weight_multiplier=1.01
+    )
+
+    process = start_simulation(*SMALL_TUVARA, "--rounds", 1, "--federation", directory)
+
+    output, errors = process.communicate()
+    assert process.returncode != 0
+    assert json.loads(output)["verified"] is False
+    assert "verification failed: version 1, block fusion" in errors
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (("--scale", "0"), "not a positive number"),
+        (("--shard", "2/2"), "expected INDEX/COUNT"),
+        (("--shard", "0/2"), "needs --federation and --driver"),
+        (("--site-cores", "9999"), "core 9999 is not available"),
+        (("--links", "tuvara"), "has no [links] table"),
+    ],
+)
+def test_invalid_option_names_the_cause(start_simulation, arguments, expected_message):
+    assert expected_message in read_error(start_simulation(*SMALL_TUVARA, *arguments))
+
+
+def test_documented_workload_file_is_valid(start_simulation, tmp_path):
+    page = (Path(__file__).parents[2] / "docs" / "simulation.md").read_text()
+    (path := tmp_path / "workload.toml").write_text(re.search(r"```toml(.*?)```", page, re.S)[1])
+
+    read_output(start_simulation(path, "--write-federation", tmp_path))
+
+    assert (tmp_path / "model.safetensors").stat().st_size > 4 * 2_500_000
