@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 
+from blockfed.coordinator.audit import append_actions
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.model.ledger import Ledger
@@ -102,4 +103,5 @@ def _build_record(
     term: Term, entries: dict[str, BlockEntry], ledger: Ledger, rollback_of: int | None = None
 ) -> VersionRecord:
     parent, schema_digest = term.recorder.state.latest, term.federation.schema_digest
+    ledger = append_actions(ledger, term.recorder.round.parent, term.recorder.actions)
     return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)

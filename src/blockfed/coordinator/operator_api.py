@@ -1,5 +1,6 @@
 """The coordinator's handlers for operators' commands."""
 
+from blockfed.coordinator.audit import build_action
 from blockfed.coordinator.site_api import read_retained_version
 from blockfed.coordinator.term import Term
 from blockfed.model.manifest import VersionId
@@ -22,16 +23,18 @@ async def get_record(term: Term, _: Peer, request: VersionNumber) -> VersionReco
     return await term.recorder.history.read_version(request.number)
 
 
-async def close_round(term: Term, _: Peer, request: VersionNumber) -> Progress:
+async def close_round(term: Term, peer: Peer, request: VersionNumber) -> Progress:
     """Close round `number` if it is the open one, so that a retry never closes the next."""
     if term.recorder.round.number == request.number:
-        term.schedule.is_close_requested = True
+        schedule = term.schedule  # of this round, even if it commits during the write
+        await term.recorder.log_request(build_action(peer, "round close", number=request.number))
+        schedule.is_close_requested = True
         term.driver_signal.notify()
     is_committed = await _wait_for_version(term, request.number)
     return Progress(number=request.number if is_committed else None)
 
 
-async def roll_back(term: Term, _: Peer, request: RollbackRequest) -> Progress:
+async def roll_back(term: Term, peer: Peer, request: RollbackRequest) -> Progress:
     """Restore a version, unless a rollback to it has committed since the operator first asked."""
     await term.confirm_leadership()
     state = term.recorder.state
@@ -40,6 +43,9 @@ async def roll_back(term: Term, _: Peer, request: RollbackRequest) -> Progress:
         if manifest.rollback_of == request.number:
             return Progress(number=manifest.number)
     await read_retained_version(term, request.number)
+    if term.recorder.state is state:
+        action = build_action(peer, "version rollback", number=request.number)
+        await term.recorder.log_request(action)
     if term.recorder.state is state and term.rollback_number is None:
         term.rollback_number = request.number
         term.driver_signal.notify()
@@ -47,7 +53,7 @@ async def roll_back(term: Term, _: Peer, request: RollbackRequest) -> Progress:
     return Progress(number=None)
 
 
-async def add_sites(term: Term, _: Peer, request: SiteBatch) -> Empty:
+async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
     known_modalities = {name for block in term.layout.schema.blocks for name in block.modalities}
 
     def check_sites() -> None:
@@ -58,7 +64,8 @@ async def add_sites(term: Term, _: Peer, request: SiteBatch) -> Empty:
             if term.recorder.sites.get(site.name, site) != site:
                 raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is already enrolled")
 
-    await term.recorder.save_sites(request.sites, check_sites)
+    action = build_action(peer, "site add", sites=request.sites)
+    await term.recorder.save_sites(request.sites, check_sites, action)
     return Empty()
 
 

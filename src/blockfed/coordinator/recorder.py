@@ -5,9 +5,11 @@ import functools
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from blockfed.coordinator import state as keys
+from blockfed.coordinator.audit import list_unfiled_actions
 from blockfed.coordinator.history import VersionHistory, find_outcome
 from blockfed.coordinator.placement import Placement
 from blockfed.coordinator.round import OpenRound
@@ -16,6 +18,7 @@ from blockfed.metadata.leadership import Leadership
 from blockfed.metadata.store import MetadataStore, Transaction
 from blockfed.model.config import MAX_STALENESS_LIMIT
 from blockfed.model.layout import Layout
+from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.operators import SiteRecord
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
@@ -63,6 +66,7 @@ class Recorder:
         self.placement: Placement | None = None
         self.refusals: dict[tuple[str, str], RefusalRecord] = {}  # by site and update ID
         self.round_refusal_counts: Counter[str] = Counter()  # by site
+        self.actions: list[Action] = []  # those that no committed ledger holds yet
         self._leadership = leadership
 
     @classmethod
@@ -83,6 +87,8 @@ class Recorder:
         recorder._note_sites([SiteRecord.decode(value) for value in site_values])
         refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
         recorder._note_refusals([RefusalRecord.decode(value) for value in refusal_values])
+        actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
+        recorder.actions = list_unfiled_actions(open_round.parent.ledger, actions)
         if placement_value := await store.get(keys.PLACEMENT_KEY):
             recorder.placement = Placement.decode(placement_value)
         return recorder
@@ -171,13 +177,15 @@ class Recorder:
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
             deletes=[refusal.key for refusal in expired_refusals],
-            deleted_prefixes=[keys.BATCH_PREFIX],
+            # An action of this round may be newer than `record`; none of the previous round is.
+            deleted_prefixes=[keys.BATCH_PREFIX, f"{keys.ACTION_PREFIX}{self.round.number - 1}/"],
         )
         if not await self._leadership.write(transaction):
             return False
         self.history.append(record)
         self.state = state
         self.round = OpenRound(self.round.layout, record)
+        self.actions = list_unfiled_actions(record.ledger, self.actions)
         self.round_refusal_counts.clear()
         for refusal in expired_refusals:
             del self.refusals[refusal.site, refusal.update_id]
@@ -189,12 +197,40 @@ class Recorder:
         self.placement = placement
 
     @serialized
-    async def save_sites(self, sites: Sequence[SiteRecord], check: Callable[[], None]) -> None:
+    async def save_sites(
+        self, sites: Sequence[SiteRecord], check: Callable[[], None], action: Action
+    ) -> None:
         """Add or replace `sites`, unless `check` raises."""
         check()
         puts = {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
-        await self._leadership.write(Transaction(puts=puts))
+        await self.write_audited(Transaction(puts=puts), action)
         self._note_sites(sites)
+
+    @serialized
+    async def change_state(
+        self, change: Callable[[ClusterState], ClusterState], action: Action
+    ) -> None:
+        """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
+        if (state := change(self.state)) != self.state:
+            await self.write_audited(Transaction(puts={keys.STATE_KEY: state.encode()}), action)
+            self.state = state
+
+    @serialized
+    async def log_request(self, action: Action) -> None:
+        """Log `action` before the driver performs it, unless that was done in this round."""
+        if not any(
+            (logged.command, logged.arguments) == (action.command, action.arguments)
+            for logged in self.actions
+        ):
+            await self.write_audited(Transaction(), action)
+
+    async def write_audited(self, transaction: Transaction, action: Action) -> None:
+        """Apply `transaction` and log `action`, atomically. The caller holds the lock."""
+        action = action.replace(sequence=self.round.parent.ledger.action_count + len(self.actions))
+        key = f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"
+        puts = {**transaction.puts, key: action.encode()}
+        if await self._leadership.write(replace(transaction, puts=puts)):
+            self.actions.append(action)
 
     def _note_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks

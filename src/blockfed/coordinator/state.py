@@ -13,6 +13,7 @@ PLACEMENT_KEY = "placement"  # Placement
 BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
 SITE_PREFIX = "sites/"  # + name: SiteRecord
 REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
+ACTION_PREFIX = "actions/"  # + round number/sequence: Action
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
 SECONDS_PER_DAY = 86_400

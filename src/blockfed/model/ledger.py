@@ -3,6 +3,8 @@
 from enum import StrEnum
 from functools import cached_property
 
+from pydantic import JsonValue
+
 from blockfed.model.record import Record
 
 
@@ -32,11 +34,24 @@ class BlockHealth(Record):
     step_norm: float = 0
 
 
+class Action(Record):
+    """One entry of the audit log."""
+
+    sequence: int = 0  # consecutive over the federation's whole history; set when it is recorded
+    created_at: float  # Unix time
+    actor: str  # role/name, from the caller's certificate
+    command: str
+    arguments: dict[str, JsonValue]
+
+
 class Ledger(Record):
     updates: tuple[AcceptedUpdate, ...] = ()
     blocks: dict[str, BlockHealth] = {}
     metrics: dict[str, float] = {}  # example-weighted means of the updates' metrics
+    actions: tuple[Action, ...] = ()  # since those of the parent
+    previous_action_version: int | None = None  # the last earlier version that has actions
     # Cumulative over all versions, so that the latest ledger is enough to open a round.
+    action_count: int = 0
     last_counted_bases: dict[str, int] = {}  # by site
     latest_norms: dict[str, dict[str, float]] = {}  # by block, then by site
 
