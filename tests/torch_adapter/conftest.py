@@ -1,8 +1,34 @@
+import uuid
+
 import pytest
 import torch
+
+from blockfed.testing import LocalCluster
+from blockfed.torch import write_initial_model
+from tests.torch_adapter.models import CONFIG, MODALITIES, MultimodalModel
 
 
 @pytest.fixture(autouse=True)
 def seed_torch():
     torch.set_num_threads(1)
     torch.manual_seed(0)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """A cluster for MultimodalModel. Tests share it, so each enrolls its own sites."""
+    directory = tmp_path_factory.mktemp("federation")
+    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
+    config_path.write_text(CONFIG)
+    write_initial_model(MultimodalModel(), model_path, config_path)
+    with LocalCluster(
+        config_path, model_path, directory / "cluster", replica_count=1, worker_count=1
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def enroll_site(cluster):
+    return lambda modalities=MODALITIES: cluster.enroll_site(
+        uuid.uuid4().hex, modalities=modalities
+    )

@@ -96,3 +96,7 @@ blocks = [
     { name = "head", tensors = ["output.*"], private = true },
 ]
 """
+
+
+def get_shared_state(model):
+    return {name: value for name, value in copy_state(model).items() if "heads.local" not in name}

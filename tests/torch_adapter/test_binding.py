@@ -14,12 +14,9 @@ from tests.torch_adapter.models import (
     MultimodalModel,
     TiedModel,
     copy_state,
+    get_shared_state,
     make_version,
 )
-
-
-def get_shared_state(model):
-    return {name: value for name, value in copy_state(model).items() if "heads.local" not in name}
 
 
 def wrap_at_every_depth(model):

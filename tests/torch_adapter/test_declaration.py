@@ -8,8 +8,9 @@ from torch import nn
 from torch._dynamo.testing import CompileCounter
 from torch.utils.checkpoint import checkpoint
 
+from blockfed.client.counts import compute_block_counts
 from blockfed.torch.binding import ModelBinding
-from blockfed.torch.declaration import TrainingObserver, compute_block_counts
+from blockfed.torch.declaration import TrainingObserver
 from tests.torch_adapter.models import (
     CONFIG,
     MODALITIES,

@@ -1,45 +1,16 @@
-"""The decision of which blocks a site declares, and with which example counts."""
+"""The decision of which blocks a site declares."""
 
 import logging
-import operator
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import torch
 from torch import nn
 
-from blockfed.model.config import BlockConfig
-from blockfed.model.schema import Schema, format_names
+from blockfed.model.schema import Schema
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.probes import GradientProbe, InputProbe, find_enclosing_module
 
 logger = logging.getLogger(__name__)
-
-
-def compute_block_counts(
-    schema: Schema, site_modalities: Collection[str], example_counts: Mapping[str, int]
-) -> dict[str, int]:
-    """Return each shared block's example count, from counts by modality or by block name."""
-    counts = {key: _validate_count(key, count) for key, count in example_counts.items()}
-    if not counts:
-        raise ValueError("example_counts is empty; give the number of examples of each modality")
-    block_names = {block.name for block in schema.blocks}
-    modalities = {name for block in schema.blocks for name in block.modalities}
-    # A federation without modalities has no names to check against.
-    modalities = modalities | set(site_modalities) if modalities else counts.keys() - block_names
-    if unknown_keys := counts.keys() - modalities - block_names:
-        raise ValueError(
-            f"example_counts has the unknown keys {format_names(unknown_keys)}; the modalities are "
-            f"{format_names(modalities)} and the blocks are {format_names(block_names)}"
-        )
-    largest_count = max([counts[key] for key in modalities & counts.keys()] or counts.values())
-
-    def compute_count(block: BlockConfig) -> int:
-        if any(counts.get(modality) == 0 for modality in block.modalities):
-            return 0
-        default = min((counts.get(name, 0) for name in block.modalities), default=largest_count)
-        return default if block.name in modalities else counts.get(block.name, default)
-
-    return {block.name: compute_count(block) for block in schema.blocks if not block.private}
 
 
 class TrainingObserver:
@@ -116,13 +87,3 @@ class TrainingObserver:
         return zero_input_blocks | {
             block.name for block in schema.blocks if absent_modalities & set(block.modalities)
         }
-
-
-def _validate_count(key: str, count: int) -> int:
-    """Return `count`, which may be a NumPy or PyTorch integer, as an int."""
-    try:
-        if not isinstance(count, bool) and operator.index(count) >= 0:
-            return operator.index(count)
-    except TypeError:
-        pass
-    raise ValueError(f"example_counts[{key!r}] must be a non-negative integer, not {count!r}")

@@ -1,0 +1,44 @@
+"""Example counts per block, from the counts per modality that a site knows."""
+
+import operator
+from collections.abc import Collection, Mapping
+
+from blockfed.model.config import BlockConfig
+from blockfed.model.schema import Schema, format_names
+
+
+def compute_block_counts(
+    schema: Schema, site_modalities: Collection[str], example_counts: Mapping[str, int]
+) -> dict[str, int]:
+    """Return each shared block's example count, from counts by modality or by block name."""
+    counts = {key: _validate_count(key, count) for key, count in example_counts.items()}
+    if not counts:
+        raise ValueError("example_counts is empty; give the number of examples of each modality")
+    block_names = {block.name for block in schema.blocks}
+    modalities = {name for block in schema.blocks for name in block.modalities}
+    # A federation without modalities has no names to check against.
+    modalities = modalities | set(site_modalities) if modalities else counts.keys() - block_names
+    if unknown_keys := counts.keys() - modalities - block_names:
+        raise ValueError(
+            f"example_counts has the unknown keys {format_names(unknown_keys)}; the modalities are "
+            f"{format_names(modalities)} and the blocks are {format_names(block_names)}"
+        )
+    largest_count = max([counts[key] for key in modalities & counts.keys()] or counts.values())
+
+    def compute_count(block: BlockConfig) -> int:
+        if any(counts.get(modality) == 0 for modality in block.modalities):
+            return 0
+        default = min((counts.get(name, 0) for name in block.modalities), default=largest_count)
+        return default if block.name in modalities else counts.get(block.name, default)
+
+    return {block.name: compute_count(block) for block in schema.blocks if not block.private}
+
+
+def _validate_count(key: str, count: int) -> int:
+    """Return `count`, which may be a NumPy or PyTorch integer, as an int."""
+    try:
+        if not isinstance(count, bool) and operator.index(count) >= 0:
+            return operator.index(count)
+    except TypeError:
+        pass
+    raise ValueError(f"example_counts[{key!r}] must be a non-negative integer, not {count!r}")
