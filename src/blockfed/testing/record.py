@@ -35,8 +35,25 @@ class Recorder:
             os.fsync(file.fileno())
 
 
-def read_events(directory: Path, actor: str = "*") -> list[Event]:
-    """Return the events under `directory`, without any last line that a crash left incomplete."""
-    paths = sorted(directory.rglob(f"{actor}.*.jsonl"), key=lambda path: path.name)
-    lines = (line for path in paths for line in path.read_bytes().split(b"\n")[:-1])
-    return [_EVENT_ADAPTER.validate_json(line) for line in lines]
+class RecordReader:
+    """Follows the files of the actors that match a glob pattern, while they are being written."""
+
+    def __init__(self, directory: Path, actor_pattern: str = "*") -> None:
+        self._directory = directory
+        self._file_pattern = f"{actor_pattern}.*.jsonl"
+        self._offsets: dict[Path, int] = {}
+
+    def read_new_events(self) -> list[Event]:
+        """Return the events since the last call. An incomplete last line is not an event."""
+        events = []
+        for path in sorted(self._directory.rglob(self._file_pattern), key=lambda path: path.name):
+            with path.open("rb") as file:
+                file.seek(self._offsets.get(path, 0))
+                *lines, incomplete_line = file.read().split(b"\n")
+                self._offsets[path] = file.tell() - len(incomplete_line)
+            events += [_EVENT_ADAPTER.validate_json(line) for line in lines]
+        return events
+
+
+def read_events(directory: Path, actor_pattern: str = "*") -> list[Event]:
+    return RecordReader(directory, actor_pattern).read_new_events()

@@ -1,0 +1,99 @@
+"""`python -m blockfed.testing.faults`: fault runs on this machine, or load for any cluster."""
+
+import logging
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.client.operator import Operator
+from blockfed.testing.faults.injectors import FAULT_TYPES
+from blockfed.testing.faults.load import Load
+from blockfed.testing.faults.plan import Plan, RunDirectory
+from blockfed.testing.faults.runner import draw_schedule, run_faults
+from blockfed.testing.history import Probe
+from blockfed.testing.history.events import OBSERVER, Fault, LatestRead
+from blockfed.testing.record import read_events
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__)
+
+
+@app.command("run")
+def run_locally(
+    directory: Path,
+    seed: int = 0,
+    faults: int = len(FAULT_TYPES),
+    replicas: int = 3,
+    only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_TYPES))] = None,
+) -> None:
+    """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
+    if unknown_names := set(only or ()) - FAULT_TYPES.keys():
+        raise typer.BadParameter(f"unknown fault types {sorted(unknown_names)}")
+    if directory.exists():
+        raise typer.BadParameter(f"{directory} already exists")
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    logging.getLogger("blockfed.testing").setLevel(logging.INFO)
+    plan = Plan(seed=seed, probe=Plan().probe.replace(replica_count=replicas))
+    run_faults(directory, plan, draw_schedule(seed, faults, only or ()))
+    check_record(directory)
+
+
+@app.command("prepare")
+def prepare_directory(
+    directory: Path,
+    seed: int = 0,
+    sites: int = 8,
+    replicas: int = 3,
+    chunk_bytes: int = 65536,
+    chunks_per_block: int = 2,
+    round_seconds: float = 1,
+) -> None:
+    """Write federation.toml and model.safetensors, the inputs of `blockfed init`."""
+    probe = Probe(
+        site_count=sites,
+        replica_count=replicas,
+        chunk_bytes=chunk_bytes,
+        chunk_count=chunks_per_block,
+    )
+    RunDirectory(directory).write_plan(Plan(seed=seed, probe=probe, round_seconds=round_seconds))
+
+
+@app.command("enroll")
+def enroll_sites(directory: Path, federation_directory: Path) -> None:
+    """Enroll the sites and the observer in a running cluster. Then copy DIRECTORY to the sites."""
+    with Operator(federation_directory) as operator:
+        RunDirectory(directory).enroll_sites(operator)
+
+
+@app.command("load")
+def run_load(
+    directory: Path,
+    seconds: float,
+    site: Annotated[list[str] | None, typer.Option(help="Default: all, and observer.")] = None,
+) -> None:
+    """Run sites for SECONDS. Start `observer` first and let it end last."""
+    run_directory = RunDirectory(directory)
+    sites = site or [*run_directory.read_plan().probe.site_names, OBSERVER]
+    with Load(run_directory, sites) as load:
+        time.sleep(seconds)
+        load.finish()
+
+
+@app.command("check")
+def check_record(directory: Path) -> None:
+    """Check DIRECTORY/record, into which every machine's files have been copied."""
+    run_directory = RunDirectory(directory)
+    events = read_events(run_directory.record_directory)
+    violations = [str(violation) for violation in run_directory.check_record()]
+    if not any(isinstance(event, LatestRead) and event.is_final for event in events):
+        violations.append("record: the observer did not finish")
+    print("events:", dict(Counter(event.kind for event in events)))
+    print("faults:", dict(Counter(event.name for event in events if isinstance(event, Fault))))
+    print(*violations, f"{len(violations)} violations", sep="\n")
+    raise typer.Exit(bool(violations))
+
+
+if __name__ == "__main__":
+    app()

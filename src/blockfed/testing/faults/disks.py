@@ -1,0 +1,48 @@
+"""Reads the nodes' disks directly, so that no check depends on a server's own report."""
+
+import contextlib
+from pathlib import Path
+
+from blockfed.model.manifest import Manifest
+from blockfed.model.record import compute_digest
+from blockfed.testing.history.probe import PRIVATE_MARKER
+
+
+def is_chunk_intact(path: Path) -> bool:
+    try:
+        return compute_digest(path.read_bytes()) == path.name
+    except FileNotFoundError:
+        return False
+
+
+def list_stored_digests(data_directory: Path, number: int) -> set[str]:
+    """Return the digests of the manifests of version `number` whose chunks are all intact."""
+    digests = set()
+    for name in ("candidates", "versions"):  # a commit moves the file in this order
+        for path in (data_directory / name).glob(f"{number:08d}-*.jsonl"):
+            with contextlib.suppress(FileNotFoundError, ValueError):
+                content = path.read_bytes().partition(b"\n")[0]
+                if all(
+                    is_chunk_intact(data_directory / "chunks" / chunk.digest)
+                    for entry in Manifest.decode(content).blocks.values()
+                    for chunk in entry.chunks
+                ):
+                    digests.add(compute_digest(content))
+    return digests
+
+
+def corrupt_file(path: Path, offset: int) -> None:
+    """Invert one byte, unless the file has been deleted."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        content = bytearray(file.read())
+        content[offset % len(content)] ^= 0xFF
+        file.seek(0)
+        file.write(content)
+
+
+def has_private_marker(directory: Path) -> bool:
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            if PRIVATE_MARKER in path.read_bytes():
+                return True
+    return False

@@ -1,0 +1,141 @@
+"""A local cluster under recorded load, with the waits and probes that faults need."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Callable, Iterable, Sequence
+
+from blockfed.concurrency import run_all
+from blockfed.deployment.connection import open_network
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.operators import GET_LATEST, ClusterStatus
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest
+from blockfed.testing.cluster import LocalCluster, LocalNode
+from blockfed.testing.faults.load import Load
+from blockfed.testing.faults.plan import RunDirectory
+from blockfed.testing.history.events import OPERATOR, Failure, LatestRead, Outcome, Submit
+from blockfed.testing.record import Recorder, RecordReader
+
+RECOVERY_TIMEOUT_SECONDS = 90
+STEP_TIMEOUT_SECONDS = 2
+PROBE_TIMEOUT_SECONDS = 3
+
+
+def poll_until(condition: Callable[[], object], timeout: float, interval: float = 0.05) -> bool:
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(interval)
+    return True
+
+
+def wait_until(condition: Callable[[], object], description: str) -> None:
+    if not poll_until(condition, RECOVERY_TIMEOUT_SECONDS):
+        raise TimeoutError(f"expected {description} within {RECOVERY_TIMEOUT_SECONDS} s")
+
+
+class Experiment:
+    def __init__(self, run_directory: RunDirectory, cluster: LocalCluster, load: Load) -> None:
+        self.run_directory = run_directory
+        self.plan = run_directory.read_plan()
+        self.cluster = cluster
+        self.load = load
+        self.recorder = Recorder(run_directory.record_directory, OPERATOR)
+        self.random = random.Random(self.plan.seed)
+        self.required_version_count = 0  # to be committed while the current fault lasts
+        self._reader = RecordReader(run_directory.record_directory, "site-*")
+        self._submit_times: dict[tuple[str, int], float] = {}
+        self._newest_submit_times: dict[int, float] = {}  # of the updates counted in each version
+
+    def get_status(self) -> ClusterStatus:
+        return self.cluster.operator.get_status(RECOVERY_TIMEOUT_SECONDS)
+
+    def get_acknowledged_number(self) -> int:
+        """Return the highest version in which a site knows that it was counted."""
+        self._read_record()
+        return max(self._newest_submit_times, default=0)
+
+    def wait_for_progress(self, version_count: int) -> None:
+        """Wait until `version_count` versions have counted updates that were sent from now on."""
+        started_at = time.monotonic()
+
+        def has_progressed() -> bool:
+            self._read_record()
+            return sum(t > started_at for t in self._newest_submit_times.values()) >= version_count
+
+        wait_until(has_progressed, f"{version_count} versions with new updates")
+
+    def wait_for_step(self) -> None:
+        """Return during a random step of a round: the steps are too short to hit by chance."""
+        step = self.random.choice(["any", "upload", "chunks/*.tmp", "candidates/*.jsonl"])
+        delay, replica = self.random.random(), self.random.choice(self.cluster.replicas)
+        if step == "any":
+            time.sleep(delay * self.plan.round_seconds)
+        elif step == "upload":
+            update_count = self._read_record()
+            poll_until(lambda: self._read_record() > update_count, STEP_TIMEOUT_SECONDS, 0.005)
+            time.sleep(delay * 0.08)  # spans declare, stage, prepare, fold and record
+        else:  # the replica is storing the next version, or has stored it and votes
+            directory = replica.data_directory
+            poll_until(lambda: not any(directory.glob(step)), STEP_TIMEOUT_SECONDS, 0.005)
+            poll_until(lambda: any(directory.glob(step)), STEP_TIMEOUT_SECONDS, 0.002)
+
+    def wait_for_replicas(self) -> None:
+        """Wait until every replica can vote and holds every retained version."""
+        number = self.get_acknowledged_number()
+
+        def are_caught_up() -> bool:
+            return all(
+                status
+                and status.is_caught_up
+                and (status.stored_version or 0) >= number
+                and not status.alerts
+                for status in self.get_status().replicas.values()
+            )
+
+        wait_until(are_caught_up, "every replica to catch up")
+
+    def probe_replicas(self, replicas: Iterable[LocalNode]) -> None:
+        """Ask each replica itself for the latest version, and record the ones that answer."""
+
+        async def probe(node: LocalNode) -> None:
+            network, _ = open_network(self.cluster.federation_directory)
+            started_at, timeout = time.monotonic(), PROBE_TIMEOUT_SECONDS
+            with contextlib.suppress(RequestError):
+                async with network:
+                    reply = await network.call(node.address, GET_LATEST, Empty(), timeout)
+                event = LatestRead(actor=OPERATOR, number=reply.number, replica=node.name)
+                self.recorder.append(event, started_at)
+
+        asyncio.run(run_all(map(probe, replicas)))
+
+    def read_chunks(self, node: LocalNode, digests: Sequence[str]) -> dict[str, bytes]:
+        """Return the chunks of `digests` that `node` serves, without verifying them."""
+
+        async def read() -> dict[str, bytes]:
+            network, _ = open_network(self.cluster.federation_directory)
+            request, payloads = ChunkRequest(digests=tuple(digests)), {}
+            async with network, network.download(node.address, READ_CHUNKS, request, 30) as frames:
+                while header := await frames.read_header():
+                    payloads[digests[header.index]] = bytes(await frames.read_payload())
+            return payloads
+
+        return asyncio.run(read())
+
+    def record_failure(self, detail: str) -> None:
+        self.recorder.append(Failure(actor=OPERATOR, detail=detail))
+
+    def _read_record(self) -> int:
+        """Take in the sites' new events, and return the count of updates so far."""
+        for event in self._reader.read_new_events():
+            if isinstance(event, Submit):
+                self._submit_times[event.actor, event.sequence] = event.started_at
+            elif isinstance(event, Outcome) and event.version_number and event.counted_blocks:
+                self._newest_submit_times[event.version_number] = max(
+                    self._newest_submit_times.get(event.version_number, 0),
+                    self._submit_times[event.actor, event.sequence],
+                )
+        return len(self._submit_times)

@@ -1,0 +1,248 @@
+"""The faults. Each is a context manager that undoes itself on exit."""
+
+import contextlib
+import resource
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from typing import NamedTuple
+
+from blockfed.model.record import compute_digest
+from blockfed.testing.faults import disks, targets
+from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
+from blockfed.testing.faults.targets import Nodes
+from blockfed.testing.history.events import OPERATOR, DiskAudit, Isolation, Rollback
+
+
+class FaultType(NamedTuple):
+    inject: Callable[[Experiment, Nodes], AbstractContextManager[None]]
+    select: Callable[[Experiment], Nodes]
+    is_tolerated: bool = True  # rounds must commit while it lasts
+
+
+@contextmanager
+def pause_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    experiment.wait_for_step()
+    for node in nodes:
+        node.pause()
+    yield
+    for node in nodes:
+        node.resume()
+
+
+@contextmanager
+def kill_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    with pause_nodes(experiment, nodes):  # so that all stop at one instant
+        for node in nodes:
+            node.kill()
+    yield
+    for node in nodes:
+        node.start()
+
+
+@contextmanager
+def kill_and_audit(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Kill every replica, and record which disks hold the last acknowledged version."""
+    replicas = experiment.cluster.replicas
+    with kill_nodes(experiment, nodes):
+        number = experiment.get_acknowledged_number()
+        stored = {n.name: disks.list_stored_digests(n.data_directory, number) for n in replicas}
+        yield
+    digest = experiment.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).digest
+    holders = frozenset(name for name, digests in stored.items() if digest in digests)
+    experiment.recorder.append(DiskAudit(actor=OPERATOR, number=number, replicas=holders))
+
+
+@contextmanager
+def partition_nodes(experiment: Experiment, nodes: Nodes, one_way: bool = False) -> Iterator[None]:
+    """Cut `nodes` off. One way, either what they send or what they receive is lost."""
+    cluster = experiment.cluster
+    others = [node for node in cluster.nodes if node not in nodes]
+    senders = others if one_way and experiment.random.random() < 0.5 else nodes
+    experiment.wait_for_step()
+    cluster.partition(senders, one_way=one_way)
+    with _record_isolation(experiment, [node for node in nodes if node in cluster.replicas]):
+        yield
+    cluster.heal()
+
+
+def partition_one_way(experiment: Experiment, nodes: Nodes) -> AbstractContextManager[None]:
+    return partition_nodes(experiment, nodes, one_way=True)
+
+
+@contextmanager
+def partition_each(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    experiment.wait_for_step()
+    for node in nodes:
+        experiment.cluster.partition([node])
+    with _record_isolation(experiment, nodes):
+        yield
+    experiment.cluster.heal()
+
+
+@contextmanager
+def partition_from_sites(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    experiment.wait_for_step()
+    experiment.cluster.partition_from_sites(nodes)
+    yield
+    experiment.cluster.heal()
+
+
+@contextmanager
+def _record_isolation(experiment: Experiment, replicas: Nodes) -> Iterator[None]:
+    started_at = time.monotonic()
+    experiment.probe_replicas(replicas)  # an isolated leader still believes that it leads
+    yield
+    experiment.probe_replicas(replicas)
+    event = Isolation(
+        actor=OPERATOR,
+        replicas=frozenset(node.name for node in replicas),
+        min_version_count=experiment.required_version_count,
+    )
+    experiment.recorder.append(event, started_at)
+
+
+@contextmanager
+def erase_disks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    experiment.wait_for_replicas()
+    with kill_nodes(experiment, nodes):
+        for node in nodes:
+            shutil.rmtree(node.data_directory)
+    yield
+    experiment.wait_for_replicas()
+
+
+@contextmanager
+def restore_old_disks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    experiment.wait_for_replicas()
+    with pause_nodes(experiment, nodes):
+        time.sleep(0.2)  # a system call in progress still completes
+        for node in nodes:
+            shutil.copytree(node.data_directory, node.directory / "snapshot")
+    experiment.wait_for_progress(2)
+    with kill_nodes(experiment, nodes):
+        for node in nodes:
+            shutil.rmtree(node.data_directory)
+            (node.directory / "snapshot").rename(node.data_directory)
+    yield
+    experiment.wait_for_replicas()
+
+
+@contextmanager
+def corrupt_chunks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Corrupt the latest version's chunks, and expect a read to find and repair each."""
+    number = experiment.get_acknowledged_number()
+    experiment.wait_for_replicas()
+    record = experiment.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS)
+    digests, offset = sorted(record.chunk_digests), experiment.random.getrandbits(30)
+    for node in nodes:
+        for digest in digests:
+            disks.corrupt_file(node.data_directory / "chunks" / digest, offset)
+    yield
+
+    def is_repaired() -> bool:
+        served = [experiment.read_chunks(node, digests) for node in nodes]
+        if any(compute_digest(memoryview(p)) != d for chunks in served for d, p in chunks.items()):
+            experiment.record_failure(f"one of {nodes} served a corrupt chunk")
+        is_retained = number in experiment.get_status().retained_versions
+        return not is_retained or all(len(chunks) == len(digests) for chunks in served)
+
+    experiment.wait_for_replicas()
+    wait_until(is_repaired, f"the repair of version {number} on {nodes}")
+
+
+@contextmanager
+def fill_disks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Make every file write of `nodes` fail. Their etcd members keep writing."""
+    experiment.wait_for_replicas()  # a member that started later would inherit the limit
+    experiment.wait_for_step()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    pids = [node.pid for node in nodes if node.pid]
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    yield
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    experiment.wait_for_replicas()
+
+
+@contextmanager
+def drain_workers(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    experiment.wait_for_step()
+    for node in nodes:
+        node.stop()
+    yield
+    for node in nodes:
+        node.start()
+
+
+@contextmanager
+def add_worker(experiment: Experiment, _: Nodes) -> Iterator[None]:
+    stopped_workers = (node for node in experiment.cluster.workers if not node.is_running)
+    node = next(stopped_workers, None) or experiment.cluster.add_worker()
+    node.start()
+    yield
+    node.stop()
+
+
+@contextmanager
+def kill_sites(experiment: Experiment, _: Nodes) -> Iterator[None]:
+    sites = experiment.random.sample(experiment.plan.probe.site_names, 3)
+    experiment.wait_for_step()
+    for site in sites:
+        experiment.load.kill_site(site)
+    yield
+
+
+@contextmanager
+def roll_back(experiment: Experiment, _: Nodes) -> Iterator[None]:
+    target = max(0, experiment.get_acknowledged_number() - experiment.random.randint(0, 5))
+    experiment.wait_for_step()
+    started_at, event = time.monotonic(), Rollback(actor=OPERATOR, target=target)
+    try:
+        number = experiment.cluster.operator.roll_back(target, RECOVERY_TIMEOUT_SECONDS)
+        event = event.replace(number=number)
+    finally:
+        experiment.recorder.append(event, started_at)
+    yield
+
+
+FAULT_TYPES = {
+    "kill_worker": FaultType(kill_nodes, targets.select_worker),
+    "kill_owner_and_backup": FaultType(kill_nodes, targets.select_owner_and_backup),
+    "kill_workers": FaultType(kill_nodes, targets.select_workers, is_tolerated=False),
+    "kill_leader": FaultType(kill_nodes, targets.select_leader),
+    "kill_leader_and_worker": FaultType(kill_nodes, targets.select_leader_and_worker),
+    "kill_minority": FaultType(kill_nodes, targets.select_minority),
+    "kill_majority": FaultType(kill_nodes, targets.select_majority, is_tolerated=False),
+    "kill_all": FaultType(kill_and_audit, targets.select_all, is_tolerated=False),
+    "kill_sites": FaultType(kill_sites, targets.select_nothing),
+    "pause_worker": FaultType(pause_nodes, targets.select_worker),
+    "pause_leader": FaultType(pause_nodes, targets.select_leader),
+    "pause_minority": FaultType(pause_nodes, targets.select_minority),
+    "pause_all": FaultType(pause_nodes, targets.select_all, is_tolerated=False),
+    "partition_worker": FaultType(partition_nodes, targets.select_worker),
+    "partition_leader": FaultType(partition_nodes, targets.select_leader),
+    "partition_leader_and_worker": FaultType(partition_nodes, targets.select_leader_and_worker),
+    "partition_minority": FaultType(partition_nodes, targets.select_minority),
+    "partition_replicas": FaultType(partition_each, targets.select_replicas, is_tolerated=False),
+    "partition_worker_one_way": FaultType(partition_one_way, targets.select_worker),
+    "partition_leader_one_way": FaultType(partition_one_way, targets.select_leader),
+    "partition_minority_one_way": FaultType(partition_one_way, targets.select_minority),
+    "partition_worker_from_sites": FaultType(partition_from_sites, targets.select_worker),
+    "erase_disks": FaultType(erase_disks, targets.select_minority),
+    "restore_old_disks": FaultType(restore_old_disks, targets.select_minority),
+    "corrupt_chunks": FaultType(corrupt_chunks, targets.select_minority),
+    "fill_minority_disks": FaultType(fill_disks, targets.select_minority),
+    "fill_majority_disks": FaultType(fill_disks, targets.select_majority, is_tolerated=False),
+    "drain_worker": FaultType(drain_workers, targets.select_worker),
+    "add_worker": FaultType(add_worker, targets.select_nothing),
+    "roll_back": FaultType(roll_back, targets.select_nothing),
+}
+# One of these may strike any running node while another fault lasts.
+NESTED_FAULT_TYPES = {
+    "nested_kill": FaultType(kill_nodes, targets.select_any, is_tolerated=False),
+    "nested_pause": FaultType(pause_nodes, targets.select_any, is_tolerated=False),
+}

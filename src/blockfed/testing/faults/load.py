@@ -1,0 +1,66 @@
+"""Keeps site processes running, and restarts the ones that are killed."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Sequence
+from typing import Self
+
+from blockfed.errors import BlockfedError
+from blockfed.testing.faults.plan import RunDirectory
+from blockfed.testing.history.events import OBSERVER
+
+
+class Load:
+    def __init__(self, run_directory: RunDirectory, sites: Sequence[str]) -> None:
+        self._run_directory = run_directory
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._is_aborted = False
+        self._lock = threading.Lock()
+        self._threads = {s: threading.Thread(target=self._supervise, args=[s]) for s in sites}
+
+    def __enter__(self) -> Self:
+        for site, thread in self._threads.items():
+            self._run_directory.get_stop_path(site).unlink(missing_ok=True)
+            thread.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        with self._lock:
+            self._is_aborted = True
+            for process in self._processes.values():
+                process.kill()
+        for thread in self._threads.values():
+            thread.join()
+
+    def kill_site(self, site: str) -> None:
+        self._processes[site].kill()
+
+    def finish(self) -> None:
+        """Let every site learn its last outcome, and then let the observer make the final read."""
+        timeout = 2 * self._run_directory.read_plan().call_timeout_seconds
+        deadline = time.monotonic() + timeout
+        for sites in (self._threads.keys() - {OBSERVER}, self._threads.keys() & {OBSERVER}):
+            for site in sites:
+                self._run_directory.get_stop_path(site).touch()
+            for site in sites:
+                self._threads[site].join(deadline - time.monotonic())
+                if (status := self._processes[site].returncode) != 0:
+                    raise BlockfedError(f"{site} has exit status {status}; expected 0")
+
+    def _supervise(self, site: str) -> None:
+        module = "blockfed.testing.faults.workload"
+        command = [sys.executable, "-P", "-m", module, str(self._run_directory.path), site]
+        environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+        while True:
+            with self._lock:
+                if self._is_aborted:
+                    return
+                with (self._run_directory.sites_directory / site / "log.txt").open("ab") as log:
+                    process = subprocess.Popen(command, stderr=log, env=environment)
+                self._processes[site] = process
+            if process.wait() != -signal.SIGKILL:
+                return

@@ -1,0 +1,135 @@
+"""Runs a seeded sequence of faults against a local cluster, and checks the record."""
+
+import logging
+import random
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Literal
+
+from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
+from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.security.authority import CertificateAuthority, generate_credential_id
+from blockfed.testing.cluster import LocalCluster
+from blockfed.testing.faults import disks
+from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
+from blockfed.testing.faults.injectors import FAULT_TYPES, NESTED_FAULT_TYPES
+from blockfed.testing.faults.load import Load
+from blockfed.testing.faults.plan import Plan, RunDirectory
+from blockfed.testing.faults.site import RecordingSite
+from blockfed.testing.history import Violation
+from blockfed.testing.history.events import OBSERVER, OPERATOR, DiskAudit, Fault, Scan
+
+# "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
+Mode = Literal["brief", "sustained", "nested"]
+Schedule = Sequence[tuple[str, Mode]]
+
+MODES: tuple[Mode, ...] = ("brief", "sustained", "sustained", "nested")
+OUTAGE_SECONDS = 8  # longer than the leader and worker timeouts
+SUSTAINED_VERSION_COUNT = 3
+UNENROLLED_SITE = "unenrolled"
+
+logger = logging.getLogger(__name__)
+
+
+def draw_schedule(seed: int, fault_count: int, names: Sequence[str] = ()) -> Schedule:
+    """Return `fault_count` faults, in shuffled passes over `names` or over all types."""
+    generator, names = random.Random(seed), names or list(FAULT_TYPES)
+    passes = (generator.sample(names, len(names)) for _ in range(0, fault_count, len(names)))
+    return [(name, generator.choice(MODES)) for order in passes for name in order][:fault_count]
+
+
+def run_faults(
+    directory: Path, plan: Plan, schedule: Schedule, **sections: Mapping[str, object]
+) -> list[Violation]:
+    """Return the violations in a run of `schedule`. The first hang ends the run."""
+    run_directory, probe = RunDirectory(directory), plan.probe
+    run_directory.write_plan(plan, **sections)
+    paths = run_directory.config_path, run_directory.model_path, run_directory.path
+    with LocalCluster(*paths, replica_count=probe.replica_count) as cluster:
+        run_directory.enroll_sites(cluster.operator)
+        with Load(run_directory, [*probe.site_names, OBSERVER]) as load:
+            experiment = Experiment(run_directory, cluster, load)
+            try:
+                experiment.wait_for_progress(1)
+                for index, (name, mode) in enumerate(schedule):
+                    experiment.random.seed(f"{plan.seed}/{index}")
+                    _run_fault(experiment, name, mode)
+                _audit_disks(experiment)
+                _fetch_as_unenrolled_site(experiment)
+                load.finish()
+            except TimeoutError as error:
+                experiment.record_failure(str(error))
+            _check_processes(experiment)
+    return run_directory.check_record()
+
+
+def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
+    is_progress_required = mode == "sustained" and FAULT_TYPES[name].is_tolerated
+    experiment.required_version_count = SUSTAINED_VERSION_COUNT if is_progress_required else 0
+    with _inject_fault(experiment, name, mode):
+        if is_progress_required:
+            experiment.wait_for_progress(SUSTAINED_VERSION_COUNT)
+        elif mode == "nested":
+            time.sleep(experiment.random.uniform(0, OUTAGE_SECONDS / 2))
+            with _inject_fault(experiment, experiment.random.choice([*NESTED_FAULT_TYPES]), mode):
+                time.sleep(experiment.random.uniform(0, OUTAGE_SECONDS))
+        else:
+            time.sleep(OUTAGE_SECONDS if mode == "sustained" else experiment.random.uniform(0, 2))
+    undone_at = time.monotonic()
+    experiment.wait_for_progress(1)
+    logger.info("recovered %.1f s after the fault ended", time.monotonic() - undone_at)
+
+
+@contextmanager
+def _inject_fault(experiment: Experiment, name: str, mode: Mode) -> Iterator[None]:
+    fault_type = (FAULT_TYPES | NESTED_FAULT_TYPES)[name]
+    nodes = fault_type.select(experiment)
+    started_at, targets = time.monotonic(), tuple(node.name for node in nodes)
+    logger.info("%s (%s) %s", name, mode, " ".join(targets))
+    try:
+        with fault_type.inject(experiment, nodes):
+            yield
+    finally:
+        experiment.recorder.append(Fault(actor=OPERATOR, name=name, targets=targets), started_at)
+    _check_processes(experiment)
+
+
+def _audit_disks(experiment: Experiment) -> None:
+    """Record which disks hold the recent versions, and whether any holds private values."""
+    cluster, record = experiment.cluster, experiment.recorder.append
+    experiment.wait_for_replicas()
+    retained_numbers = experiment.get_status().retained_versions
+    for number in retained_numbers[-experiment.plan.retained_version_count // 2 :]:
+        digest = cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).digest
+        holders = frozenset(
+            node.name
+            for node in cluster.replicas
+            if digest in disks.list_stored_digests(node.data_directory, number)
+        )
+        record(DiskAudit(actor=OPERATOR, number=number, replicas=holders))
+    for node in cluster.nodes:
+        has_marker = disks.has_private_marker(node.directory)
+        record(Scan(actor=OPERATOR, location=node.name, has_private_marker=has_marker))
+
+
+def _fetch_as_unenrolled_site(experiment: Experiment) -> None:
+    cluster = experiment.cluster
+    directory = experiment.run_directory.sites_directory / UNENROLLED_SITE
+    authority = CertificateAuthority(cluster.federation_directory / AUTHORITY_DIRECTORY_NAME)
+    peer = Peer(Role.SITE, UNENROLLED_SITE, generate_credential_id())
+    authority.issue_credentials(peer, directory)
+    write_record(directory / CONNECTION_FILE_NAME, cluster.operator.connection)
+    with RecordingSite(experiment.run_directory, UNENROLLED_SITE) as site, suppress(RequestError):
+        site.fetch_version()
+
+
+def _check_processes(experiment: Experiment) -> None:
+    """Record each node that has exited by itself or logged an unhandled exception."""
+    for node in experiment.cluster.nodes:
+        _, marker, trace = node.read_log().partition("Traceback (most recent call last)")
+        if marker or node.exit_status is not None:
+            experiment.record_failure(f"{node.name} failed: {trace[:3000] or 'it has exited'}")

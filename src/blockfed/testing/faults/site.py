@@ -1,0 +1,124 @@
+"""A site that uses the real `Client` and records everything that it sends and receives."""
+
+import io
+import json
+import time
+from typing import Self
+
+import numpy as np
+
+from blockfed.client.client import Client, Submission
+from blockfed.client.upload import ProgressCallback
+from blockfed.client.version_cache import Version
+from blockfed.files import write_file_durably
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.testing.faults.plan import RunDirectory
+from blockfed.testing.history.events import OBSERVER, Accept, Fetch, Outcome, Submit
+from blockfed.testing.record import Recorder, read_events
+
+
+class RecordingSite:
+    def __init__(self, run_directory: RunDirectory, name: str) -> None:
+        self.name = name
+        self.plan = run_directory.read_plan()
+        self.earlier_events = read_events(run_directory.record_directory, name)
+        self.recorder = Recorder(run_directory.record_directory, name)
+        self._timeout = self.plan.call_timeout_seconds
+        self._directory = run_directory.sites_directory / name
+        self._update_count = sum(isinstance(event, Submit) for event in self.earlier_events)
+        self.client = Client(self._directory)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.client.close()
+
+    def fetch_version(
+        self, number: int | None = None, *, after: int | None = None, site_blocks_only: bool = False
+    ) -> Version:
+        started_at, client, timeout = time.monotonic(), self.client, self._timeout
+        if after is None:
+            version = client.fetch_version(
+                number, site_blocks_only=site_blocks_only, timeout=timeout
+            )
+        else:
+            version = client.wait_for_version(
+                after, site_blocks_only=site_blocks_only, timeout=timeout
+            )
+        event = Fetch(
+            actor=self.name,
+            number=version.number,
+            blocks=self.plan.probe.observe_version(
+                version.tensors, version.block_revisions, include_patterns=self.name == OBSERVER
+            ),
+            is_latest=number is None,
+            site_blocks_only=site_blocks_only,
+        )
+        self.recorder.append(event, started_at)
+        return version
+
+    def create_update(
+        self, base: Version, example_counts: dict[str, int], defect: RefusalReason | None = None
+    ) -> Submit:
+        """Record a new update, and save its base so that a later process can submit it again."""
+        content = io.BytesIO()
+        header = json.dumps([base.number, base.digest, base.block_revisions])
+        np.savez(content, allow_pickle=False, header=header, content=base.content, **base.tensors)
+        write_file_durably(self._directory / "base.npz", content.getvalue())
+        update = Submit(
+            actor=self.name,
+            sequence=self._update_count,
+            base_version=base.number,
+            example_counts=example_counts,
+            defect=defect,
+        )
+        self._update_count += 1
+        self.recorder.append(update)
+        return update
+
+    def submit_update(
+        self, update: Submit, base: Version, on_progress: ProgressCallback | None = None
+    ) -> Submission | None:
+        """Return the submission once it is accepted, or None if it is refused."""
+        started_at = time.monotonic()
+        tensors = self.plan.probe.create_trained_tensors(base.tensors, update)
+        try:
+            submission = self.client.submit_update(
+                base, tensors, update.example_counts, timeout=self._timeout, on_progress=on_progress
+            )
+        except UpdateRefusedError as error:
+            self._record_refusal(update, error, started_at)
+            return None
+        self.recorder.append(Accept(actor=self.name, sequence=update.sequence), started_at)
+        return submission
+
+    def wait_for_outcome(self, update: Submit, submission: Submission | None) -> None:
+        if submission is None:
+            return
+        started_at = time.monotonic()
+        try:
+            outcome = submission.wait(self._timeout)
+        except UpdateRefusedError as error:
+            self._record_refusal(update, error, started_at)
+        else:
+            event = Outcome(actor=self.name, sequence=update.sequence, **outcome.model_dump())
+            self.recorder.append(event, started_at)
+
+    def resume_update(self, update: Submit) -> None:
+        """Learn the last update's outcome in a new client: from the outbox, else by a retry."""
+        self.client.close()
+        self.client = Client(self._directory)
+        pending = self.client.pending_submissions
+        submission = pending[0] if pending else self.submit_update(update, self._load_base())
+        self.wait_for_outcome(update, submission)
+
+    def _record_refusal(self, update: Submit, error: UpdateRefusedError, started_at: float) -> None:
+        event = Outcome(actor=self.name, sequence=update.sequence, refusal_reason=error.reason)
+        self.recorder.append(event, started_at)
+
+    def _load_base(self) -> Version:
+        arrays = dict(np.load(self._directory / "base.npz"))
+        number, digest, block_revisions = json.loads(str(arrays.pop("header")))
+        content = arrays.pop("content")
+        return Version(number, digest, block_revisions, arrays, content)

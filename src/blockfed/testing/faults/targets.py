@@ -1,0 +1,62 @@
+"""Selects the nodes that a fault strikes."""
+
+from collections.abc import Sequence
+
+from blockfed.testing.cluster import LocalNode
+from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
+
+Nodes = Sequence[LocalNode]
+
+
+def select_nothing(_: Experiment) -> Nodes:
+    return []
+
+
+def select_leader(experiment: Experiment) -> Nodes:
+    return [experiment.cluster.get_leader(RECOVERY_TIMEOUT_SECONDS)]
+
+
+def select_minority(experiment: Experiment) -> Nodes:
+    replicas = experiment.cluster.replicas
+    return experiment.random.sample(replicas, len(replicas) // 2)
+
+
+def select_majority(experiment: Experiment) -> Nodes:
+    replicas = experiment.cluster.replicas
+    return experiment.random.sample(replicas, len(replicas) // 2 + 1)
+
+
+def select_replicas(experiment: Experiment) -> Nodes:
+    return experiment.cluster.replicas
+
+
+def select_workers(experiment: Experiment) -> Nodes:
+    """Return the workers that own chunks, in the order that pairs owners with backups."""
+    addresses = {worker.address for worker in experiment.get_status().workers if worker.is_assigned}
+    running = [node for node in experiment.cluster.workers if node.is_running]
+    return [node for node in running if node.address in addresses] or running
+
+
+def select_worker(experiment: Experiment) -> Nodes:
+    return _select_one(experiment, select_workers(experiment))
+
+
+def select_owner_and_backup(experiment: Experiment) -> Nodes:
+    return select_workers(experiment)[:2]
+
+
+def select_leader_and_worker(experiment: Experiment) -> Nodes:
+    return [*select_leader(experiment), *select_worker(experiment)]
+
+
+def select_all(experiment: Experiment) -> Nodes:
+    return [node for node in experiment.cluster.nodes if node.is_running]
+
+
+def select_any(experiment: Experiment) -> Nodes:
+    return _select_one(experiment, select_all(experiment))
+
+
+def _select_one(experiment: Experiment, nodes: Nodes) -> Nodes:
+    # Exactly one draw, so that the later ones do not depend on the count of `nodes`.
+    return nodes[int(experiment.random.random() * len(nodes)) :][:1]

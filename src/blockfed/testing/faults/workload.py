@@ -1,0 +1,146 @@
+"""What one site process does: continuous, uneven and sometimes faulty training."""
+
+import os
+import random
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.upload import ProgressCallback
+from blockfed.client.version_cache import Version
+from blockfed.protocol.errors import RefusalReason
+from blockfed.testing.faults.plan import RunDirectory
+from blockfed.testing.faults.site import RecordingSite
+from blockfed.testing.history.events import OBSERVER, Failure, Fetch, LatestRead, Outcome, Submit
+from blockfed.testing.history.probe import PRIVATE_BLOCK
+
+# Relative frequencies. With "offline" the site closes its client once it is accepted.
+BEHAVIOR_WEIGHTS = {
+    "normal": 50,
+    "slow_upload": 25,
+    "offline": 6,
+    "retry": 6,
+    "stale": 4,
+    "defect": 4,
+    "duplicate": 3,
+    "crash": 2,
+}
+DEFECTS = (
+    RefusalReason.NON_FINITE_VALUE,
+    RefusalReason.SCHEMA_MISMATCH,
+    RefusalReason.BLOCK_NOT_PERMITTED,
+    RefusalReason.INVALID_EXAMPLE_COUNT,
+)
+
+
+class Trainer:
+    def __init__(self, site: RecordingSite) -> None:
+        self._site = site
+        self._plan = site.plan
+        self._random = random.Random(f"{site.plan.seed}/{site.name}/{len(site.earlier_events)}")
+        self._last_base_number = -1
+
+    def run(self, is_stop_requested: Callable[[], bool]) -> None:
+        updates = [event for event in self._site.earlier_events if isinstance(event, Submit)]
+        final_sequences = {e.sequence for e in self._site.earlier_events if isinstance(e, Outcome)}
+        is_pending = bool(self._site.client.pending_submissions)
+        if updates and (is_pending or updates[-1].sequence not in final_sequences):
+            self._site.resume_update(updates[-1])
+        while not is_stop_requested():
+            [behavior] = self._random.choices([*BEHAVIOR_WEIGHTS], [*BEHAVIOR_WEIGHTS.values()])
+            self._run_update(behavior)
+
+    def _run_update(self, behavior: str) -> None:
+        site, is_partial = self._site, self._random.random() < 0.5
+        after = self._random.choice([None, self._last_base_number])
+        base = site.fetch_version(after=after, site_blocks_only=is_partial)
+        self._last_base_number = base.number
+        max_staleness = self._plan.probe.max_staleness
+        if behavior == "stale":
+            self._sleep_rounds(self._random.uniform(max_staleness - 1, max_staleness + 2))
+        else:
+            self._sleep_rounds(self._random.lognormvariate(-1.5, 1))
+
+        update = self._create_update(base, behavior == "defect")
+        submission = site.submit_update(update, base, self._build_callback(behavior))
+        if submission and behavior == "offline":
+            site.client.close()
+            self._sleep_rounds(self._random.uniform(1, 2 * max_staleness))
+            site.resume_update(update)
+            return
+        site.wait_for_outcome(update, submission)
+        if behavior in ("retry", "duplicate"):
+            self._sleep_rounds(self._random.choice([0, 0, max_staleness + 1]))
+            update = update if behavior == "retry" else self._create_update(base, False)
+            site.wait_for_outcome(update, site.submit_update(update, base))
+
+    def _create_update(self, base: Version, has_defect: bool) -> Submit:
+        blocks = self._plan.probe.get_permitted_blocks(self._site.name)
+        if self._random.random() < 0.25:
+            blocks = self._random.sample(blocks, self._random.randint(1, len(blocks)))
+        # The bounds keep the smallest weight far above float32 rounding.
+        counts = {b: min(20 + int(self._random.lognormvariate(4, 1)), 500) for b in blocks}
+        defect = self._random.choice(DEFECTS) if has_defect else None
+        if defect is RefusalReason.BLOCK_NOT_PERMITTED:
+            counts[PRIVATE_BLOCK] = 1
+        elif defect is RefusalReason.INVALID_EXAMPLE_COUNT:
+            counts[blocks[0]] = -1
+        return self._site.create_update(base, counts, defect)
+
+    def _build_callback(self, behavior: str) -> ProgressCallback | None:
+        crash_fraction = self._random.random()
+        chunk_seconds = self._random.uniform(0, 0.08) * self._plan.round_seconds
+
+        def crash(completed_bytes: int, total_bytes: int) -> None:
+            if completed_bytes >= crash_fraction * total_bytes:
+                os.kill(os.getpid(), signal.SIGKILL)
+
+        def delay(_completed_bytes: int, _total_bytes: int) -> None:
+            time.sleep(min(chunk_seconds, 0.5))
+
+        return {"crash": crash, "slow_upload": delay}.get(behavior)
+
+    def _sleep_rounds(self, round_count: float) -> None:
+        time.sleep(round_count * self._plan.round_seconds)
+
+
+def observe_versions(site: RecordingSite, is_stop_requested: Callable[[], bool]) -> None:
+    """Fetch every version in order, and end with the history's final read."""
+    number = max((e.number for e in site.earlier_events if isinstance(e, Fetch)), default=-1)
+    while True:
+        is_final, started_at = is_stop_requested(), time.monotonic()
+        try:
+            number = site.fetch_version(number + 1).number
+        except VersionUnavailableError:
+            if is_final:
+                event = LatestRead(actor=site.name, number=number, is_final=True)
+                site.recorder.append(event, started_at)
+                return
+            time.sleep(min(site.plan.round_seconds / 4, 1))
+
+
+def run_site(run_directory: RunDirectory, name: str) -> None:
+    """Run until the site's stop file exists or its parent exits. Any error is recorded."""
+    stop_path, parent_pid = run_directory.get_stop_path(name), os.getppid()
+
+    def is_stop_requested() -> bool:
+        if os.getppid() != parent_pid:
+            sys.exit(1)
+        return stop_path.exists()
+
+    with RecordingSite(run_directory, name) as site:
+        try:
+            if name == OBSERVER:
+                observe_versions(site, is_stop_requested)
+            else:
+                Trainer(site).run(is_stop_requested)
+        except Exception:
+            site.recorder.append(Failure(actor=name, detail=traceback.format_exc(limit=-3)))
+
+
+if __name__ == "__main__":
+    run_site(RunDirectory(Path(sys.argv[1])), sys.argv[2])
