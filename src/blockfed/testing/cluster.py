@@ -1,8 +1,9 @@
 """A whole cluster on this machine: real processes, sockets, TLS and disks."""
 
+import itertools
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
@@ -18,6 +19,8 @@ from blockfed.metadata.binary import find_etcd_binary
 from blockfed.metadata.peers import MemberSpec
 from blockfed.protocol.rpc import Address
 from blockfed.testing.ports import HOST, PortReservations
+from blockfed.testing.relay import Relay
+from blockfed.testing.relay_process import SITES
 
 START_TIMEOUT_SECONDS = 180
 LOG_TAIL_CHARACTERS = 2000
@@ -29,23 +32,37 @@ class LocalNode(NodeProcess):
     """A replica with its etcd member, or one worker. Signals reach the etcd member too."""
 
     def __init__(
-        self, role: str, address: Address, directory: Path, cores: Sequence[int] | None
+        self,
+        role: str,
+        address: Address,
+        directory: Path,
+        cores: Sequence[int] | None,
+        relay: Relay | None,
     ) -> None:
         super().__init__([role, str(directory)], directory / "log.txt", cores)
         self.name = address.node
         self.address = address
         self.directory = directory
         self.data_directory = directory / nodes.DATA_DIRECTORY_NAME
+        self._relay = relay
 
     def __repr__(self) -> str:
         return f"LocalNode({self.name!r}, pid={self.pid})"
+
+    def start(self) -> None:
+        super().start()
+        if self._relay and self.pid:
+            self._relay.set_pid(self.name, self.pid)
 
     def read_log(self) -> str:
         return (self.directory / "log.txt").read_text(errors="replace")
 
 
 class LocalCluster:
-    """Starts a new federation in `directory`. Each worker counts as its own machine."""
+    """Starts a new federation in `directory`. Each worker counts as its own machine.
+
+    Every connection passes through a relay process, unless `partitionable` is false.
+    """
 
     def __init__(
         self,
@@ -68,12 +85,18 @@ class LocalCluster:
         self._node_counts = replica_count, worker_count
         self._staging_budgets = staging_memory_bytes, staging_disk_bytes
         self._server_cores = server_cores
+        self._is_partitionable = partitionable
+        self._relay: Relay | None = None
+        self._blocked_links: set[tuple[str, str]] = set()
         self._ports = PortReservations()
         self._resources = ExitStack()
 
     def __enter__(self) -> Self:
         with ExitStack() as resources:
             resources.callback(self._ports.close)
+            if self._is_partitionable:
+                self._relay = Relay()
+                resources.callback(self._relay.close)
             resources.callback(self._kill_nodes)
             self._start_nodes()
             self.operator = resources.enter_context(Operator(self.federation_directory))
@@ -83,6 +106,10 @@ class LocalCluster:
 
     def __exit__(self, *exception_info: object) -> None:
         self._resources.close()
+
+    @property
+    def nodes(self) -> list[LocalNode]:
+        return [*self.replicas, *self.workers]
 
     def enroll_site(
         self, name: str, modalities: Sequence[str] = (), weight_multiplier: float = 1
@@ -103,6 +130,23 @@ class LocalCluster:
         name = self.operator.get_status(timeout).leader
         return next(node for node in self.replicas if node.name == name)
 
+    def partition(self, nodes: Collection[LocalNode], *, one_way: bool = False) -> None:
+        """Cut `nodes` off from the other servers, in addition to any earlier partition.
+
+        Sites reach both sides. With `one_way`, only what `nodes` send is lost.
+        """
+        names = {node.name for node in nodes}
+        self._block_links(names, {node.name for node in self.nodes} - names, one_way)
+
+    def partition_from_sites(self, nodes: Collection[LocalNode]) -> None:
+        """Make `nodes` unreachable for sites and operators, but not for the other servers."""
+        self._block_links({node.name for node in nodes}, {SITES}, one_way=False)
+
+    def heal(self) -> None:
+        """End every partition."""
+        self._blocked_links.clear()
+        self._block_links((), (), one_way=False)
+
     def add_worker(self) -> LocalNode:
         address = self._reserve_address(f"worker-{len(self.workers)}")
         replicas = [node.address for node in self.replicas]
@@ -111,6 +155,7 @@ class LocalCluster:
         )
         config = read_record(directory / nodes.WORKER_FILE_NAME, nodes.WorkerConfig).replace(
             machine=address.node,
+            listen_port=self._add_route(address.node, address.port),
             staging_memory_bytes=self._staging_budgets[0],
             staging_disk_bytes=self._staging_budgets[1],
         )
@@ -121,7 +166,8 @@ class LocalCluster:
             process_count=1, staging_memory_bytes=memory_bytes, staging_disk_bytes=disk_bytes
         )
         write_record(directory / nodes.WORKER_FILE_NAME, config)
-        self.workers.append(node := LocalNode("worker", address, directory, self._server_cores))
+        node = LocalNode("worker", address, directory, self._server_cores, self._relay)
+        self.workers.append(node)
         node.start()
         return node
 
@@ -129,7 +175,7 @@ class LocalCluster:
         """Wait until there is a leader and every running worker has its chunks."""
         deadline, cause = time.monotonic() + timeout, ""
         while time.monotonic() < deadline:
-            for node in (*self.replicas, *self.workers):
+            for node in self.nodes:
                 if node.exit_status is not None:
                     log_tail = node.read_log()[-LOG_TAIL_CHARACTERS:]
                     raise BlockfedError(f"{node.name} has exited:\n{log_tail}")
@@ -161,8 +207,13 @@ class LocalCluster:
         )
         for member in members:
             directory = self.federation_directory / nodes.NODES_DIRECTORY_NAME / member.address.node
+            config = read_record(directory / nodes.REPLICA_FILE_NAME, nodes.ReplicaConfig).replace(
+                listen_port=self._add_route(member.address.node, member.address.port),
+                etcd_peer_listen_port=self._add_route(member.address.node, member.etcd_peer_port),
+            )
+            write_record(directory / nodes.REPLICA_FILE_NAME, config)
             self.replicas.append(
-                LocalNode("replica", member.address, directory, self._server_cores)
+                LocalNode("replica", member.address, directory, self._server_cores, self._relay)
             )
             self.replicas[-1].start()
         for _ in range(worker_count):
@@ -170,6 +221,23 @@ class LocalCluster:
 
     def _reserve_address(self, name: str) -> Address:
         return Address(node=name, host=HOST, port=self._ports.reserve_port())
+
+    def _add_route(self, name: str, advertised_port: int) -> int | None:
+        """Return the port that node `name` must bind in place of `advertised_port`, if any."""
+        if self._relay is None:
+            return None
+        self._relay.add_route(name, advertised_port, listen_port := self._ports.reserve_port())
+        return listen_port
+
+    def _block_links(
+        self, senders: Collection[str], receivers: Collection[str], one_way: bool
+    ) -> None:
+        if self._relay is None:
+            raise BlockfedError("partitions need a running LocalCluster with partitionable=True")
+        self._blocked_links.update(itertools.product(senders, receivers))
+        if not one_way:
+            self._blocked_links.update(itertools.product(receivers, senders))
+        self._relay.set_blocked_links(self._blocked_links)
 
     def _kill_nodes(self) -> None:
         for node in (*self.workers, *self.replicas):
