@@ -19,7 +19,15 @@ M_MMAP_THRESHOLD = -3
 def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
     """Like `asyncio.run`, on a loop that uses aiofastnet's transports."""
     with asyncio.Runner(loop_factory=aiofastnet.loop_factory()) as runner:
+        runner.get_loop().set_exception_handler(_handle_loop_error)
         return runner.run(coroutine)
+
+
+def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # aiofastnet reports a peer that closes during the TLS handshake, as every TCP health check
+    # does, with the class in place of an exception, on which the default handler fails.
+    if context.get("exception") is not ConnectionResetError:
+        loop.default_exception_handler(context)
 
 
 def tune_process() -> None:
