@@ -11,6 +11,7 @@ from blockfed.cli.common import (
     print_table,
 )
 from blockfed.client.operator import Operator
+from blockfed.protocol.control import SET_PAUSED, PauseRequest
 from blockfed.protocol.operators import ClusterStatus
 
 COMMIT_TIMEOUT_SECONDS = 600
@@ -42,6 +43,24 @@ def close_round(
         print_json({"version_number": number})
     else:
         print(f"Committed version {number}.")
+
+
+def pause_rounds(
+    directory: DirectoryOption = DEFAULT_DIRECTORY, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """Keep the round open past its deadline. Sites can still fetch and submit."""
+    with Operator(directory) as operator:
+        operator.call(SET_PAUSED, PauseRequest(is_paused=True), timeout)
+    print("Rounds are paused. Only `blockfed round close` commits a version.")
+
+
+def resume_rounds(
+    directory: DirectoryOption = DEFAULT_DIRECTORY, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """Close rounds on their deadlines again. An overdue round closes now."""
+    with Operator(directory) as operator:
+        operator.call(SET_PAUSED, PauseRequest(is_paused=False), timeout)
+    print("Rounds close on their deadlines.")
 
 
 def _print_status(status: ClusterStatus) -> None:

@@ -20,6 +20,7 @@ from blockfed.cli.common import (
 from blockfed.cli.rounds import COMMIT_TIMEOUT_SECONDS
 from blockfed.client.operator import Operator
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.control import SET_PINNED, PinRequest
 
 NumberArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest.")]
 
@@ -36,6 +37,7 @@ def list_versions(
         summaries: list[dict[str, Any]] = [
             _summarize(operator.get_record(number, timeout))
             | {"is_retained": number in status.retained_versions}
+            | {"is_pinned": number in status.pinned_versions}
             for number in range(status.latest.number + 1)[-limit:]
         ]
     if as_json:
@@ -49,7 +51,11 @@ def list_versions(
                 summary["created_at"],
                 summary["update_count"],
                 len(summary["held_blocks"]),
-                "retained" if summary["is_retained"] else "deleted",
+                "pinned"
+                if summary["is_pinned"]
+                else "retained"
+                if summary["is_retained"]
+                else "deleted",
                 summary["digest"][:12],
             )
             for summary in summaries
@@ -127,12 +133,38 @@ def roll_back(
         print(f"Committed version {new_number} with the content of version {number}.")
 
 
+def pin_version(
+    number: Annotated[int, typer.Argument(min=0, help="A retained version.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Keep a version's tensors on every replica, and in backups, until it is unpinned."""
+    with Operator(directory) as operator:
+        operator.call(SET_PINNED, PinRequest(number=number, is_pinned=True), timeout)
+    print(f"Version {number} is pinned.")
+
+
+def unpin_version(
+    number: Annotated[int, typer.Argument(min=0, help="A pinned version.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Return a version to ordinary retention, which may delete its tensors at once."""
+    with Operator(directory) as operator:
+        operator.call(SET_PINNED, PinRequest(number=number, is_pinned=False), timeout)
+    print(f"Version {number} is not pinned.")
+
+
+def format_time(unix_time: float) -> str:
+    return datetime.fromtimestamp(unix_time, UTC).isoformat("T", "seconds")
+
+
 def _summarize(record: VersionRecord) -> dict[str, Any]:
     manifest, ledger = record.manifest, record.ledger
     return {
         "number": manifest.number,
         "digest": record.digest,
-        "created_at": datetime.fromtimestamp(manifest.created_at, UTC).isoformat("T", "seconds"),
+        "created_at": format_time(manifest.created_at),
         "rollback_of": manifest.rollback_of,
         "update_count": len(ledger.updates),
         "held_blocks": [name for name, health in ledger.blocks.items() if health.hold_reason],

@@ -8,13 +8,13 @@ from pydantic import ValidationError
 
 from blockfed.client.fetch import VersionFetcher, fetch_profile
 from blockfed.client.session import Session
-from blockfed.client.upload import ProgressCallback
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
 from blockfed.client.version_cache import VersionCache
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
 from blockfed.deployment.model_file import write_safetensors
 from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
 from blockfed.errors import ConfigurationError
-from blockfed.model.record import describe_validation_error
+from blockfed.model.record import Digest, describe_validation_error
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import operators
 from blockfed.protocol.operators import (
@@ -26,8 +26,10 @@ from blockfed.protocol.operators import (
     SiteRecord,
     VersionNumber,
 )
-from blockfed.protocol.rpc import Call, Empty, Peer, Reply, Request, Role
+from blockfed.protocol.rpc import Address, Call, Empty, Peer, Reply, Request, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
+from blockfed.transport.download import ChunkDownloader, StoreChunk
+from blockfed.transport.leader import LeaderClient
 
 
 class Operator(Session):
@@ -37,6 +39,26 @@ class Operator(Session):
         self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
     ) -> Reply:
         return self.run(self._leader.call(endpoint, request), timeout)
+
+    def call_replica(
+        self,
+        address: Address,
+        endpoint: Call[Request, Reply],
+        request: Request,
+        timeout: float | None = None,
+    ) -> Reply:
+        """Call one replica, whether or not it leads."""
+        client = LeaderClient(self._network, [address])
+        try:
+            return self.run(client.call(endpoint, request), timeout)
+        except TimeoutError:
+            raise TimeoutError(client.describe_errors() or f"{address} does not answer") from None
+
+    def download_chunks(self, digests: Sequence[Digest], store: StoreChunk) -> None:
+        """Pass each chunk, verified, from any replica to `store`."""
+        replicas = self.connection.replicas
+        downloader = ChunkDownloader(self._network, replicas, TRANSFER_TIMEOUT_SECONDS)
+        self.run(downloader.download(dict.fromkeys(digests), store), None)
 
     def get_status(self, timeout: float | None = None) -> ClusterStatus:
         return self.call(operators.GET_STATUS, Empty(), timeout)

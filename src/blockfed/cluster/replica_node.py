@@ -17,6 +17,8 @@ from blockfed.files import create_directory
 from blockfed.metadata.binary import find_etcd_binary
 from blockfed.metadata.etcd import EtcdStore
 from blockfed.metadata.member import MemberSupervisor
+from blockfed.metadata.prefix import PrefixedStore
+from blockfed.metadata.store import MetadataStore
 from blockfed.replica.service import Replica
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.runtime import run_event_loop, tune_process
@@ -55,17 +57,29 @@ async def _serve(
             peer_listen_port=config.etcd_peer_listen_port,
         )
         endpoints = [supervisor.client_url] if supervisor else config.external_etcd_endpoints
-        store = await stack.enter_async_context(EtcdStore(endpoints, etcd_credentials_directory))
+        store: MetadataStore = await stack.enter_async_context(
+            EtcdStore(endpoints, etcd_credentials_directory)
+        )
+        if not supervisor:
+            prefix = f"blockfed/{federation.initial_version.digest[:16]}/"
+            logger.info("using the external etcd's keys under %s", prefix)
+            store = PrefixedStore(store, prefix)
         replica = Replica(config.name, federation, config.replicas, network, store, data_directory)
         if supervisor:
             supervisor.add_routes(replica.router)
+            replica.describe_etcd = supervisor.describe_state
         port = config.listen_port or config.address.port
         await stack.enter_async_context(
             serve_router(replica.router, credentials, config.listen_host, port)
         )
         logger.info("serving as %s", config.address)
-        services = [replica.run(), *([supervisor.run()] if supervisor else [])]
-        await run_until_first(wait_for_shutdown(), *services)
+        services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]
+        await run_until_first(*services)
+
+
+async def _run_until_shutdown(replica: Replica) -> None:
+    await run_until_first(wait_for_shutdown(), replica.run())
+    await replica.coordinator.election.resign()  # while the etcd member still runs
 
 
 @contextmanager

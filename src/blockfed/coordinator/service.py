@@ -3,20 +3,22 @@
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, run_until_first
-from blockfed.coordinator import operator_api, site_api, status
+from blockfed.coordinator import activity, control_api, operator_api, site_api, status
 from blockfed.coordinator.driver import Driver
 from blockfed.coordinator.history import VersionHistory
 from blockfed.coordinator.recorder import Recorder, encode_votes
+from blockfed.coordinator.restore import load_restore_point
 from blockfed.coordinator.state import STATE_KEY, ClusterState
 from blockfed.coordinator.term import Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
-from blockfed.protocol import operators, sites, workers
+from blockfed.protocol import control, operators, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
@@ -60,6 +62,12 @@ class Coordinator:
         self.add_route(router, operators.GET_RECORD, operator_api.get_record)
         self.add_route(router, operators.CLOSE_ROUND, operator_api.close_round)
         self.add_route(router, operators.ROLL_BACK, operator_api.roll_back)
+        self.add_route(router, control.SET_PAUSED, control_api.set_paused)
+        self.add_route(router, control.SET_PINNED, control_api.set_pinned)
+        self.add_route(router, control.CHANGE_SETTINGS, control_api.change_settings)
+        self.add_route(router, control.GET_RECENT_ACTIONS, control_api.get_recent_actions)
+        self.add_route(router, control.GET_SNAPSHOT, partial(control_api.get_snapshot, self._store))
+        self.add_route(router, control.GET_SITE_ACTIVITY, activity.get_site_activity)
         self.add_route(router, operators.ADD_SITES, operator_api.add_sites)
 
     def add_route(
@@ -106,18 +114,20 @@ class Coordinator:
         await Driver(self.term).run()
 
     async def _bootstrap(self, leadership: Leadership) -> ClusterState:
-        """Commit the initial version, which one replica holds, through the usual vote."""
+        """Commit the initial or a restored version, which one replica holds, by the usual vote."""
         backoff, settings = Backoff(), self._federation.initial_settings
         for sequence in range(-BOOTSTRAP_ATTEMPT_COUNT, 0):
             try:
-                record = await self._history.read_record(self._federation.initial_version)
+                restored = await load_restore_point(self._network, self._replicas, leadership)
+                version = restored.latest if restored else self._federation.initial_version
+                record = await self._history.read_record(version)
                 stamp = Stamp(leadership.epoch, sequence)
                 request = VoteRequest(stamp=stamp, record=record, routing=None)
                 votes = await collect_votes(self._network, self._replicas, request)
             except RequestError as error:
                 logger.info("the initial version is not stored yet: %s", error)
             else:
-                state = ClusterState(
+                state = restored or ClusterState(
                     latest=record.id,
                     deadline=time.time() + settings.rounds.duration_seconds,
                     settings=settings,

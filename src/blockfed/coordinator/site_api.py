@@ -49,11 +49,7 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
 
 
 async def read_retained_version(term: Term, number: int) -> VersionRecord:
-    state = term.recorder.state
-    if number not in state.retained_versions:
-        problem = "does not exist" if number > state.latest.number else "is no longer retained"
-        detail = f"version {number} {problem}; the latest is {state.latest.number}"
-        raise RequestError(ErrorCode.NOT_FOUND, detail)
+    term.recorder.state.check_retained(number)
     return await term.recorder.history.read_version(number)
 
 
@@ -122,6 +118,7 @@ def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStat
 async def _get_site(term: Term, peer: Peer) -> SiteRecord:
     site = term.recorder.sites.get(peer.name)
     if site and site.credential_id == peer.credential_id:
+        term.contact_times[site.name] = get_monotonic_time()
         return site
     await term.confirm_leadership()  # a deposed leader does not know the newest sites
     raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is not enrolled")
@@ -129,6 +126,8 @@ async def _get_site(term: Term, peer: Peer) -> SiteRecord:
 
 def _check_ancestor(term: Term, seen: VersionId | None) -> None:
     if seen and term.recorder.history.get_digest(seen.number) != seen.digest:
+        if any(first <= seen.number <= last for first, last in term.recorder.state.lost_versions):
+            return
         detail = (
             f"this site saw a version {seen.number} that is not in the cluster's history, "
             f"whose latest version is {term.recorder.state.latest.number}"

@@ -6,6 +6,7 @@ from blockfed.model.config import Settings
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import Refusal, Stamp
 
 STATE_KEY = "state"  # ClusterState
@@ -44,6 +45,7 @@ class ClusterState(Record):
     grant_key: str
     is_paused: bool = False
     min_base_version: int = 0  # the last rollback's version
+    lost_versions: tuple[tuple[int, int], ...] = ()  # each restore's first and last lost number
     voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
     revoked_credentials: tuple[str, ...] = ()
     # Retention is a function of this record, so every replica keeps the same versions.
@@ -55,6 +57,12 @@ class ClusterState(Record):
     def retained_versions(self) -> list[int]:
         recent_versions = range(self.oldest_recent_version, self.latest.number + 1)
         return sorted({*recent_versions, *self.daily_versions.values(), *self.pinned_versions})
+
+    def check_retained(self, number: int) -> None:
+        if number not in self.retained_versions:
+            problem = "does not exist" if number > self.latest.number else "is no longer retained"
+            detail = f"version {number} {problem}; the latest is {self.latest.number}"
+            raise RequestError(ErrorCode.NOT_FOUND, detail)
 
     def advance(self, version: VersionId, manifest: Manifest, now: float) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""

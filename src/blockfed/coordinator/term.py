@@ -58,6 +58,7 @@ class Term:
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
         self.uploads = UploadTable()
+        self.contact_times: dict[str, float] = {}  # by site: its last request
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
         self.open_batch_id: Stamp | None = None

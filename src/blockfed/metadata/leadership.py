@@ -7,6 +7,7 @@ no change for the leader timeout takes over. Clocks decide only when that happen
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 from dataclasses import replace
@@ -20,6 +21,7 @@ from blockfed.model.record import Record
 LEADER_KEY = "leader"
 POLL_INTERVAL_SECONDS = 0.25
 RENEWAL_INTERVAL_SECONDS = 0.5
+RESIGNATION_TIMEOUT_SECONDS = 2
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ class LeaderRecord(Record):
     replica: str
     epoch: int
     sequence: int = 0
+    is_resigned: bool = False
 
 
 class Leadership:
@@ -120,6 +123,17 @@ class Election:
         self._replica = replica
         self._timeout = timeout
 
+    async def resign(self) -> None:
+        """Let another replica take over at once. Call this only after the last term has ended."""
+        with contextlib.suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(RESIGNATION_TIMEOUT_SECONDS):
+                while value := await self._store.get(LEADER_KEY):
+                    record = LeaderRecord.decode(value)
+                    if record.replica != self._replica or record.is_resigned:
+                        return
+                    puts = {LEADER_KEY: record.replace(is_resigned=True).encode()}
+                    await self._store.transact(Transaction({LEADER_KEY: value}, puts))
+
     async def campaign(self, *, prefer_others: bool = False) -> Leadership:
         """Watch the leader, and return once this replica has replaced it."""
         timeout = self._timeout * (2 if prefer_others else random.uniform(1, 1.1))
@@ -131,7 +145,11 @@ class Election:
                     observed_value, observed_at = value, get_monotonic_time()
                 record = LeaderRecord.decode(value) if value else None
                 self.leader = record.replica if record else None
-                is_vacant = record is None or (self.leader == self._replica and not prefer_others)
+                is_vacant = (
+                    record is None
+                    or record.is_resigned
+                    or (self.leader == self._replica and not prefer_others)
+                )
                 if is_vacant or get_monotonic_time() - observed_at >= timeout:
                     epoch = record.epoch + 1 if record else 1
                     new_record = LeaderRecord(replica=self._replica, epoch=epoch)

@@ -47,6 +47,7 @@ class ClusterStatus(Record):
     leader: str
     latest: VersionId
     retained_versions: tuple[int, ...]
+    pinned_versions: tuple[int, ...] = ()
     seconds_to_deadline: float
     is_paused: bool
     settings: Settings
@@ -73,7 +74,7 @@ class Progress(Record):
 
 _OPERATORS = {Role.OPERATOR}
 
-GET_STATUS = Call("/v1/operator/status", _OPERATORS, Empty, ClusterStatus)
+GET_STATUS = Call("/v1/operator/status", {Role.OPERATOR, Role.REPLICA}, Empty, ClusterStatus)
 GET_LATEST = Call("/v1/operator/latest", _OPERATORS, Empty, VersionId)
 GET_RECORD = Call("/v1/operator/record", _OPERATORS, VersionNumber, VersionRecord)
 CLOSE_ROUND = Call("/v1/operator/close", _OPERATORS, VersionNumber, Progress)

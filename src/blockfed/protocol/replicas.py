@@ -25,7 +25,23 @@ class ReplicaStatus(Record):
     stored_version: int | None  # the latest version whose chunks are all on its disk
     is_caught_up: bool
     free_disk_bytes: int
+    total_disk_bytes: int
+    leader: str | None  # as this replica sees it; None without a quorum
+    latest_version: int | None  # as last read from etcd
+    etcd_state: str | None  # of its own member; None with an external etcd
+    corrupt_chunk_count: int  # found since the process started
     alerts: tuple[str, ...]
+
+    def list_faults(self) -> list[str]:
+        """Return why this replica could not replace another one now. Empty: it is healthy."""
+        faults = list(self.alerts)
+        if self.leader is None:
+            faults.append("no quorum")
+        if self.etcd_state not in (None, "running"):
+            faults.append(f"etcd: {self.etcd_state}")
+        if not self.is_caught_up:
+            faults.append("catching up")
+        return faults
 
 
 _REPLICAS = {Role.REPLICA}

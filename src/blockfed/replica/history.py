@@ -59,11 +59,13 @@ class History:
                 await asyncio.to_thread(self._store.commit, await self.read_version(number))
                 self._unsaved_numbers.discard(number)
 
-    async def scrub(self, number: int) -> None:
-        """Have the next `save` repair the record of version `number` if it is corrupt."""
+    async def scrub(self, number: int) -> bool:
+        """Return whether version `number` has an intact record. If not, `save` repairs it."""
         version = VersionId(number=number, digest=self._digests[number])
         if await asyncio.to_thread(self._store.read, version) is None:
             self._unsaved_numbers.add(number)
+            return False
+        return True
 
     async def read_version(self, number: int) -> VersionRecord:
         return await self.read_record(VersionId(number=number, digest=self._digests[number]))

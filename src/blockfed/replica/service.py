@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import shutil
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -24,6 +24,7 @@ from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest, Stamp
 from blockfed.replica.archive import Archive
 from blockfed.replica.chunk_store import ChunkStore
 from blockfed.replica.history import History
+from blockfed.replica.maintenance_api import add_maintenance_routes
 from blockfed.replica.record_store import RecordStore
 from blockfed.security.revocation import check_revocation
 from blockfed.transport.download import ChunkDownloader
@@ -59,6 +60,7 @@ class Replica:
     ) -> None:
         self.name = name
         self.state: ClusterState | None = None  # as last read from etcd
+        self.describe_etcd: Callable[[], str | None] = lambda: None
         self._layout = federation.layout
         self._store = store
         # A restart may bring an old or empty disk, so it invalidates this replica's open vote.
@@ -84,6 +86,7 @@ class Replica:
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         router.add_download(READ_CHUNKS, self._read_chunks)
         self.coordinator.add_routes(router)
+        add_maintenance_routes(router, data_directory, self._history, self._read_chunk)
 
     async def run(self) -> NoReturn:
         try:
@@ -223,11 +226,20 @@ class Replica:
         return payload
 
     async def _get_status(self, _peer: Peer, _request: Empty) -> ReplicaStatus:
+        return self.get_status()
+
+    def get_status(self) -> ReplicaStatus:
+        disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,
             stored_version=self._archive.stored_version,
             is_caught_up=self._is_caught_up,
-            free_disk_bytes=shutil.disk_usage(self._chunks.directory).free,
+            free_disk_bytes=disk_usage.free,
+            total_disk_bytes=disk_usage.total,
+            leader=self.coordinator.election.leader,
+            latest_version=self.state.latest.number if self.state else None,
+            etcd_state=self.describe_etcd(),
+            corrupt_chunk_count=self._chunks.corrupt_count,
             alerts=tuple(self._alerts.values()),
         )
 

@@ -1,0 +1,209 @@
+"""Copies a running cluster to a directory, and prepares a replica to continue from that copy.
+
+A backup has the layout of a replica's data directory, plus a snapshot of etcd.
+"""
+
+import asyncio
+import getpass
+import tempfile
+import time
+from pathlib import Path
+
+from blockfed.client.audit import walk_chain
+from blockfed.client.operator import Operator
+from blockfed.coordinator.audit import append_actions, build_action, list_unfiled_actions
+from blockfed.coordinator.state import STATE_KEY, ClusterState
+from blockfed.deployment.connection import read_record, write_record
+from blockfed.deployment.federation import Federation
+from blockfed.errors import ConfigurationError
+from blockfed.files import create_directory, sync_directory
+from blockfed.model.ledger import Action, Ledger
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Digest
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
+from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.replica.chunk_store import ChunkStore
+from blockfed.replica.maintenance_api import RESTORE_POINT_FILE_NAME
+from blockfed.replica.record_store import RecordStore
+from blockfed.security.grants import generate_grant_key
+
+SNAPSHOT_FILE_NAME = "snapshot.json"
+MAX_LOST_VERSION_COUNT = 10_000
+
+
+class VersionDirectory:
+    """The records and the chunks in a backup, or in a replica's data directory."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.records = RecordStore(path)
+        self.chunks = ChunkStore(path / "chunks")
+        self.versions = {version.number: version for version in self.records.list_committed()}
+
+    def read_record(self, version: VersionId) -> VersionRecord:
+        if record := self.records.read(version):
+            return record
+        detail = f"the record of version {version.number} is missing or corrupt"
+        raise ConfigurationError(f"{self.path}: {detail}")
+
+    def read_chunk(self, digest: Digest) -> memoryview:
+        if (payload := self.chunks.read(digest)) is not None:
+            return payload
+        raise ConfigurationError(f"{self.path}: chunk {digest} is missing or corrupt")
+
+
+def write_backup(operator: Operator, directory: Path, timeout: float | None = None) -> VersionId:
+    """Create or update a backup. Until this returns, the previous one stays complete."""
+    if directory.exists() and any(directory.iterdir()) and not _is_backup(directory):
+        raise ConfigurationError(f"{directory} is not empty and is not a backup")
+    snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
+    state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
+    if newest := backup.versions.get(max(backup.versions, default=0)):
+        is_ancestor = newest.number <= state.latest.number and (
+            operator.get_record(newest.number, timeout).id == newest
+        )
+        if not is_ancestor:
+            detail = f"its version {newest.number} is not in this cluster's history"
+            raise ConfigurationError(f"{directory} holds another backup: {detail}")
+
+    # The chunks come first, because retention deletes them.
+    numbers = {state.latest.number, *state.pinned_versions}
+    digests = {d for number in numbers for d in operator.get_record(number, timeout).chunk_digests}
+
+    async def store_chunk(digest: Digest, payload: memoryview) -> None:
+        await asyncio.to_thread(backup.chunks.write, digest, payload)
+
+    operator.download_chunks([d for d in digests if backup.chunks.read(d) is None], store_chunk)
+    backup.chunks.sync()
+    saved_numbers = {n for n, version in backup.versions.items() if backup.records.read(version)}
+    oldest_missing = min(set(range(state.latest.number + 2)) - saved_numbers)
+    for record in walk_chain(operator, state.latest, timeout):
+        if record.manifest.number < oldest_missing:
+            break
+        backup.records.commit(record)
+    write_record(directory / SNAPSHOT_FILE_NAME, snapshot)
+    backup.chunks.remove_except(digests)
+    return state.latest
+
+
+def restore_backup(
+    backup_directory: Path,
+    federation: Federation,
+    data_directory: Path,
+    highest_number: int,
+    survivor_directory: Path | None = None,
+) -> tuple[int, int]:
+    """Create `data_directory` whole or not at all. Returns the restored and the new number.
+
+    Sites may have seen versions up to `highest_number`, so those numbers are not used again.
+    With `survivor_directory`, an old replica's data, the versions come from there.
+    """
+    if data_directory.exists() and any(data_directory.iterdir()):
+        raise ConfigurationError(f"{data_directory} is not empty; move it aside first")
+    snapshot = read_record(backup_directory / SNAPSHOT_FILE_NAME, Snapshot)
+    state = ClusterState.decode(snapshot.values[STATE_KEY])
+    source, latest = _open_source(backup_directory, state, survivor_directory)
+    if not latest.number <= highest_number <= latest.number + MAX_LOST_VERSION_COUNT:
+        raise ConfigurationError(
+            f"the highest version must be between the restored version {latest.number} and "
+            f"{latest.number + MAX_LOST_VERSION_COUNT}; got {highest_number}"
+        )
+    restored = source.read_record(latest)
+    actor = Peer(Role.OPERATOR, getpass.getuser(), credential_id="")
+    action = build_action(actor, "restore", number=latest.number, highest_number=highest_number)
+    actions = list_unfiled_actions(restored.ledger, snapshot.actions)
+    actions.append(action.replace(sequence=restored.ledger.action_count + len(actions)))
+
+    with tempfile.TemporaryDirectory(dir=create_directory(data_directory.parent)) as temporary:
+        draft = VersionDirectory(Path(temporary, "data"))
+        pinned_versions = _copy_versions(source, draft, latest, state, federation)
+        # A site compares a new version's parent with the highest version that it has seen.
+        record = restored
+        while record.manifest.number < highest_number + 2:
+            record, actions = _build_successor(record, latest.number, actions), []
+            draft.records.commit(record)
+        state = state.replace(
+            latest=record.id,
+            grant_key=generate_grant_key(),
+            is_paused=True,  # until the operator has repeated the revocations since the backup
+            min_base_version=record.manifest.number,
+            voided_sites=(),
+            lost_versions=(*state.lost_versions, (latest.number + 1, highest_number)),
+            oldest_recent_version=record.manifest.number,
+            daily_versions={},
+            pinned_versions=pinned_versions,
+        )
+        values = snapshot.values | {STATE_KEY: state.model_dump_json()}
+        write_record(draft.path / RESTORE_POINT_FILE_NAME, Snapshot(values=values))
+        draft.path.replace(data_directory)
+    sync_directory(data_directory.parent)
+    return latest.number, record.manifest.number
+
+
+def _is_backup(directory: Path) -> bool:
+    names = {path.name for path in directory.iterdir() if not path.name.endswith(".tmp")}
+    return names <= {SNAPSHOT_FILE_NAME, "versions", "candidates", "chunks"}
+
+
+def _open_source(
+    backup_directory: Path, state: ClusterState, survivor_directory: Path | None
+) -> tuple[VersionDirectory, VersionId]:
+    if survivor_directory is None:
+        return VersionDirectory(backup_directory), state.latest
+    if not (survivor_directory / "versions").is_dir():
+        raise ConfigurationError(f"{survivor_directory} is not a replica's data directory")
+    survivor = VersionDirectory(survivor_directory)
+    if survivor.versions.get(state.latest.number) == state.latest:
+        for number in range(max(survivor.versions), state.latest.number - 1, -1):
+            record = number in survivor.versions and survivor.records.read(
+                survivor.versions[number]
+            )
+            if record and not survivor.chunks.list_missing(record.chunk_digests):
+                return survivor, record.id
+    detail = f"has no complete version from the backup's version {state.latest.number} on"
+    raise ConfigurationError(f"{survivor_directory} {detail}; restore without it")
+
+
+def _copy_versions(
+    source: VersionDirectory,
+    target: VersionDirectory,
+    latest: VersionId,
+    state: ClusterState,
+    federation: Federation,
+) -> tuple[int, ...]:
+    """Copy the verified chain, and the chunks to retain. Returns the pins that have chunks."""
+    version, digests, pinned_numbers = latest, set[Digest](), []
+    while True:
+        record = source.read_record(version)
+        target.records.commit(record)
+        is_pinned = version.number in state.pinned_versions
+        if is_pinned and not source.chunks.list_missing(record.chunk_digests):
+            pinned_numbers.append(version.number)
+        if version == latest or version.number in pinned_numbers:
+            digests |= record.chunk_digests
+        if record.manifest.parent_digest is None:
+            break
+        version = VersionId(number=version.number - 1, digest=record.manifest.parent_digest)
+    if version != federation.initial_version:
+        raise ConfigurationError(f"{source.path} does not belong to this node's federation")
+    for digest in digests:
+        target.chunks.write(digest, source.read_chunk(digest))
+    target.chunks.sync()
+    return tuple(sorted(pinned_numbers))
+
+
+def _build_successor(
+    parent: VersionRecord, restored_number: int, actions: list[Action]
+) -> VersionRecord:
+    """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
+    manifest = parent.manifest
+    blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
+    ledger = Ledger(
+        last_counted_bases=parent.ledger.last_counted_bases,
+        latest_norms=parent.ledger.latest_norms,
+    )
+    ledger = append_actions(ledger, parent, actions)
+    return VersionRecord.build(
+        parent.id, manifest.schema_digest, blocks, ledger, time.time(), restored_number
+    )

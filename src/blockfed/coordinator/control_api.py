@@ -1,0 +1,123 @@
+"""The coordinator's handlers for pauses, pins, settings, the audit log and snapshots."""
+
+import asyncio
+from typing import Any
+
+from pydantic import ValidationError
+
+from blockfed.coordinator import state as keys
+from blockfed.coordinator.audit import build_action
+from blockfed.coordinator.state import ClusterState
+from blockfed.coordinator.term import Term
+from blockfed.metadata.leadership import LEADER_KEY
+from blockfed.metadata.store import MetadataStore, StoreUnavailableError
+from blockfed.model.config import Settings
+from blockfed.model.record import describe_validation_error
+from blockfed.protocol.control import (
+    PauseRequest,
+    PinRequest,
+    RecentActions,
+    SettingsChange,
+    Snapshot,
+)
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty, Peer
+
+TRANSIENT_KEY_PREFIXES = (
+    LEADER_KEY,
+    keys.PLACEMENT_KEY,
+    keys.BATCH_PREFIX,
+    keys.ACTION_PREFIX,
+    keys.INCARNATION_PREFIX,
+)
+
+
+async def set_paused(term: Term, peer: Peer, request: PauseRequest) -> Empty:
+    await term.confirm_leadership()  # a deposed leader would find nothing to change
+    action = build_action(peer, "round pause" if request.is_paused else "round resume")
+    await term.recorder.change_state(lambda old: old.replace(is_paused=request.is_paused), action)
+    term.driver_signal.notify()
+    return Empty()
+
+
+async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
+    def change(state: ClusterState) -> ClusterState:
+        numbers = set(state.pinned_versions) - {request.number}
+        if request.is_pinned:
+            state.check_retained(request.number)
+            numbers.add(request.number)
+        return state.replace(pinned_versions=tuple(sorted(numbers)))
+
+    await term.confirm_leadership()
+    command = "version pin" if request.is_pinned else "version unpin"
+    await term.recorder.change_state(change, build_action(peer, command, number=request.number))
+    return Empty()
+
+
+async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Settings:
+    """Apply the change to the open round too. Its deadline moves with the round's duration."""
+    known_modalities = {name for block in term.layout.schema.blocks for name in block.modalities}
+
+    def change(state: ClusterState) -> ClusterState:
+        old, new = state.settings, apply_change(state.settings, request)
+        if unknown := sorted(new.modalities.keys() - known_modalities):
+            detail = f"the modalities {unknown} are not among {sorted(known_modalities)}"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
+        return state.replace(settings=new, deadline=state.deadline + added_seconds)
+
+    async def apply() -> None:
+        action = build_action(peer, "config set", values=request.values)
+        await term.recorder.change_state(change, action)
+        term.schedule.deadline = term.build_schedule().deadline
+
+    await term.confirm_leadership()
+    await asyncio.shield(apply())  # the caller may disconnect between its two steps
+    return term.recorder.state.settings
+
+
+def apply_change(settings: Settings, change: SettingsChange) -> Settings:
+    document: dict[str, Any] = settings.model_dump()
+    for key, value in change.values.items():
+        # Only a modality's name can contain a dot.
+        section, _, remainder = key.partition(".")
+        modality, _, name = remainder.rpartition(".")
+        if section not in document or not name or bool(modality) != (section == "modalities"):
+            detail = (
+                f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY or "
+                "modalities.NAME.min_contributors"
+            )
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        table = document[section].setdefault(modality, {}) if modality else document[section]
+        if value is None and name in table:
+            del table[name]
+        else:
+            table[name] = value
+    try:
+        return Settings.model_validate(document)
+    except ValidationError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, describe_validation_error(error)) from None
+
+
+async def get_recent_actions(term: Term, _peer: Peer, _request: Empty) -> RecentActions:
+    await term.confirm_leadership()
+    return RecentActions(latest=term.recorder.state.latest, actions=tuple(term.recorder.actions))
+
+
+async def get_snapshot(store: MetadataStore, term: Term, _peer: Peer, _request: Empty) -> Snapshot:
+    async with term.recorder.lock:
+        try:
+            values = await store.get_prefix("")
+        except StoreUnavailableError as error:
+            raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
+        state, actions = term.recorder.state, tuple(term.recorder.actions)
+    await term.confirm_leadership()
+    values[keys.STATE_KEY] = state.replace(grant_key="").encode()
+    return Snapshot(
+        values={
+            key: value.decode()
+            for key, value in values.items()
+            if not key.startswith(TRANSIENT_KEY_PREFIXES)
+        },
+        actions=actions,
+    )

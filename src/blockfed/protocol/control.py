@@ -1,0 +1,82 @@
+"""How an operator steers, inspects, verifies and backs up a running cluster."""
+
+from typing import Annotated
+
+from pydantic import Field, JsonValue
+
+from blockfed.model.config import Settings
+from blockfed.model.ledger import Action
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Count, Digest, Record
+from blockfed.protocol.rpc import Call, Empty, Role
+from blockfed.protocol.sites import Label, Refusal, UpdateState
+
+MAX_ITEMS_PER_CHECK = 64
+
+
+class PauseRequest(Record):
+    is_paused: bool
+
+
+class PinRequest(Record):
+    number: Count
+    is_pinned: bool
+
+
+class SettingsChange(Record):
+    # By key of federation.toml, such as `rounds.max_staleness`. None restores the default.
+    values: Annotated[dict[Label, JsonValue], Field(min_length=1, max_length=100)]
+
+
+class RecentActions(Record):
+    latest: VersionId
+    actions: tuple[Action, ...]  # those that the ledger of `latest` and earlier ones lack
+
+
+class SiteActivity(Record):
+    name: str
+    modalities: tuple[str, ...]
+    seconds_since_contact: float | None  # None: no request since this leader's term began
+    update_state: UpdateState | None  # in the open round
+    last_counted_base: int | None
+    last_refusal: Refusal | None
+    last_refusal_round: int | None
+
+
+class SiteActivities(Record):
+    sites: tuple[SiteActivity, ...]
+
+
+class StoredItems(Record):
+    """In a request: what to read from the disk. In its reply: what is missing or corrupt."""
+
+    versions: Annotated[tuple[VersionId, ...], Field(max_length=MAX_ITEMS_PER_CHECK)] = ()
+    chunk_digests: Annotated[tuple[Digest, ...], Field(max_length=MAX_ITEMS_PER_CHECK)] = ()
+
+
+class Snapshot(Record):
+    """What etcd holds apart from the open round and the current processes."""
+
+    values: dict[str, str] = {}  # by key
+    actions: tuple[Action, ...] = ()  # those that no committed ledger holds yet
+
+
+class DashboardView(Record):
+    html: str
+
+
+_OPERATORS = {Role.OPERATOR}
+
+# Served by the coordinator.
+SET_PAUSED = Call("/v1/operator/pause", _OPERATORS, PauseRequest, Empty)
+SET_PINNED = Call("/v1/operator/pin", _OPERATORS, PinRequest, Empty)
+CHANGE_SETTINGS = Call("/v1/operator/settings", _OPERATORS, SettingsChange, Settings)
+GET_RECENT_ACTIONS = Call("/v1/operator/actions", _OPERATORS, Empty, RecentActions)
+GET_SNAPSHOT = Call("/v1/operator/snapshot", _OPERATORS, Empty, Snapshot)
+GET_SITE_ACTIVITY = Call(
+    "/v1/operator/activity", {Role.OPERATOR, Role.REPLICA}, Empty, SiteActivities
+)
+# Served by every replica.
+CHECK_STORAGE = Call("/v1/operator/check", _OPERATORS, StoredItems, StoredItems)
+GET_DASHBOARD = Call("/v1/operator/dashboard", _OPERATORS, Empty, DashboardView)
+GET_RESTORE_POINT = Call("/v1/replica/restore-point", {Role.REPLICA}, Empty, Snapshot)
