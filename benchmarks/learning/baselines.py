@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import replace
+from itertools import accumulate
 
 import numpy as np
 import torch
@@ -38,7 +39,10 @@ def run_rare_sites_alone(federation, modality=RARE_MODALITY):
 
 
 def run_pooled(federation):
-    """Train on all sites' examples in one place, with equal weight for every task."""
+    """Train on all sites' examples in one place, with equal weight for every task.
+
+    Pooled training overfits the rare tasks, so each round reports each task's best AUC so far.
+    """
     groups = _pool_examples(federation.sites)
     task_counts = Counter()
     for _, labels in groups:
@@ -58,7 +62,7 @@ def run_pooled(federation):
             optimizer.step()
         tensors = {name: values.detach().numpy() for name, values in parameters.items()}
         curve.append(evaluate_version(trainer, tensors))
-    return curve
+    return list(accumulate(curve, lambda best, aucs: {t: max(best[t], aucs[t]) for t in aucs}))
 
 
 def _compute_loss(model, parameters, inputs, labels, task_counts):

@@ -4,11 +4,17 @@ Every site sees the top two rows. Some also see the left or right edge below the
 the center, which is the rare modality. Each view has a head that names the digit.
 """
 
+from functools import partial
+from operator import itemgetter
+
 import numpy as np
 import torch
 from sklearn.datasets import load_digits
 from torch import nn
 
+from benchmarks.learning import baselines
+from benchmarks.learning.cluster import run_on_cluster
+from benchmarks.learning.runner import create_parser, run_experiments
 from blockfed.demo.dataset import Examples, Site
 from blockfed.demo.federation import Federation
 from blockfed.demo.model import EMBEDDING_SIZE, HIDDEN_SIZE, FusionModel
@@ -56,3 +62,20 @@ def create_digits_federation(seed, round_count):
     }
     model = FusionModel(encoders, {name: (name,) for name in VIEWS}, output_count=10)
     return Federation(seed, model, model.describe_blocks(), sites, Schedule(round_count))
+
+
+def run_method(method, seed, round_count):
+    return method(create_digits_federation(seed, round_count))
+
+
+METHODS = {
+    "blockwise": partial(run_on_cluster, process_count=2),
+    "fedavg": baselines.run_fedavg,
+    "6-sites": partial(baselines.run_rare_sites_federated, modality="center"),
+    "sites-alone": partial(baselines.run_rare_sites_alone, modality="center"),
+}
+EXPERIMENTS = {name: partial(run_method, method) for name, method in METHODS.items()}
+
+if __name__ == "__main__":
+    columns = {view: itemgetter(view) for view in ("center", "top")}
+    run_experiments(EXPERIMENTS, create_parser(__doc__, EXPERIMENTS).parse_args(), columns)

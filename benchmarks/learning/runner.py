@@ -9,6 +9,7 @@ from pathlib import Path
 import torch
 
 from blockfed.demo.evaluation import get_common_auc, get_pathology_auc
+from blockfed.transport.runtime import tune_process
 
 COLUMNS = {
     "Pathology AUC": get_pathology_auc,
@@ -22,7 +23,7 @@ def create_parser(description, experiments):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(experiments)}")
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
-    parser.add_argument("--rounds", type=int, default=40)
+    parser.add_argument("--rounds", type=int, nargs="+", default=[40], help="rounds to report")
     parser.add_argument("--processes", type=int, default=3, help="experiments to run at once")
     parser.add_argument("--output", type=Path, help="a JSON file for the AUCs of every round")
     return parser
@@ -31,23 +32,30 @@ def create_parser(description, experiments):
 def run_experiments(experiments, arguments, columns=COLUMNS):
     """Call `experiments[name](seed, round_count)`, and return the curves by name and seed."""
     selected = {name: experiments[name] for name in arguments.names or experiments}
-    print(f"Round {arguments.rounds}, seeds {' / '.join(map(str, arguments.seeds))}\n")
-    print(f"| Method | {' | '.join(columns)} |\n|---|{'---|' * len(columns)}")
-    curves = {}
-    with ProcessPoolExecutor(
-        arguments.processes, get_context("spawn"), torch.set_num_threads, (1,)
-    ) as pool:
+    with ProcessPoolExecutor(arguments.processes, get_context("spawn"), _prepare_process) as pool:
         futures = {
-            name: [pool.submit(experiment, seed, arguments.rounds) for seed in arguments.seeds]
+            name: [pool.submit(experiment, seed, max(arguments.rounds)) for seed in arguments.seeds]
             for name, experiment in selected.items()
         }
-        for name in selected:
-            curves[name] = [future.result() for future in futures[name]]
+        curves = {name: [future.result() for future in futures[name]] for name in selected}
+    for number in arguments.rounds:
+        print(f"\nRound {number}, seeds {' / '.join(map(str, arguments.seeds))}\n")
+        print(f"| Method | {' | '.join(columns)} |\n|---|{'---|' * len(columns)}")
+        for name, seed_curves in curves.items():
             cells = [
-                " / ".join(f"{get_value(curve[-1]):.3f}" for curve in curves[name])
+                " / ".join(_format_value(get_value(curve[number - 1])) for curve in seed_curves)
                 for get_value in columns.values()
             ]
-            print(f"| {name} | {' | '.join(cells)} |", flush=True)
+            print(f"| {name} | {' | '.join(cells)} |")
     if arguments.output:
         arguments.output.write_text(json.dumps(curves))
     return curves
+
+
+def _format_value(value):
+    return f"{value:.3f}" if isinstance(value, float) else str(value)
+
+
+def _prepare_process():
+    tune_process()
+    torch.set_num_threads(1)

@@ -17,8 +17,15 @@ REQUIRED_MODULES = ("torch", "matplotlib", "tomli_w")
 
 def run_demo(
     site_count: Annotated[
-        int, typer.Option("--sites", min=20, max=4000, help="Site count; the mix is kept.")
-    ] = 400,
+        int | None,
+        typer.Option(
+            "--sites",
+            min=20,
+            max=4000,
+            help="Site count; the mix is kept.",
+            show_default="400, or 50 per core below 8 cores",
+        ),
+    ] = None,
     round_count: Annotated[
         int, typer.Option("--rounds", min=1, max=1000, help="Round count.")
     ] = 40,
@@ -35,13 +42,11 @@ def run_demo(
             "`pip install 'blockfed[demo]'`, or `pip install '.[demo]'` in the source directory"
         )
     output_directory.mkdir(parents=True, exist_ok=True)
-    console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True)
-    console.print(f"Generating patients for {site_count} hospitals and starting a local cluster")
 
     # Imported here, so that the other commands start quickly and need no extra.
     import torch
 
-    from blockfed.demo.comparison import compare_methods
+    from blockfed.demo.comparison import choose_site_count, compare_methods
     from blockfed.demo.display import show_progress
     from blockfed.demo.federation import create_reference_federation
     from blockfed.demo.report import write_report
@@ -49,6 +54,9 @@ def run_demo(
 
     tune_process()
     torch.set_num_threads(1)
+    site_count = site_count or choose_site_count()
+    console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True)
+    console.print(f"Generating patients for {site_count} hospitals and starting a local cluster")
     federation = create_reference_federation(seed, site_count, Schedule(round_count))
     with closing(compare_methods(federation)) as comparisons:
         comparison = show_progress(comparisons, console)

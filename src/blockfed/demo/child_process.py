@@ -1,5 +1,6 @@
 """A child process that answers requests, and exits when its parent does."""
 
+import gc
 import multiprocessing
 import signal
 from collections.abc import Callable
@@ -58,5 +59,6 @@ def _serve(connection: Connection) -> None:
     tune_process()
     with suppress(EOFError, ConnectionError):
         handle = connection.recv()()
+        gc.freeze()  # otherwise every full collection walks all of PyTorch's objects
         while True:
             connection.send(handle(connection.recv()))

@@ -14,9 +14,11 @@ import psutil
 from blockfed.demo.child_process import ChildProcess
 from blockfed.demo.evaluation import TaskAucs, get_common_auc, get_pathology_auc
 from blockfed.demo.federation import Federation
+from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.in_memory import InMemoryServer, train_in_memory
 from blockfed.demo.on_cluster import RoundResult, train_on_cluster
 
+SITES_PER_CORE = 50
 MAX_PROCESS_COUNT = 12  # beyond this, the coordinator limits the round rate
 PROCESS_MEMORY_BYTES = 500 << 20
 FIXED_MEMORY_BYTES = 2 << 30  # the cluster, the FedAvg process and this one
@@ -74,11 +76,18 @@ def compare_methods(federation: Federation) -> Generator[Comparison, None, None]
             yield comparison
 
 
+def choose_site_count() -> int:
+    return min(FULL_SITE_COUNT, SITES_PER_CORE * max(2, _count_cores()))
+
+
 def choose_process_count(site_count: int) -> int:
     """Return how many site processes fit the machine, leaving cores for the cluster and FedAvg."""
-    core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count()
     memory_limit = (psutil.virtual_memory().available - FIXED_MEMORY_BYTES) // PROCESS_MEMORY_BYTES
-    return max(1, min(MAX_PROCESS_COUNT, (core_count or 1) // 2, memory_limit, site_count // 25))
+    return max(1, min(MAX_PROCESS_COUNT, _count_cores() // 2, memory_limit, site_count // 25))
+
+
+def _count_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def _start_fedavg(federation: Federation) -> Callable[[None], TaskAucs]:

@@ -1,9 +1,10 @@
 """Everything that defines one training run, whether on a cluster or in memory."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatch
 from functools import cached_property, partial
+from typing import Any
 
 import torch
 
@@ -24,6 +25,8 @@ class Federation:
     sites: Sequence[Site]
     schedule: Schedule
     rounds: RoundConfig = field(default_factory=RoundConfig)
+    # Further tables of `federation.toml` for a cluster, such as the wire encoding.
+    config_tables: Mapping[str, Any] = field(default_factory=dict)
     # The sites' optimizer. It must treat each element independently: see `training`.
     create_optimizer: OptimizerFactory = field(
         default=partial(torch.optim.AdamW, lr=0.003, fused=True)

@@ -72,6 +72,7 @@ def _start_cluster(federation: Federation, directory: Path) -> Iterator[LocalClu
         "rounds": rounds.model_dump(),
         "cluster": {"batch_size": 100, "batch_delay_seconds": 0.05},
         "blocks": [block.model_dump() for block in federation.blocks],
+        **federation.config_tables,
     }
     config_path.write_text(tomli_w.dumps(config))
     save_file(dict(federation.initial_tensors), model_path)

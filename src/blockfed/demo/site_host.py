@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +21,7 @@ from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.transport.leader import LeaderClient
 
 ROUND_TIMEOUT_SECONDS = 120
+DISK_THREAD_COUNT = 4  # more threads only contend for the interpreter lock
 
 
 @dataclass(frozen=True)
@@ -87,6 +89,7 @@ class SiteHost:
         self._trainer = SiteTrainer(federation)
         self._hospitals = {index: Hospital(path) for index, path in directories.items()}
         self._loop = aiofastnet.loop_factory()()
+        self._loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT))
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         self._run_all(hospital.connect() for hospital in self._hospitals.values())
 
