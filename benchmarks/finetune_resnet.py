@@ -150,7 +150,7 @@ def run_seed(seed, round_count, settings, directory):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
-    parser.add_argument("--rounds", type=int, default=8)
+    parser.add_argument("--rounds", type=int, default=16)
     parser.add_argument("--settings", default="", help="TOML to add to federation.toml")
     arguments = parser.parse_args()
     for seed in arguments.seeds:

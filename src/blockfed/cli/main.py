@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from blockfed.cli import nodes, rounds, versions
+from blockfed.cli import exchange, nodes, rounds, versions
 from blockfed.cli.demo import run_demo
 from blockfed.cli.simulate import simulate
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
@@ -29,6 +29,8 @@ app.command("simulate")(simulate)
 app.command("init")(nodes.init)
 app.command("replica")(nodes.replica)
 app.command("worker")(nodes.worker)
+app.command("fetch")(exchange.fetch_version)
+app.command("submit")(exchange.submit_update)
 app.command("status")(rounds.show_status)
 
 cluster_group = add_group("cluster", "Run the nodes.")

@@ -8,6 +8,7 @@ from blockfed.client.session import Session
 from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.upload import ProgressCallback
 from blockfed.client.version_cache import Version
+from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.protocol.sites import Outcome
 
@@ -83,6 +84,20 @@ class Client(Session):
             after=after, site_blocks_only=site_blocks_only, on_progress=on_progress
         )
         return self.run(fetch, timeout)
+
+    def reopen_version(
+        self,
+        version: VersionId,
+        *,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        """Return a base for `submit_update`, given the `id` of a version that was fetched earlier.
+
+        It is downloaded again if a newer fetch replaced it. Raises `UpdateRefusedError` if the
+        site never fetched it, or if the cluster no longer retains it.
+        """
+        return self.run(self._site.reopen_version(version, on_progress), timeout)
 
     def submit_update(
         self,

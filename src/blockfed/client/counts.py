@@ -3,8 +3,13 @@
 import operator
 from collections.abc import Collection, Mapping
 
+from blockfed.errors import BlockfedError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import Schema, format_names
+
+
+class ExampleCountError(BlockfedError, ValueError):
+    """A key or a value of `example_counts` is invalid."""
 
 
 def compute_block_counts(
@@ -13,13 +18,15 @@ def compute_block_counts(
     """Return each shared block's example count, from counts by modality or by block name."""
     counts = {key: _validate_count(key, count) for key, count in example_counts.items()}
     if not counts:
-        raise ValueError("example_counts is empty; give the number of examples of each modality")
+        raise ExampleCountError(
+            "example_counts is empty; give the number of examples of each modality"
+        )
     block_names = {block.name for block in schema.blocks}
     modalities = {name for block in schema.blocks for name in block.modalities}
     # A federation without modalities has no names to check against.
     modalities = modalities | set(site_modalities) if modalities else counts.keys() - block_names
     if unknown_keys := counts.keys() - modalities - block_names:
-        raise ValueError(
+        raise ExampleCountError(
             f"example_counts has the unknown keys {format_names(unknown_keys)}; the modalities are "
             f"{format_names(modalities)} and the blocks are {format_names(block_names)}"
         )
@@ -41,4 +48,6 @@ def _validate_count(key: str, count: int) -> int:
             return operator.index(count)
     except TypeError:
         pass
-    raise ValueError(f"example_counts[{key!r}] must be a non-negative integer, not {count!r}")
+    raise ExampleCountError(
+        f"example_counts[{key!r}] must be a non-negative integer, not {count!r}"
+    )

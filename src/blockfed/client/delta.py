@@ -53,7 +53,7 @@ class DeltaEncoder:
                     values[piece.chunk_range] = part
                 if chunk.kind is TensorKind.PARAMETER:
                     # Relative to what the site loaded, which is rounded for a 16-bit tensor.
-                    master = self._base.content[chunk.byte_range].view(np.float32)
+                    master = np.frombuffer(self._base.file.read(chunk), np.float32)
                     values -= master.astype(DTYPES[chunk.dtype], copy=False)
             self._check_finite(chunk, values)
             yield chunk, view_bytes(values)

@@ -11,7 +11,7 @@ from typing import Any
 from pydantic import TypeAdapter, ValidationError
 
 from blockfed.client.delta import DeltaEncoder
-from blockfed.client.fetch import Profile, VersionFetcher, fetch_profile
+from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.client.upload import ProgressCallback, UpdateSender
 from blockfed.client.version_cache import Version, VersionCache
@@ -20,7 +20,7 @@ from blockfed.deployment.connection import read_record, write_record
 from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
-from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
     SUBMIT_UPDATE,
     Declaration,
@@ -99,6 +99,35 @@ class Site:
             # A concurrent fetch, even by another process, may have exposed a higher version.
             if await asyncio.to_thread(self._raise_highest_seen, version):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+
+    async def reopen_version(
+        self, version: VersionId, on_progress: ProgressCallback | None = None
+    ) -> Version:
+        """Return the site's blocks of a version that it fetched earlier, as an update's base."""
+        seen = self._read_highest_seen()
+        unknown_base = UpdateRefusedError(
+            RefusalReason.UNKNOWN_BASE_VERSION,
+            f"this site never fetched version {version.number} with digest {version.digest}",
+        )
+        if seen is None or version.number > seen.number:
+            raise unknown_base
+        profile = await self.get_profile()
+        layout = profile.layout
+        block_names = layout.get_permitted_blocks(profile.modalities)
+        chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
+        cache = VersionCache(self._directory / "cache", layout)
+        actual, manifest = version, cache.find_manifest(version)
+        if manifest is None or await cache.begin(version, manifest, chunks):
+            try:  # with a new fetcher, which allows a number below the highest one seen
+                actual, manifest = await VersionFetcher(self._leader, profile).fetch(
+                    cache, block_names, number=version.number, on_progress=on_progress
+                )
+            except VersionUnavailableError as error:
+                detail = f"{error}; fetch the latest version and retrain"
+                raise UpdateRefusedError(RefusalReason.STALE_BASE_VERSION, detail) from None
+        if actual != version or manifest.number != version.number:
+            raise unknown_base
+        return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def submit_update(
         self,

@@ -14,10 +14,10 @@ from numpy.typing import NDArray
 
 from blockfed.chunk_file import ChunkFile
 from blockfed.files import create_directory
-from blockfed.model.layout import Chunk, Layout
+from blockfed.model.layout import Block, Chunk, Layout
 from blockfed.model.manifest import Manifest, StoredChunk, VersionId
 from blockfed.model.record import compute_digest
-from blockfed.model.schema import DTYPES
+from blockfed.model.schema import DTYPES, TensorKind
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,7 +28,8 @@ class Version:
     digest: str
     block_revisions: dict[str, int]
     tensors: dict[str, NDArray[Any]] = field(repr=False)
-    content: NDArray[np.uint8] = field(repr=False)  # read-only, in the layout's order
+    # The stored values. They are read by chunk, because a second mapping doubles resident memory.
+    file: ChunkFile = field(repr=False)
 
     @property
     def id(self) -> VersionId:
@@ -63,17 +64,38 @@ class VersionCache:
         for path in self._directory.iterdir():
             if path.stem != version.digest:
                 path.unlink(missing_ok=True)
-        private_content = self._map_file(mmap.ACCESS_COPY)
-        tensors = {
-            name: self._layout.view_tensor(private_content, name).astype(
-                DTYPES[self._layout.schema.tensors[name].dtype], copy=False
-            )
-            for block_name in block_names
-            for name in self._layout.blocks[block_name].tensor_names
-        }
+        mapping = mmap.mmap(self._file.descriptor, 0, access=mmap.ACCESS_COPY)
+        content = np.frombuffer(mapping, np.uint8)
+        tensors: dict[str, NDArray[Any]] = {}
+        for block in (self._layout.blocks[name] for name in block_names):
+            tensors |= {key: self._layout.view_tensor(content, key) for key in block.tensor_names}
+            tensors |= self._read_16_bit_tensors(block)
         revisions = {name: manifest.blocks[name].revision for name in block_names}
-        content = self._map_file(mmap.ACCESS_READ)
-        return Version(version.number, version.digest, revisions, tensors, content)
+        return Version(version.number, version.digest, revisions, tensors, self._file)
+
+    def find_manifest(self, version: VersionId) -> Manifest | None:
+        """Return the manifest of `version` if this cache holds an intact copy."""
+        with contextlib.suppress(FileNotFoundError):
+            content = (self._directory / f"{version.digest}.manifest").read_bytes()
+            if compute_digest(content) == version.digest:
+                return Manifest.decode(content)
+        return None
+
+    def _read_16_bit_tensors(self, block: Block) -> dict[str, NDArray[Any]]:
+        """Round the float32 master values, without making them all resident."""
+        tensors = {
+            name: np.empty(tensor.shape, DTYPES[tensor.dtype])
+            for name in block.tensor_names
+            if (tensor := self._layout.schema.tensors[name]).kind is not TensorKind.CONSTANT
+            and tensor.dtype != "F32"
+        }
+        for chunk in block.trainable_chunks:
+            if chunk.dtype != "F32":
+                master = np.frombuffer(self._file.read(chunk), np.float32)
+                for piece in chunk.slices:
+                    values = tensors[piece.name].reshape(-1)
+                    values[piece.start : piece.stop] = master[piece.chunk_range]
+        return tensors
 
     def _open_file(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
@@ -109,9 +131,6 @@ class VersionCache:
             else:
                 missing.append(chunk)
         return missing
-
-    def _map_file(self, access: int) -> NDArray[np.uint8]:
-        return np.frombuffer(mmap.mmap(self._file.descriptor, 0, access=access), np.uint8)
 
 
 def _is_intact(payload: memoryview, stored: StoredChunk) -> bool:

@@ -129,9 +129,7 @@ class _Site:
         self.save_private_blocks()
 
     def save_private_blocks(self) -> None:
-        # Bind the model again, because moving it to another device replaces its buffers.
-        old = self.binding
-        self.binding = ModelBinding(old.model, old.schema, old.site_modalities)
+        self._bind_again()
         self._private_store.save(self.binding.private_tensors)
 
     def load_version(self, after: int | None) -> Version:
@@ -150,11 +148,19 @@ class _Site:
             version = self.client.wait_for_version(
                 after, site_blocks_only=site_blocks_only, timeout=self.timeout
             )
+        self._bind_again()
+        if site_blocks_only and not self.binding.has_site_blocks_only:
+            return self.load_version(after=None)  # the site lost a modality during the fetch
         self.binding.load_version(version.tensors)
         return version
 
     def close(self) -> None:
         self.observer.close()
+
+    def _bind_again(self) -> None:
+        """A move to another device replaces buffers, and an operator can change modalities."""
+        modalities = self.client.get_modalities(self.timeout)
+        self.binding = ModelBinding(self.binding.model, self.binding.schema, modalities)
 
     def _wait_for_outcome(self, submission: Submission) -> None:
         with _log_refusal(submission.base_version):

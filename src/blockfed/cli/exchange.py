@@ -1,0 +1,122 @@
+"""A site's round through safetensors files."""
+
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import typer
+
+from blockfed.cli.common import JsonOption, print_json, show_transfer
+from blockfed.client.client import Client
+from blockfed.client.counts import compute_block_counts
+from blockfed.client.exchange import TrainedFile, read_base_version, write_base_file
+from blockfed.errors import BlockfedError
+
+Number = TypeVar("Number", int, float)
+
+SiteArgument = Annotated[Path, typer.Argument(help="The site's directory.")]
+WaitOption = Annotated[
+    float | None, typer.Option(min=0, help="Seconds for each wait. Default: no limit.")
+]
+
+
+def fetch_version(
+    site_directory: SiteArgument,
+    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")],
+    after: Annotated[
+        int | None, typer.Option(min=0, help="Wait for a version above this number.")
+    ] = None,
+    site_blocks_only: Annotated[
+        bool, typer.Option("--site-blocks-only", help="Omit the modalities that the site lacks.")
+    ] = False,
+    timeout: WaitOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write the latest version's shared tensors as a safetensors file."""
+    if not output.parent.is_dir():
+        raise typer.BadParameter(f"{output.parent} is not a directory", param_hint="--output")
+    with Client(site_directory) as client, show_transfer("Fetching") as on_progress:
+        version = client.wait_for_version(
+            -1 if after is None else after,
+            site_blocks_only=site_blocks_only,
+            timeout=timeout,
+            on_progress=on_progress,
+        )
+        write_base_file(output, client.get_schema(timeout), version)
+    if as_json:
+        revisions = version.block_revisions
+        print_json({"version_number": version.number, "block_revisions": revisions, "path": output})
+    else:
+        print(f"Wrote version {version.number} to {output}.")
+
+
+def submit_update(
+    site_directory: SiteArgument,
+    trained_file: Annotated[Path, typer.Argument(help="A safetensors file of trained values.")],
+    count: Annotated[
+        list[str],
+        typer.Option(metavar="NAME=N", help="The examples of a modality or a block. Repeatable."),
+    ],
+    base: Annotated[
+        Path | None, typer.Option(help="The fetched file, if the trainer dropped its metadata.")
+    ] = None,
+    metric: Annotated[
+        list[str] | None, typer.Option(metavar="NAME=X", help="A training metric. Repeatable.")
+    ] = None,
+    timeout: WaitOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Upload the changed blocks that have examples, and wait for the final outcome.
+
+    After an interruption, repeat the command: the update is counted once.
+    """
+    example_counts = _parse_assignments("--count", count, int)
+    metrics = _parse_assignments("--metric", metric or [], float)
+    base_id = read_base_version(trained_file, base)
+    with Client(site_directory) as client, show_transfer("Submitting") as on_progress:
+        schema = client.get_schema(timeout)
+        tensors = TrainedFile(trained_file, schema)
+        block_counts = compute_block_counts(schema, client.get_modalities(timeout), example_counts)
+        version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
+        declared_counts = {
+            block: example_count
+            for block, example_count in block_counts.items()
+            if example_count > 0 and not tensors.is_unchanged(block, version)
+        }
+        if not declared_counts:
+            raise BlockfedError(
+                f"no block with a positive count differs between {trained_file} "
+                f"and version {version.number}"
+            )
+        outcome = client.submit_update(
+            version,
+            tensors,
+            declared_counts,
+            metrics=metrics,
+            timeout=timeout,
+            on_progress=on_progress,
+        ).wait(timeout)
+    if as_json:
+        declaration = {"base_version": version.number, "example_counts": declared_counts}
+        print_json(outcome.model_dump() | declaration)
+    else:
+        counted_blocks = ", ".join(outcome.counted_blocks) or "no block"
+        print(f"Version {outcome.version_number} counted the update in {counted_blocks}.")
+        if outcome.held_blocks:
+            print(f"Held blocks: {', '.join(outcome.held_blocks)}.")
+
+
+def _parse_assignments(
+    option: str, assignments: Iterable[str], convert: Callable[[str], Number]
+) -> dict[str, Number]:
+    values: dict[str, Number] = {}
+    for assignment in assignments:
+        name, _, text = assignment.partition("=")
+        if name in values:
+            raise typer.BadParameter(f"{name!r} is given twice", param_hint=option)
+        try:
+            values[name] = convert(text)
+        except ValueError:
+            message = f"expected NAME={convert.__name__.upper()}, not {assignment!r}"
+            raise typer.BadParameter(message, param_hint=option) from None
+    return values

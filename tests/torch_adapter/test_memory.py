@@ -1,0 +1,65 @@
+import multiprocessing
+import re
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from blockfed.testing import LocalCluster
+from blockfed.torch import join_federation, write_initial_model
+
+CONFIG = """
+name = "memory"
+rounds = { min_contributors = 1, close_when_complete = true }
+blocks = [{ name = "all", tensors = ["*"] }]
+"""
+
+
+def build_model(dtype):
+    return nn.Sequential(*(nn.Linear(2048, 2048, dtype=dtype) for _ in range(12)))
+
+
+def read_memory_bytes(key):
+    return int(re.search(rf"{key}:\s+(\d+)", Path("/proc/self/status").read_text())[1]) << 10
+
+
+def measure_peak_memory(site_directory, dtype):
+    """Return the peak resident bytes of two rounds, beyond those of training alone."""
+    torch.set_num_threads(1)
+    model = build_model(dtype)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+
+    def train():
+        optimizer.zero_grad(set_to_none=False)
+        model(torch.ones(1, 2048, dtype=dtype)).sum().backward()
+        optimizer.step()
+
+    for _ in range(2):
+        train()
+    training_bytes = read_memory_bytes("VmHWM")
+    for training_round in join_federation(model, site_directory, round_count=2, timeout=120):
+        train()
+        assert training_round.submit({"examples": 1})
+    return read_memory_bytes("VmHWM") - training_bytes
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_site_holds_one_copy_of_its_blocks(tmp_path, dtype):
+    model = build_model(dtype)
+    block_bytes = sum(parameter.nbytes for parameter in model.parameters())
+    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    paths[0].write_text(CONFIG)
+    write_initial_model(model, paths[1], paths[0])
+
+    with (
+        tempfile.TemporaryDirectory(dir=tmp_path) as directory,
+        LocalCluster(*paths, directory, replica_count=1, worker_count=1) as cluster,
+        multiprocessing.get_context("spawn").Pool(1) as pool,
+    ):
+        peak_bytes = pool.apply(measure_peak_memory, (cluster.enroll_site("site"), dtype))
+
+    assert peak_bytes < block_bytes + (96 << 20)
