@@ -3,6 +3,7 @@
 import logging
 import os
 import secrets
+import shutil
 from pathlib import Path
 
 import psutil
@@ -24,7 +25,7 @@ from blockfed.transport.tls import Credentials
 from blockfed.worker.service import Worker
 
 DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles
-DEFAULT_DISK_BYTES = 8 << 30
+DEFAULT_DISK_FRACTION = 0.4  # of the free space, which a replica may share
 DRAIN_TIMEOUT_SECONDS = 30
 
 logger = logging.getLogger(__name__)
@@ -39,7 +40,9 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
     process_count = config.process_count or count_cores()
-    memory_bytes, disk_bytes = resolve_staging_budgets(federation, config, process_count)
+    memory_bytes, disk_bytes = resolve_staging_budgets(
+        federation, config, process_count, data_directory
+    )
     if process_count > 1:
         options = {
             "--processes": 1,
@@ -65,7 +68,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
 
 
 def resolve_staging_budgets(
-    federation: Federation, config: WorkerConfig, process_count: int
+    federation: Federation, config: WorkerConfig, process_count: int, directory: Path
 ) -> tuple[int, int]:
     """Return each process's (memory, disk) budget. Together they must hold any one update."""
     layout = federation.layout
@@ -75,7 +78,8 @@ def resolve_staging_budgets(
         share_count = max(process_count, os.cpu_count() or 1)
         memory_bytes = int(psutil.virtual_memory().total * DEFAULT_MEMORY_FRACTION / share_count)
     if disk_bytes is None:
-        disk_bytes = max(DEFAULT_DISK_BYTES, 2 * update_bytes)
+        disk_share = shutil.disk_usage(directory).free * DEFAULT_DISK_FRACTION / process_count
+        disk_bytes = max(int(disk_share), update_bytes - memory_bytes)
     if memory_bytes + disk_bytes < update_bytes:
         raise ConfigurationError(
             f"the staging budgets, {memory_bytes} bytes of memory and {disk_bytes} of disk, are "

@@ -16,6 +16,8 @@ from blockfed.model.layout import Layout
 from blockfed.protocol.sites import POLL_SECONDS, UpdateState
 
 SLOW_UPLOAD_SECONDS = 10
+# Above this ingest rate per worker, a long upload may be the workers' fault, not its link's.
+BUSY_BYTES_PER_SECOND = 100e6
 ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
 
 
@@ -34,16 +36,22 @@ class Admission:
         self._sizes: dict[PendingUpload, NDArray[np.int64]] = {}
 
     def select_uploads(
-        self, uploads: Collection[PendingUpload], now: float, seconds_to_deadline: float
+        self,
+        uploads: Collection[PendingUpload],
+        now: float,
+        seconds_to_deadline: float,
+        ingest_bytes_per_second: float,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
         self._sizes = {upload: self._get_size(upload) for upload in uploads}
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
         free_late_disk = self._disk_budget // 2
+        are_workers_idle = ingest_bytes_per_second < BUSY_BYTES_PER_SECOND * len(free_memory)
         admitted = [upload for upload in uploads if upload.grant]
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
             size = self._sizes[upload]
-            if not upload.is_slow and now - upload.granted_at > SLOW_UPLOAD_SECONDS:
+            is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
+            if is_overdue and are_workers_idle and not upload.is_slow:
                 upload.is_slow = not upload.completion and bool((size <= free_disk).all())
             if upload.is_slow:
                 free_disk -= size

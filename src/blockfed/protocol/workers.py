@@ -39,6 +39,7 @@ class WorkerReport(Record):
     is_draining: bool
     active_upload_ids: tuple[Stamp, ...]  # those that staged a chunk since the last report
     grants: tuple[Grant, ...]
+    ingest_bytes_per_second: float  # since the last report
     staged_memory_bytes: int
     staged_disk_bytes: int
 

@@ -160,7 +160,7 @@ class LocalCluster:
             staging_disk_bytes=self._staging_budgets[1],
         )
         memory_bytes, disk_bytes = resolve_staging_budgets(
-            self._federation, config, self._node_counts[1]
+            self._federation, config, self._node_counts[1], directory
         )
         config = config.replace(
             process_count=1, staging_memory_bytes=memory_bytes, staging_disk_bytes=disk_bytes

@@ -64,6 +64,8 @@ class Worker:
         self._live_stamp = Stamp(0, 0)
         self._live_upload_ids: frozenset[Stamp] = frozenset()
         self._active_upload_ids: set[Stamp] = set()
+        self._ingested_bytes = 0
+        self._reported_at = -math.inf
         self._is_draining = False
         self._changed = Signal()
 
@@ -147,6 +149,7 @@ class Worker:
         payload = await frames.read_payload()
         if chunk.index not in upload.chunks:
             self._active_upload_ids.add(upload_id)
+            self._ingested_bytes += chunk.size
         await self._staging.add_chunk(upload, chunk, payload, check_ownership)
 
     def _get_declared_chunk(self, grant: Grant, header: FrameHeader) -> Chunk:
@@ -207,12 +210,19 @@ class Worker:
                 self._live_upload_ids = frozenset(command.live_upload_ids)
                 self._staging.remove_uploads(self._is_upload_obsolete)
             self._changed.notify()
+        return self._build_report(with_grants=command.live_upload_ids is None)
+
+    def _build_report(self, *, with_grants: bool) -> workers.WorkerReport:
+        now = get_monotonic_time()
+        ingest_rate = self._ingested_bytes / max(now - self._reported_at, 1e-3)
+        self._ingested_bytes, self._reported_at = 0, now
         active_upload_ids, self._active_upload_ids = self._active_upload_ids, set()
-        uploads = self._staging.uploads.values() if command.live_upload_ids is None else ()
+        uploads = self._staging.uploads.values() if with_grants else ()
         return workers.WorkerReport(
             is_draining=self._is_draining,
             active_upload_ids=tuple(sorted(active_upload_ids)),
             grants=tuple(upload.grant for upload in uploads),
+            ingest_bytes_per_second=ingest_rate,
             staged_memory_bytes=self._staging.memory_bytes,
             staged_disk_bytes=self._staging.disk_bytes,
         )
