@@ -63,3 +63,16 @@ A start time on the wall clock would put the machines' skew into the turnaround.
 measures its offset from the driver's monotonic clock instead, from the fastest of 8 probes. Local
 and remote processes speak the same messages, over a socket pair or mutual TLS, so a local run
 tests nearly all of a distributed one.
+
+## A stall that paced links exposed
+
+With 12 sites on emulated links and one worker killed, the second round's download took 11-13 s
+instead of 2.7 s in 12 of 16 runs. The first guess, slow recovery from the fault, was wrong: the
+server's logs were quiet. One site waited for the last 6,800 bytes of a reply until its 10 s timeout,
+with an empty socket queue. The fault had only changed the placement, and so the reply's size.
+
+aiofastnet 1.2 reads up to 263,168 bytes from a socket but delivers 262,144 at a time. If aiohttp
+pauses the transport after that delivery, the rest stays in the TLS buffer, and after the resume it
+is decrypted only when the socket has more. At the end of a body it never has. Servers receive
+uploads through the same code. `transport/runtime.py` shrinks the read by one TLS record, so that
+one delivery always empties the buffer; `tests/transport/test_flow_control.py` fails without that.

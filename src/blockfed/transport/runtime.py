@@ -8,12 +8,19 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 import aiofastnet
+from aiofastnet.constants import DATA_RECEIVED_MAX_SIZE, SSL_BIO_SIZE_DEFAULTS
 
 Result = TypeVar("Result")
 
 # Parameter numbers from glibc's malloc.h.
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
+TLS_RECORD_BYTES = 16 << 10
+
+# After `resume_reading`, aiofastnet 1.2 decrypts buffered input only when more arrives, so the end
+# of a body can stall. Nothing stays buffered if one socket read, plus the partial record before it,
+# fits in one delivery. See journal/simulator.md.
+SSL_BIO_SIZE_DEFAULTS["ssl_incoming_bio_size"] = DATA_RECEIVED_MAX_SIZE - TLS_RECORD_BYTES
 
 
 def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
