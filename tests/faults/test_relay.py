@@ -6,10 +6,10 @@ import os
 import socket
 import subprocess
 import sys
-import time
 
 import pytest
 
+from blockfed.testing.faults.experiment import poll_until
 from blockfed.testing.relay import Relay
 from blockfed.testing.relay_process import HOST, SITES
 
@@ -90,16 +90,24 @@ def test_new_connection_into_partition_is_neither_refused_nor_delivered(network)
 
 
 def test_exited_node_refuses_connections_until_it_restarts(network):
+    def is_refused():
+        with socket.socket() as probe:
+            return probe.connect_ex(address) == errno.ECONNREFUSED
+
     relay, listener, address = network
+    listen_address = listener.getsockname()
     listener.close()
     with subprocess.Popen([sys.executable, "-c", ""]) as node:
         relay.set_pid("server", node.pid)
-    with pytest.raises(ConnectionResetError):
-        receive(socket.create_connection(address))
+    assert poll_until(is_refused, timeout=30, interval=0)
 
-    with pytest.raises(ConnectionRefusedError):
-        socket.create_connection(address)
     relay.set_pid("server", os.getpid())
-    deadline = time.monotonic() + 30
-    while socket.socket().connect_ex(address) == errno.ECONNREFUSED:
-        assert time.monotonic() < deadline
+    assert poll_until(lambda: not is_refused(), timeout=30)
+    with (
+        socket.create_server(listen_address) as listener,
+        socket.create_connection(address) as site,
+    ):
+        listener.settimeout(30)
+        site.sendall(b"request")
+        while receive(listener.accept()[0]) != b"request":  # skips the last probe's connection
+            pass

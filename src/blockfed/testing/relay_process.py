@@ -115,15 +115,14 @@ class Route:
 
     def _accept_connections(self) -> None:
         while True:
-            try:
-                caller, (_, port) = self._listener.accept()
-            except OSError:  # `_serve` shut the listener down, so callers are refused
+            caller, (_, port) = self._listener.accept()
+            connection = Connection((port, self._advertised_port), self._node)
+            start_thread(self._serve, caller, connection)
+            if self._firewall.is_refusing(self._node):
+                self._listener.shutdown(socket.SHUT_RDWR)  # refuses callers, but stays bound
                 while self._firewall.is_refusing(self._node):
                     time.sleep(POLL_INTERVAL_SECONDS)
                 self._listener.listen(socket.SOMAXCONN)
-            else:
-                connection = Connection((port, self._advertised_port), self._node)
-                start_thread(self._serve, caller, connection)
 
     def _serve(self, caller: socket.socket, connection: Connection) -> None:
         self._firewall.wait_until_open(connection, is_reply=False)
@@ -131,8 +130,6 @@ class Route:
             if callee.connect_ex(self._target) != 0:
                 self._firewall.wait_until_open(connection, is_reply=True)
                 caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                if self._firewall.is_refusing(self._node):
-                    self._listener.shutdown(socket.SHUT_RDWR)  # the port stays bound
                 return
             for endpoint in (caller, callee):
                 endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -13,9 +13,17 @@ from blockfed.protocol.operators import GET_LATEST, ClusterStatus
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest
 from blockfed.testing.cluster import LocalCluster, LocalNode
+from blockfed.testing.faults.disks import list_stored_digests
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import RunDirectory
-from blockfed.testing.history.events import OPERATOR, Failure, LatestRead, Outcome, Submit
+from blockfed.testing.history.events import (
+    OPERATOR,
+    DiskAudit,
+    Failure,
+    LatestRead,
+    Outcome,
+    Submit,
+)
 from blockfed.testing.record import Recorder, RecordReader
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -124,6 +132,17 @@ class Experiment:
             return payloads
 
         return asyncio.run(read())
+
+    def read_disks(self, number: int | None = None) -> tuple[int, dict[str, set[str]]]:
+        """Return what each replica holds of version `number`, by default the last acknowledged."""
+        number = self.get_acknowledged_number() if number is None else number
+        replicas = self.cluster.replicas
+        return number, {n.name: list_stored_digests(n.data_directory, number) for n in replicas}
+
+    def record_disk_audit(self, number: int, stored_digests: dict[str, set[str]]) -> None:
+        digest = self.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).digest
+        holders = frozenset(name for name, digests in stored_digests.items() if digest in digests)
+        self.recorder.append(DiskAudit(actor=OPERATOR, number=number, replicas=holders))
 
     def record_failure(self, detail: str) -> None:
         self.recorder.append(Failure(actor=OPERATOR, detail=detail))

@@ -12,7 +12,7 @@ from blockfed.model.record import compute_digest
 from blockfed.testing.faults import disks, targets
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.targets import Nodes
-from blockfed.testing.history.events import OPERATOR, DiskAudit, Isolation, Rollback
+from blockfed.testing.history.events import OPERATOR, Isolation, Rollback
 
 
 class FaultType(NamedTuple):
@@ -44,14 +44,10 @@ def kill_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
 @contextmanager
 def kill_and_audit(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     """Kill every replica, and record which disks hold the last acknowledged version."""
-    replicas = experiment.cluster.replicas
     with kill_nodes(experiment, nodes):
-        number = experiment.get_acknowledged_number()
-        stored = {n.name: disks.list_stored_digests(n.data_directory, number) for n in replicas}
+        number, stored_digests = experiment.read_disks()
         yield
-    digest = experiment.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).digest
-    holders = frozenset(name for name, digests in stored.items() if digest in digests)
-    experiment.recorder.append(DiskAudit(actor=OPERATOR, number=number, replicas=holders))
+    experiment.record_disk_audit(number, stored_digests)
 
 
 @contextmanager
@@ -162,6 +158,7 @@ def fill_disks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     for pid in pids:
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
     yield
+    experiment.record_disk_audit(*experiment.read_disks())
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)

@@ -15,13 +15,13 @@ from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
 from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
-from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
+from blockfed.testing.faults.experiment import Experiment
 from blockfed.testing.faults.injectors import FAULT_TYPES, NESTED_FAULT_TYPES
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
-from blockfed.testing.history.events import OBSERVER, OPERATOR, DiskAudit, Fault, Scan
+from blockfed.testing.history.events import OBSERVER, OPERATOR, Fault, Scan
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
 Mode = Literal["brief", "sustained", "nested"]
@@ -104,13 +104,7 @@ def _audit_disks(experiment: Experiment) -> None:
     experiment.wait_for_replicas()
     retained_numbers = experiment.get_status().retained_versions
     for number in retained_numbers[-experiment.plan.retained_version_count // 2 :]:
-        digest = cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).digest
-        holders = frozenset(
-            node.name
-            for node in cluster.replicas
-            if digest in disks.list_stored_digests(node.data_directory, number)
-        )
-        record(DiskAudit(actor=OPERATOR, number=number, replicas=holders))
+        experiment.record_disk_audit(*experiment.read_disks(number))
     for node in cluster.nodes:
         has_marker = disks.has_private_marker(node.directory)
         record(Scan(actor=OPERATOR, location=node.name, has_private_marker=has_marker))

@@ -3,6 +3,7 @@
 import io
 import json
 import time
+from functools import partial
 from typing import Self
 
 import numpy as np
@@ -13,13 +14,15 @@ from blockfed.client.version_cache import Version
 from blockfed.files import write_file_durably
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.testing.faults.plan import RunDirectory
-from blockfed.testing.history.events import OBSERVER, Accept, Fetch, Outcome, Submit
+from blockfed.testing.history.events import Accept, Fetch, Outcome, Submit
 from blockfed.testing.record import Recorder, read_events
 
 
 class RecordingSite:
-    def __init__(self, run_directory: RunDirectory, name: str) -> None:
+    def __init__(self, run_directory: RunDirectory, name: str, is_observer: bool = False) -> None:
+        """An observer records the values that the checker decodes, and must fetch every version."""
         self.name = name
+        self._is_observer = is_observer
         self.plan = run_directory.read_plan()
         self.earlier_events = read_events(run_directory.record_directory, name)
         self.recorder = Recorder(run_directory.record_directory, name)
@@ -34,23 +37,31 @@ class RecordingSite:
     def __exit__(self, *exception_info: object) -> None:
         self.client.close()
 
+    def reopen_client(self) -> None:
+        self.client.close()
+        self.client = Client(self._directory)
+
     def fetch_version(
-        self, number: int | None = None, *, after: int | None = None, site_blocks_only: bool = False
+        self,
+        number: int | None = None,
+        *,
+        after: int | None = None,
+        site_blocks_only: bool = False,
+        on_progress: ProgressCallback | None = None,
     ) -> Version:
-        started_at, client, timeout = time.monotonic(), self.client, self._timeout
+        started_at = time.monotonic()
         if after is None:
-            version = client.fetch_version(
-                number, site_blocks_only=site_blocks_only, timeout=timeout
-            )
+            fetch = partial(self.client.fetch_version, number)
         else:
-            version = client.wait_for_version(
-                after, site_blocks_only=site_blocks_only, timeout=timeout
-            )
+            fetch = partial(self.client.wait_for_version, after)
+        version = fetch(
+            site_blocks_only=site_blocks_only, timeout=self._timeout, on_progress=on_progress
+        )
         event = Fetch(
             actor=self.name,
             number=version.number,
             blocks=self.plan.probe.observe_version(
-                version.tensors, version.block_revisions, include_patterns=self.name == OBSERVER
+                version.tensors, version.block_revisions, include_patterns=self._is_observer
             ),
             is_latest=number is None,
             site_blocks_only=site_blocks_only,
@@ -107,8 +118,7 @@ class RecordingSite:
 
     def resume_update(self, update: Submit) -> None:
         """Learn the last update's outcome in a new client: from the outbox, else by a retry."""
-        self.client.close()
-        self.client = Client(self._directory)
+        self.reopen_client()
         pending = self.client.pending_submissions
         submission = pending[0] if pending else self.submit_update(update, self._load_base())
         self.wait_for_outcome(update, submission)

@@ -132,7 +132,7 @@ def run_site(run_directory: RunDirectory, name: str) -> None:
             sys.exit(1)
         return stop_path.exists()
 
-    with RecordingSite(run_directory, name) as site:
+    with RecordingSite(run_directory, name, name == OBSERVER) as site:
         try:
             if name == OBSERVER:
                 observe_versions(site, is_stop_requested)
