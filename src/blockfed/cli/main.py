@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from blockfed.cli import exchange, nodes, rounds, versions
+from blockfed.cli import audit, control, exchange, nodes, rounds, versions
 from blockfed.cli.demo import run_demo
 from blockfed.cli.simulate import simulate
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
@@ -32,18 +32,34 @@ app.command("worker")(nodes.worker)
 app.command("fetch")(exchange.fetch_version)
 app.command("submit")(exchange.submit_update)
 app.command("status")(rounds.show_status)
+app.command("health")(control.check_health)
+app.command("backup")(control.back_up)
+app.command("restore")(control.restore)
 
 cluster_group = add_group("cluster", "Run the nodes.")
 cluster_group.command("up")(nodes.cluster_up)
 
 round_group = add_group("round", "Control the open round.")
 round_group.command("close")(rounds.close_round)
+round_group.command("pause")(rounds.pause_rounds)
+round_group.command("resume")(rounds.resume_rounds)
+
+config_group = add_group("config", "Show and change the settings of a running cluster.")
+config_group.command("show")(control.show_config)
+config_group.command("set")(control.set_config)
 
 version_group = add_group("version", "Inspect, export and restore versions.")
 version_group.command("list")(versions.list_versions)
 version_group.command("show")(versions.show_version)
 version_group.command("export")(versions.export_version)
 version_group.command("rollback")(versions.roll_back)
+version_group.command("pin")(versions.pin_version)
+version_group.command("unpin")(versions.unpin_version)
+version_group.command("verify")(audit.verify_versions)
+
+audit_group = add_group("audit", "List contributions and operator actions.")
+audit_group.command("contributions")(audit.list_contributions)
+audit_group.command("actions")(audit.list_actions)
 
 
 def main() -> None:

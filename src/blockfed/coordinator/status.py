@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.coordinator.term import Term
@@ -9,7 +10,7 @@ from blockfed.model.ledger import BlockHealth, HoldReason
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
-from blockfed.protocol.rpc import Address, Empty, Peer
+from blockfed.protocol.rpc import Address, Empty, Network, Peer
 from blockfed.protocol.sites import UpdateState
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
@@ -18,13 +19,9 @@ ALERT_HOLD_COUNT = 3
 
 async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
     await term.confirm_leadership()
-    statuses = await asyncio.gather(*(_get_replica_status(term, a) for a in term.replicas))
-    replicas = {a.node: status for a, status in zip(term.replicas, statuses, strict=True)}
+    replicas = await get_replica_statuses(term.network, term.replicas)
     recorder, state = term.recorder, term.recorder.state
-    update_counts = Counter(upload.state.value for upload in term.uploads.by_site.values())
-    update_counts[UpdateState.ACCEPTED] = len(recorder.round.updates)
-    update_counts[UpdateState.REFUSED] = recorder.round_refusal_counts.total()
-    blocks = _describe_blocks(term)
+    blocks = describe_blocks(term)
     return ClusterStatus(
         federation=term.federation.name,
         leader=term.leadership.replica,
@@ -35,7 +32,7 @@ async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
         is_paused=state.is_paused,
         settings=state.settings,
         site_count=len(recorder.sites),
-        update_counts=update_counts,
+        update_counts=count_updates(term),
         blocks=blocks,
         workers=_describe_workers(term),
         replicas=replicas,
@@ -43,16 +40,31 @@ async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
     )
 
 
-async def _get_replica_status(term: Term, address: Address) -> ReplicaStatus | None:
+async def get_replica_statuses(
+    network: Network, replicas: Sequence[Address]
+) -> dict[str, ReplicaStatus | None]:
+    statuses = await asyncio.gather(*(_get_replica_status(network, a) for a in replicas))
+    return {address.node: status for address, status in zip(replicas, statuses, strict=True)}
+
+
+async def _get_replica_status(network: Network, address: Address) -> ReplicaStatus | None:
     try:
-        return await term.network.call(
+        return await network.call(
             address, GET_REPLICA_STATUS, Empty(), REPLICA_STATUS_TIMEOUT_SECONDS
         )
     except RequestError:
         return None
 
 
-def _describe_blocks(term: Term) -> dict[str, BlockStatus]:
+def count_updates(term: Term) -> dict[str, int]:
+    """Return the number of the open round's updates in each state."""
+    counts = Counter(upload.state.value for upload in term.uploads.by_site.values())
+    counts[UpdateState.ACCEPTED] = len(term.recorder.round.updates)
+    counts[UpdateState.REFUSED] = term.recorder.round_refusal_counts.total()
+    return counts
+
+
+def describe_blocks(term: Term) -> dict[str, BlockStatus]:
     open_round, settings = term.recorder.round, term.recorder.state.settings
     return {
         name: BlockStatus(

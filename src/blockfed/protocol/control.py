@@ -62,7 +62,8 @@ class Snapshot(Record):
 
 
 class DashboardView(Record):
-    html: str
+    has_leader: bool
+    regions: dict[str, str]  # HTML by element ID
 
 
 _OPERATORS = {Role.OPERATOR}

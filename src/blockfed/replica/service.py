@@ -75,10 +75,10 @@ class Replica:
         peers = [address for address in replicas if address.node != name]
         records = RecordStore(data_directory)
         self._chunks = ChunkStore(data_directory / "chunks")
-        self._history = History(records, network, peers)
+        self.history = History(records, network, peers)
         downloader = ChunkDownloader(network, peers, federation.cluster.worker_timeout_seconds)
-        self._archive = Archive(self._chunks, records, self._history, downloader)
-        self.coordinator = Coordinator(name, federation, replicas, network, store, self._history)
+        self._archive = Archive(self._chunks, records, self.history, downloader)
+        self.coordinator = Coordinator(name, federation, replicas, network, store, self.history)
 
         self.router = router = Router(self._check_peer)
         router.add_call(endpoints.VOTE, self._vote)
@@ -86,7 +86,7 @@ class Replica:
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         router.add_download(READ_CHUNKS, self._read_chunks)
         self.coordinator.add_routes(router)
-        add_maintenance_routes(router, data_directory, self._history, self._read_chunk)
+        add_maintenance_routes(router, data_directory, self.history, self._read_chunk)
 
     async def run(self) -> NoReturn:
         try:
@@ -154,9 +154,9 @@ class Replica:
             for digest in await asyncio.to_thread(self._chunks.list_digests):
                 size = len(await self._read_chunk(digest) or b"")
                 await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
-            for number in range(self._history.highest_number + 1):
-                if self._history.get_digest(number):
-                    await self._history.scrub(number)
+            for number in range(self.history.highest_number + 1):
+                if self.history.get_digest(number):
+                    await self.history.scrub(number)
                 await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
 
     async def _vote(self, _: Peer, request: VoteRequest) -> Vote:
@@ -183,16 +183,16 @@ class Replica:
         await self._changed.wait_until(lambda: self._is_caught_up)
         manifest, routing = request.record.manifest, request.routing
         try:
-            if manifest.number <= self._history.highest_number and (
-                self._history.get_digest(manifest.number) != request.record.digest
-                or manifest.number < self._history.highest_number
+            if manifest.number <= self.history.highest_number and (
+                self.history.get_digest(manifest.number) != request.record.digest
+                or manifest.number < self.history.highest_number
             ):
-                detail = f"version {self._history.highest_number} is already committed"
+                detail = f"version {self.history.highest_number} is already committed"
                 raise RequestError(ErrorCode.STALE_COMMAND, detail)
             if manifest.parent_digest:
                 parent = VersionId(number=manifest.number - 1, digest=manifest.parent_digest)
-                await self._history.learn(parent)
-                await self._history.save()
+                await self.history.learn(parent)
+                await self.history.save()
             sources = {
                 digest: routing.get_address(index)
                 for index, chunk in manifest.index_chunks(self._layout).items()
@@ -209,7 +209,7 @@ class Replica:
         return None
 
     async def _read_record(self, _: Peer, version: VersionId) -> VersionRecord:
-        if record := await self._history.read_local_record(version):
+        if record := await self.history.read_local_record(version):
             return record
         raise RequestError(ErrorCode.NOT_FOUND, f"{self.name} lacks version {version.number}")
 
