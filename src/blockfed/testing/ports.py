@@ -1,5 +1,6 @@
 """Loopback ports that stay reserved while the node that uses them is down."""
 
+import contextlib
 import socket
 
 HOST = "127.0.0.1"
@@ -15,10 +16,19 @@ class PortReservations:
     def __init__(self) -> None:
         self._sockets: list[socket.socket] = []
 
-    def reserve_port(self) -> int:
+    def reserve_ports(self, count: int) -> int:
+        """Reserve `count` consecutive ports, and return the first."""
+        while True:
+            first_port = self.reserve_port()
+            with contextlib.suppress(OSError, OverflowError):
+                for port in range(first_port + 1, first_port + count):
+                    self.reserve_port(port)
+                return first_port
+
+    def reserve_port(self, port: int = 0) -> int:
         reservation = socket.socket()
         self._sockets.append(reservation)
-        reservation.bind((HOST, 0))
+        reservation.bind((HOST, port))
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         return int(reservation.getsockname()[1])
 

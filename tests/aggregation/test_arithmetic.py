@@ -1,0 +1,56 @@
+import math
+
+import numpy as np
+import pytest
+
+from blockfed.aggregation.kernels import compute_squared_norm, fold_chunks, view_bytes
+from blockfed.aggregation.norm_guard import compute_norm_limit
+from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.aggregation.weights import average_metrics
+from blockfed.model.config import BlockConfig
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind
+
+
+@pytest.mark.parametrize("size", [1, 1000, 70_001])
+@pytest.mark.parametrize("input_count", [1, 3, 9])
+def test_fold_equals_float64_and_leaves_the_parent_unchanged(size, input_count):
+    parent, *inputs = np.random.default_rng(size).normal(size=(input_count + 1, size)).astype("f4")
+    weights, original = np.arange(1.5, input_count + 1.5), parent.copy()
+
+    result = fold_chunks(parent, [view_bytes(values) for values in inputs], list(weights))
+
+    np.testing.assert_allclose(result, original + weights @ np.float64(inputs), atol=2e-5)
+    assert np.array_equal(parent, original)
+
+
+@pytest.mark.parametrize(("value", "is_finite"), [(3e38, True), (np.inf, False), (np.nan, False)])
+def test_squared_norm_is_finite_exactly_for_finite_values(value, is_finite):
+    assert math.isfinite(compute_squared_norm(np.float32([1, value]))) == is_finite
+
+
+@pytest.mark.parametrize(
+    ("norms", "expected_limit"),
+    [([1, 2], math.inf), ([0, 0, 5], math.inf), ([1, 2, 1e9], 200), ([1, 2, 4, 8], 300)],
+)
+def test_norm_limit(norms, expected_limit):
+    assert compute_norm_limit(norms, 100) == expected_limit
+
+
+def test_adam_follows_its_recurrence():
+    config = BlockConfig(name="b", tensors=("*",), optimizer="adam", learning_rate=0.1)
+    chunk = Chunk(0, "b", TensorKind.PARAMETER, "F32", 0, 4, ())
+    values, state, expected, first, second = np.float32([1]), (), 1, 0, 0
+    for delta in (0.5, -0.2, 0.3):
+        step = advance_chunk(config, chunk, values, state, np.float32([4 * delta]), 4)
+        values, state = step.values, step.optimizer_state
+        first, second = 0.9 * first + 0.1 * delta, 0.99 * second + 0.01 * delta**2
+        expected += 0.1 * first / (math.sqrt(second) + 1e-3)
+
+    assert values[0] == pytest.approx(expected, rel=1e-5)
+
+
+def test_metrics_are_averaged_over_the_sites_that_report_them():
+    means = average_metrics([({"loss": 1, "auc": 0.5}, 1), ({"loss": 3}, 3)])
+
+    assert means == {"loss": 2.5, "auc": 0.5}

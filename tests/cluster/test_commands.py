@@ -1,0 +1,98 @@
+"""The command line, as an operator runs it."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
+
+from blockfed.cluster.process import NodeProcess
+from blockfed.testing.ports import HOST, PortReservations
+from tests.cluster.federation import build_model, write_inputs
+
+
+def run_command(*arguments, directory):
+    command = [sys.executable, "-m", "blockfed", *map(str, arguments)]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=200)
+
+
+def read_json(*arguments, directory):
+    result = run_command(*arguments, "--json", "--timeout=120", directory=directory)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_init_cluster_up_close_and_export(tmp_path):
+    ports = PortReservations()
+    replica, worker = f"{HOST}:{ports.reserve_ports(3)}", f"{HOST}:{ports.reserve_ports(2)}"
+    inputs = write_inputs(tmp_path)
+    result = run_command(
+        "init", *inputs, "--replica", replica, "--worker", worker, directory=tmp_path
+    )
+    assert result.returncode == 0, result.stderr
+    cluster = NodeProcess(["cluster", "up", "-d", str(tmp_path / "federation"), "--workers=2"])
+    cluster.start()
+    try:
+        assert read_json("round", "close", directory=tmp_path) == {"version_number": 1}
+        assert read_json("status", directory=tmp_path)["latest"]["number"] == 1
+        assert [v["number"] for v in read_json("version", "list", directory=tmp_path)] == [0, 1]
+        shown = read_json("version", "show", 1, directory=tmp_path)
+        assert shown["blocks"]["fusion"]["hold_reason"] == "too_few_contributors"
+        assert "encoder.pathology" in run_command("status", directory=tmp_path).stdout
+        read_json("version", "export", 1, "-o", "out.safetensors", directory=tmp_path)
+        missing = run_command("version", "export", 9, "-o", "no.safetensors", directory=tmp_path)
+    finally:
+        cluster.stop()
+        ports.close()
+
+    assert "version 9 does not exist" in missing.stderr
+    expected = {name: t for name, t in build_model().items() if name != "local.weight"}
+    exported = load_file(tmp_path / "out.safetensors")
+    assert {k: (v.dtype, v.shape, v.tobytes()) for k, v in exported.items()} == {
+        k: (v.dtype, v.shape, v.tobytes()) for k, v in expected.items()
+    }
+    assert safe_open(tmp_path / "out.safetensors", "numpy").metadata() == {"format": "pt"}
+
+
+@pytest.mark.parametrize(
+    ("break_input", "expected_message"),
+    [
+        pytest.param(lambda config, _: config.write_text("name = "), "invalid TOML", id="syntax"),
+        pytest.param(lambda config, _: config.unlink(), "No such file", id="no_config"),
+        pytest.param(lambda _, model: model.write_bytes(b"PK"), "safetensors", id="not_a_model"),
+        pytest.param(
+            lambda _, model: save_file(
+                build_model() | {"fusion.bias": np.float32([np.inf])}, model
+            ),
+            "'fusion.bias' has a NaN or an infinity",
+            id="non_finite_model",
+        ),
+    ],
+)
+def test_init_with_bad_input_names_the_cause_and_creates_nothing(
+    tmp_path, break_input, expected_message
+):
+    inputs = write_inputs(tmp_path)
+    break_input(*inputs)
+
+    result = run_command("init", *inputs, directory=tmp_path)
+
+    assert result.returncode != 0
+    assert expected_message in result.stderr
+    assert "Traceback" not in result.stderr
+    assert set(tmp_path.iterdir()) <= set(inputs)
+
+
+def test_init_never_overwrites_and_a_small_staging_budget_is_an_error(tmp_path):
+    inputs = write_inputs(tmp_path)
+    run_command("init", *inputs, directory=tmp_path)
+    budgets = ("--staging-memory=1KiB", "--staging-disk=0")
+
+    repeated = run_command("init", *inputs, directory=tmp_path)
+    worker = run_command("worker", "federation/nodes/worker-0", *budgets, directory=tmp_path)
+
+    assert "already exists" in repeated.stderr
+    assert "below the largest possible update" in worker.stderr

@@ -1,0 +1,81 @@
+import pytest
+
+from blockfed.coordinator.placement import place_chunks
+from blockfed.model.config import parse_config
+from blockfed.model.layout import Layout
+from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.workers import WorkerInfo
+
+CHUNK_COUNTS = {"report": 420, "xray": 328, "mri": 381, "pathology": 763}
+SITE_COUNTS = {"report": 400, "xray": 300, "mri": 60, "pathology": 14}
+
+
+def build_layout(chunk_counts):
+    blocks = "".join(f'[[blocks]]\nname = "{n}"\ntensors = ["{n}"]\n' for n in chunk_counts)
+    headers = {n: TensorHeader(dtype="F32", shape=(c, 1 << 18)) for n, c in chunk_counts.items()}
+    return Layout(build_schema(parse_config(f'name = "x"\n{blocks}'), headers))
+
+
+def build_workers(count, workers_per_machine=1):
+    return [
+        WorkerInfo(
+            worker_id=str(index),
+            address=Address(node="worker", host="localhost", port=index + 1),
+            machine=f"{index // workers_per_machine:03d}",
+            memory_bytes=1 << 30,
+            disk_bytes=1 << 33,
+        )
+        for index in range(count)
+    ]
+
+
+def compute_imbalance(layout, placement):
+    loads = [sum(SITE_COUNTS[layout.chunks[i].block] for i in shard) for shard in placement.shards]
+    return max(loads) * len(loads) / sum(loads)
+
+
+def list_owner_ids(placement):
+    return [placement.workers[owner].worker_id for owner in placement.owners]
+
+
+@pytest.mark.parametrize("worker_count", [3, 16, 128])
+def test_load_is_even_although_workers_join_one_by_one(worker_count):
+    layout, placement = build_layout(CHUNK_COUNTS), None
+    for count in range(1, worker_count + 1):
+        placement = place_chunks(layout, build_workers(count), SITE_COUNTS, placement)
+
+    assert compute_imbalance(layout, placement) < 1.1
+
+
+def test_losing_a_worker_moves_only_its_chunks():
+    layout, workers = build_layout(CHUNK_COUNTS), build_workers(16)
+    before = place_chunks(layout, workers, SITE_COUNTS, None)
+
+    after = place_chunks(layout, workers[1:], SITE_COUNTS, before)
+
+    pairs = zip(list_owner_ids(before), list_owner_ids(after), strict=True)
+    assert {old for old, new in pairs if old != new} == {"0"}
+    assert compute_imbalance(layout, after) < 1.05
+
+
+def test_tiny_blocks_spread_to_a_new_worker():
+    layout = build_layout({f"b{index}": 1 for index in range(100)})
+    before = place_chunks(layout, build_workers(1), {}, None)
+
+    after = place_chunks(layout, build_workers(4), {}, before)
+
+    assert [len(shard) for shard in after.shards] == [25] * 4
+
+
+@pytest.mark.parametrize("machine_count", [2, 3, 4, 7])
+def test_each_machine_is_backed_up_by_exactly_one_other(machine_count):
+    workers = build_workers(4 * machine_count, 4)
+
+    placement = place_chunks(build_layout(CHUNK_COUNTS), workers, SITE_COUNTS, None)
+
+    machines = [worker.machine for worker in placement.workers]
+    links = {(machines[owner], machines[backup]) for owner, backup in enumerate(placement.backups)}
+    assert len(links) == machine_count
+    assert all(owner != backup for owner, backup in links)
+    assert sorted(placement.backups) == list(range(len(workers)))
