@@ -2,12 +2,14 @@
 
 import io
 import json
+import os
 import time
 from functools import partial
 from typing import Self
 
 import numpy as np
 
+from blockfed.chunk_file import ChunkFile
 from blockfed.client.client import Client, Submission
 from blockfed.client.upload import ProgressCallback
 from blockfed.client.version_cache import Version
@@ -75,7 +77,9 @@ class RecordingSite:
         """Record a new update, and save its base so that a later process can submit it again."""
         content = io.BytesIO()
         header = json.dumps([base.number, base.digest, base.block_revisions])
-        np.savez(content, allow_pickle=False, header=header, content=base.content, **base.tensors)
+        descriptor = base.file.descriptor
+        stored = np.frombuffer(os.pread(descriptor, os.fstat(descriptor).st_size, 0), np.uint8)
+        np.savez(content, allow_pickle=False, header=header, content=stored, **base.tensors)
         write_file_durably(self._directory / "base.npz", content.getvalue())
         update = Submit(
             actor=self.name,
@@ -130,5 +134,6 @@ class RecordingSite:
     def _load_base(self) -> Version:
         arrays = dict(np.load(self._directory / "base.npz"))
         number, digest, block_revisions = json.loads(str(arrays.pop("header")))
-        content = arrays.pop("content")
-        return Version(number, digest, block_revisions, arrays, content)
+        file = ChunkFile.create_anonymous(self._directory)
+        os.write(file.descriptor, arrays.pop("content"))
+        return Version(number, digest, block_revisions, arrays, file)
