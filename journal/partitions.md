@@ -23,9 +23,11 @@ Each node advertises one port and listens on another. One process forwards betwe
 thread per direction, and stops forwarding a direction while it is blocked. It is a process of its
 own because a test's client would otherwise share an interpreter lock with it.
 
-The caller is identified from `/proc/net/tcp` and the descriptors of each node's process tree. One
-lookup took 0.11-0.14 s on a busy machine, so it happens only during a partition, and one result
-serves all connections that were open before it.
+The caller is identified only during a partition: a `sock_diag` query gives its socket's inode, and
+the descriptors of each node's process group give the owner. The first version read `/proc/net/tcp`
+under a lock instead. With 34,000 sockets on the machine that took 0.1 s for each new connection,
+against 0.0001 s, and cutting one worker off stalled all etcd traffic until the quorum was lost. The
+table remains for sandboxes without `sock_diag`.
 
 One plain TCP stream of 4.2 GB, three runs each, alternating with a direct connection
 (2.5-3.0 GB/s), on a 32-core virtual machine with other load:
@@ -43,7 +45,8 @@ release the interpreter lock. A round trip takes about 0.15 ms longer.
 
 A relay that always listens would turn a dead node's "connection refused" into a reset, which the
 transport reports differently. So the relay shuts a listener down while its node's process has
-exited, unless a partition hides that.
+exited, unless a partition hides that. Only the accepting thread may do so: a second `shutdown` of a
+socket that no longer listens is inherited by every later connection, which then reads end-of-file.
 
 ## Differences from lost packets
 

@@ -9,6 +9,7 @@ import sys
 
 import pytest
 
+from blockfed.testing import relay_process
 from blockfed.testing.faults.experiment import poll_until
 from blockfed.testing.relay import Relay
 from blockfed.testing.relay_process import HOST, SITES
@@ -48,7 +49,7 @@ def assert_nothing_arrives(connection):
 def test_partition_withholds_a_nodes_open_connection_but_not_a_sites(network):
     relay, listener, address = network
     command = [sys.executable, "-c", CALLER_SCRIPT, str(address[1])]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as caller:
+    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, process_group=0) as caller:
         relay.set_pid("caller", caller.pid)
         from_node, _ = listener.accept()
         site = socket.create_connection(address)
@@ -111,3 +112,15 @@ def test_exited_node_refuses_connections_until_it_restarts(network):
         site.sendall(b"request")
         while receive(listener.accept()[0]) != b"request":  # skips the last probe's connection
             pass
+
+
+@pytest.mark.parametrize("has_sock_diag", [True, False])
+def test_query_socket_inode_finds_the_callers_socket(monkeypatch, has_sock_diag):
+    if not has_sock_diag:
+        monkeypatch.setattr(relay_process, "SOCK_DIAG_BY_FAMILY", 999)
+    with socket.create_server((HOST, 0)) as listener:
+        caller = socket.create_connection(listener.getsockname())
+
+        inode = relay_process.query_socket_inode(caller.getsockname()[1], caller.getpeername()[1])
+
+        assert inode == os.fstat(caller.fileno()).st_ino

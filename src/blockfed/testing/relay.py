@@ -26,7 +26,7 @@ class Relay:
         self._send_command("add_route", node, advertised_port, listen_port)
 
     def set_pid(self, node: str, pid: int) -> None:
-        """Attribute the connections of process `pid` and of its descendants to `node`."""
+        """Attribute the connections of the process group of leader `pid` to `node`."""
         self._send_command("set_pid", node, pid)
 
     def set_blocked_links(self, links: Iterable[tuple[str, str]]) -> None:

@@ -7,6 +7,7 @@ bytes, closes included, arrive after the partition ends, as TCP's retransmission
 import contextlib
 import json
 import os
+import re
 import resource
 import signal
 import socket
@@ -15,7 +16,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
@@ -24,16 +25,17 @@ HOST = "127.0.0.1"
 SITES = "*sites"  # every process that belongs to no node
 READ_BYTES = 1 << 20
 POLL_INTERVAL_SECONDS = 0.02
-LOOKUP_ATTEMPT_COUNT = 3
-
-PortPair = tuple[int, int]  # local and remote
+# From linux/netlink.h, linux/sock_diag.h and linux/inet_diag.h.
+NETLINK_SOCK_DIAG = 4
+NLM_F_REQUEST = 1
+SOCK_DIAG_BY_FAMILY = 20
+INODE_OFFSET = 84  # of idiag_inode in a reply
 
 
 @dataclass
 class Connection:
-    ports: PortPair  # of the caller's socket
+    ports: tuple[int, int]  # the caller's own port, and the one that it called
     destination: str
-    accepted_at: float = field(default_factory=time.monotonic)
     source: str | None = None  # looked up only during a partition
 
 
@@ -44,8 +46,6 @@ class Firewall:
         self.pids: dict[str, int] = {}
         self._blocked_links: set[tuple[str, ...]] = set()
         self._changed = threading.Condition()
-        self._owners: dict[PortPair, str] = {}
-        self._owners_read_at = 0.0
 
     def set_blocked_links(self, links: list[list[str]]) -> None:
         with self._changed:
@@ -64,36 +64,43 @@ class Firewall:
     def wait_until_open(self, connection: Connection, is_reply: bool) -> None:
         if not self._blocked_links:
             return
+        connection.source = connection.source or self._find_source(connection)
+        link = (connection.source, connection.destination)[:: -1 if is_reply else 1]
         with self._changed:
-            connection.source = connection.source or self._find_source(connection)
-            link = (connection.source, connection.destination)[:: -1 if is_reply else 1]
             self._changed.wait_for(lambda: link not in self._blocked_links)
 
     def _find_source(self, connection: Connection) -> str:
-        # The kernel's table is not a snapshot: a read can skip a socket while others change.
-        for _ in range(LOOKUP_ATTEMPT_COUNT):
-            if self._owners_read_at > connection.accepted_at and connection.ports in self._owners:
-                break
-            self._owners_read_at = time.monotonic()
-            self._owners = read_socket_owners(dict(self.pids))
-        return self._owners.get(connection.ports, SITES)
-
-
-def read_socket_owners(pids: dict[str, int]) -> dict[PortPair, str]:
-    """Return the node whose process or child process has each TCP socket open."""
-    nodes_by_target = {}
-    for node, pid in pids.items():
-        with contextlib.suppress(psutil.Error, OSError):
-            for process in (psutil.Process(pid), *psutil.Process(pid).children(recursive=True)):
-                for path in Path(f"/proc/{process.pid}/fd").iterdir():
+        """Return the node whose process group has the caller's socket open."""
+        target = f"socket:[{query_socket_inode(*connection.ports)}]"
+        nodes_by_group = {pid: node for node, pid in list(self.pids.items())}
+        for pid in psutil.pids():
+            with contextlib.suppress(OSError):
+                node = nodes_by_group.get(os.getpgid(pid))
+                for path in Path(f"/proc/{pid}/fd").iterdir() if node else ():
                     with contextlib.suppress(OSError):
-                        nodes_by_target[os.readlink(path)] = node
-    owners = {}
-    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
-        _, local, remote, *_, inode = line.split()[:10]
-        ports = int(local[-4:], 16), int(remote[-4:], 16)
-        owners[ports] = nodes_by_target.get(f"socket:[{inode}]", SITES)
-    return owners
+                        if node and os.readlink(path) == target:
+                            return node
+        return SITES
+
+
+def query_socket_inode(local_port: int, remote_port: int) -> int | None:
+    """Return the inode of a loopback TCP socket, from sock_diag(7) or else the kernel's table."""
+    host = socket.inet_aton(HOST)
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)  # in any state
+    request += struct.pack("!HH16s16sIq", local_port, remote_port, host, host, 0, -1)
+    header = struct.pack("=IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0)
+    with (
+        contextlib.suppress(OSError),
+        socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink,
+    ):
+        netlink.send(header + request)
+        reply = netlink.recv(4096)
+        if struct.unpack_from("=H", reply, 4)[0] == SOCK_DIAG_BY_FAMILY:
+            return int(struct.unpack_from("=I", reply, INODE_OFFSET)[0])
+    # Some sandboxes lack sock_diag. The table takes 0.1 s to read on a busy machine.
+    row = rf":{local_port:04X} \w+:{remote_port:04X}(?: +\S+){{6}} +(\d+)"
+    match = re.search(row, Path("/proc/net/tcp").read_text())
+    return int(match[1]) if match else None
 
 
 def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
