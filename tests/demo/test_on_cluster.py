@@ -1,0 +1,58 @@
+"""Real training through a local cluster."""
+
+import json
+import subprocess
+import sys
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+
+from benchmarks.learning.pathology import add_faults
+from blockfed.demo.federation import create_reference_federation
+from blockfed.demo.in_memory import InMemoryServer, train_in_memory
+from blockfed.demo.on_cluster import train_on_cluster
+from blockfed.demo.schedule import Schedule
+from blockfed.model.config import RoundConfig
+
+
+class HonestUpdatesServer(InMemoryServer):
+    def commit_round(self, updates):
+        return super().commit_round([update for update in updates if update.job.delta_scale == 1])
+
+
+def test_demo_learns_pathology_far_better_than_fedavg(tmp_path):
+    command = [sys.executable, "-m", "blockfed", "demo", "--sites", "50", "--rounds", "12"]
+
+    process = subprocess.run(
+        [*command, "--json", "--output", tmp_path], stdout=subprocess.PIPE, check=True
+    )
+
+    summary = json.loads(process.stdout.splitlines()[-1])
+    assert summary["pathology_auc"] >= summary["fedavg_pathology_auc"] + 0.15
+    assert summary["common_auc"] >= summary["fedavg_common_auc"]
+    page = (tmp_path / "report.html").read_text()
+    assert f"Pathology AUC {summary['pathology_auc']:.3f}" in page
+    assert (tmp_path / "learning-curves.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_cluster_with_faulty_sites_equals_aggregation_of_the_honest_ones():
+    federation = create_reference_federation(0, 200, Schedule(round_count=6, late_fraction=0))
+    rare_sites = [site for site in federation.sites if "pathology" in site.modalities]
+    other_sites = [site for site in federation.sites if "pathology" not in site.modalities]
+    federation = replace(
+        federation, sites=rare_sites + other_sites[:5], rounds=RoundConfig(max_staleness=1)
+    )
+    federation = add_faults(federation, crash_count=1, late_count=1)
+    server = HonestUpdatesServer(federation)
+    list(train_in_memory(federation, server))
+
+    results = list(train_on_cluster(federation, process_count=1))
+
+    refusal_counts = Counter(reason for result in results for reason in result.refusals.values())
+    assert refusal_counts["norm_outlier"] >= 5  # a refusal in round 1 can follow acceptance
+    assert refusal_counts["stale_base_version"] > 0
+    assert results[-1].ledger.blocks["encoder.pathology"].step_norm > 0
+    for result, expected_tensors in zip(results, server.versions[1:], strict=True):
+        for name, expected_values in expected_tensors.items():
+            np.testing.assert_allclose(result.tensors[name], expected_values, atol=2e-3)
