@@ -7,36 +7,28 @@ A request is a signed byte count, positive for an upload. One byte acknowledges 
 import asyncio
 import os
 import socket
-import ssl
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, suppress
-from functools import cache
+from contextlib import asynccontextmanager, closing, suppress
 
 import aiofastnet
 import numpy as np
 
 from blockfed.model.record import Record
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Download, Frame, Role, Router, Upload
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.connector import open_stream
 from blockfed.transport.server import serve_router
-from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME, get_server_name
+from blockfed.transport.session import TlsSession
+from blockfed.transport.stream import TlsStream
+from blockfed.transport.tls import get_server_name
 
 REQUEST = struct.Struct("<q")
 SOURCE = memoryview(os.urandom(1 << 20))
 SINK = memoryview(bytearray(256 << 10))
 TIMEOUT_SECONDS = 3600
-
-
-@cache
-def create_context(credentials, protocol):
-    context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(credentials.directory / CA_FILE_NAME)
-    context.load_cert_chain(credentials.directory / CREDENTIAL_FILE_NAME)
-    return context
 
 
 def tune_socket(connection):
@@ -57,7 +49,7 @@ class BlockingEngine:
     @asynccontextmanager
     async def serve(cls, credentials, host):
         def answer_requests(connection):
-            context = create_context(credentials, ssl.PROTOCOL_TLS_SERVER)
+            context = credentials.server_context
             with suppress(OSError), context.wrap_socket(connection, server_side=True) as stream:
                 engine = cls(stream)
                 while request := stream.recv(REQUEST.size):
@@ -78,11 +70,7 @@ class BlockingEngine:
     async def connect(cls, credentials, address):
         connection = socket.create_connection((address.host, address.port))
         name = get_server_name(address)
-        return cls(
-            create_context(credentials, ssl.PROTOCOL_TLS_CLIENT).wrap_socket(
-                connection, server_hostname=name
-            )
-        )
+        return cls(credentials.client_context.wrap_socket(connection, server_hostname=name))
 
     async def transfer(self, size):
         def exchange_bytes():
@@ -119,7 +107,7 @@ class AiofastnetEngine(asyncio.BufferedProtocol):
     async def serve(cls, credentials, host):
         loop, context = (
             asyncio.get_running_loop(),
-            create_context(credentials, ssl.PROTOCOL_TLS_SERVER),
+            credentials.server_context,
         )
         server = await aiofastnet.create_server(loop, cls, host, 0, ssl=context, backlog=4096)
         yield server.sockets[0].getsockname()[1]
@@ -132,7 +120,7 @@ class AiofastnetEngine(asyncio.BufferedProtocol):
             cls,
             address.host,
             address.port,
-            ssl=create_context(credentials, ssl.PROTOCOL_TLS_CLIENT),
+            ssl=credentials.client_context,
             server_hostname=get_server_name(address),
         )
         return engine
@@ -180,6 +168,60 @@ class AiofastnetEngine(asyncio.BufferedProtocol):
             piece = SOURCE[: self.unsent_size]
             self.unsent_size -= len(piece)
             self.transport.write(piece)
+
+
+class BundledEngine:
+    """The product's TLS stream, on the OpenSSL inside `cryptography`, with no HTTP or frames."""
+
+    def __init__(self, stream):
+        self.stream = stream
+
+    @classmethod
+    @asynccontextmanager
+    async def serve(cls, credentials, host):
+        async def answer_requests(connection):
+            session = TlsSession(credentials.context, None)
+            engine = cls(TlsStream(connection, session, "site", TIMEOUT_SECONDS))
+            request = memoryview(bytearray(REQUEST.size))
+            with suppress(RequestError), closing(engine.stream):
+                await engine.stream.perform_handshake()
+                while True:
+                    await engine.stream.read_into(request)
+                    (size,) = REQUEST.unpack(request)
+                    await engine.receive_bytes(size)
+                    await engine.send_bytes(1 if size > 0 else -size)
+
+        async def accept_connections():
+            async with asyncio.TaskGroup() as group:
+                while True:
+                    connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    group.create_task(answer_requests(connection))
+
+        with socket.create_server((host, 0), backlog=4096) as listener:
+            listener.setblocking(False)
+            task = asyncio.create_task(accept_connections())
+            yield listener.getsockname()[1]
+            task.cancel()
+
+    @classmethod
+    async def connect(cls, credentials, address):
+        return cls(await open_stream(credentials, address, None, None, TIMEOUT_SECONDS))
+
+    async def transfer(self, size):
+        await self.stream.write(REQUEST.pack(size))
+        await self.send_bytes(size)
+        await self.receive_bytes(1 if size > 0 else -size)
+
+    async def close(self):
+        self.stream.close()
+
+    async def send_bytes(self, size):
+        for remaining_size in range(size, 0, -len(SOURCE)):
+            await self.stream.write(payload=SOURCE[:remaining_size])
+
+    async def receive_bytes(self, size):
+        for remaining_size in range(size, 0, -len(SINK)):
+            await self.stream.read_into(SINK[:remaining_size])
 
 
 class ByteCount(Record):
@@ -234,7 +276,11 @@ class BlockfedEngine:
         return ByteCount(size=size)
 
 
-BARE_ENGINES = {"aiofastnet": AiofastnetEngine, "blocking": BlockingEngine}
+BARE_ENGINES = {
+    "bundled": BundledEngine,
+    "aiofastnet": AiofastnetEngine,
+    "blocking": BlockingEngine,
+}
 ENGINES = {**BARE_ENGINES, "blockfed": BlockfedEngine}
 # `blocking` took 1.4 to 4 times as long as `aiofastnet`, so it runs on request only.
-DEFAULT_ENGINES = ["aiofastnet"]
+DEFAULT_ENGINES = ["bundled", "aiofastnet"]

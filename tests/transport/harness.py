@@ -1,15 +1,18 @@
 """A server with one endpoint of each kind, and a client for it, over real TLS."""
 
 import asyncio
+import re
+import ssl
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
+from blockfed.concurrency import cancel_tasks, run_until_first
 from blockfed.model.record import Record
 from blockfed.protocol.rpc import Address, Call, Download, Frame, Peer, Role, Router, Upload
 from blockfed.security.authority import CertificateAuthority
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
-from blockfed.transport.tls import Credentials
+from blockfed.transport.tls import Credentials, get_server_name
 
 
 class Text(Record):
@@ -95,3 +98,96 @@ EXPECTED_RESULTS = {
     "upload": Text(text="1"),
     "download": [(0, b"a")],
 }
+
+
+def create_standard_context(ca_directory, credentials_directory=None):
+    """Return a client context of the standard library, which shares no code with the transport."""
+    context = ssl.create_default_context(cafile=ca_directory / "ca.pem")
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    if credentials_directory:
+        context.load_cert_chain(credentials_directory / "credential.pem")
+    return context
+
+
+@asynccontextmanager
+async def open_raw_connection(pair, context=None):
+    directory = pair.credentials.directory
+    reader, writer = await asyncio.open_connection(
+        pair.address.host,
+        pair.address.port,
+        ssl=context or create_standard_context(directory, directory),
+        server_hostname=get_server_name(pair.address),
+    )
+    try:
+        yield reader, writer
+    finally:
+        writer.transport.abort()
+
+
+def encode_request(path, body, content_length=None):
+    head = f"POST {path} HTTP/1.1\r\nHost: a\r\nContent-Length: {content_length or len(body)}"
+    return head.encode() + b"\r\n\r\n" + body
+
+
+async def read_raw_reply(reader):
+    """Return the status and the body of a reply with a Content-Length."""
+    head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 10)
+    size = int(re.search(rb"Content-Length: (\d+)", head)[1])
+    return int(head.split()[1]), await reader.readexactly(size)
+
+
+class Relay:
+    """A TCP forwarder to `address`. It can act as an HTTP proxy, throttle, stall and reset."""
+
+    def __init__(self, address, proxy_reply=None):
+        self.target = address
+        self.proxy_reply = proxy_reply
+        self.proxy_requests = []
+        self.first_messages = []  # one for each connection
+        self.delay_seconds = 0
+        self.is_flowing = asyncio.Event()
+        self.is_flowing.set()
+        self.reset_count = 0  # this many of the first connections are reset on their next input
+        self._tasks = []
+
+    async def __aenter__(self):
+        self._server = await asyncio.start_server(self._start_relaying, "127.0.0.1", 0)
+        self.address = self.target.replace(port=self._server.sockets[0].getsockname()[1])
+        return self
+
+    async def __aexit__(self, *exception_info):
+        self._server.close()
+        await self.close_connections()
+
+    async def close_connections(self):
+        await cancel_tasks(self._tasks)
+
+    def _start_relaying(self, reader, writer):
+        self._tasks.append(asyncio.create_task(self._relay(len(self._tasks), reader, writer)))
+
+    async def _relay(self, index, reader, writer):
+        upstream = await asyncio.open_connection(self.target.host, self.target.port)
+        try:
+            if self.proxy_reply:
+                self.proxy_requests.append(await reader.readuntil(b"\r\n\r\n"))
+                writer.write(self.proxy_reply)
+            self.first_messages.append(await reader.read(1 << 16))
+            upstream[1].write(self.first_messages[-1])
+            await run_until_first(
+                self._copy(index, reader, upstream[1]), self._copy(index, upstream[0], writer)
+            )
+        finally:
+            writer.transport.abort()
+            upstream[1].transport.abort()
+
+    async def _copy(self, index, reader, writer):
+        while (content := await reader.read(1 << 16)) and index >= self.reset_count:
+            await self.is_flowing.wait()
+            await asyncio.sleep(self.delay_seconds)
+            writer.write(content)
+            await writer.drain()
+
+
+async def generate_frames_forever(*arguments):
+    while True:
+        yield Frame(0, memoryview(bytes(1 << 20)))

@@ -14,6 +14,7 @@ from tests.transport.harness import (
     UPLOAD,
     Text,
     generate_frames,
+    generate_frames_forever,
     read_frames,
     send_request,
     start_pair,
@@ -21,11 +22,6 @@ from tests.transport.harness import (
 
 PAYLOAD_SIZES = [1, 0, 7, 16384, 1 << 20, 300_001, MAX_CHUNK_BYTES, 5]
 PAYLOADS = [random.Random(size).randbytes(size) for size in PAYLOAD_SIZES]
-
-
-async def generate_frames_forever():
-    while True:
-        yield Frame(0, memoryview(bytes(1 << 20)))
 
 
 def test_requests_of_every_kind_alternate_on_one_network(tmp_path):

@@ -8,8 +8,6 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-import aiofastnet
-
 from blockfed.client.site import Site
 from blockfed.client.version_cache import Version
 from blockfed.concurrency import run_all
@@ -88,7 +86,7 @@ class SiteHost:
     def __init__(self, federation: Federation, directories: Mapping[int, Path]) -> None:
         self._trainer = SiteTrainer(federation)
         self._hospitals = {index: Hospital(path) for index, path in directories.items()}
-        self._loop = aiofastnet.loop_factory()()
+        self._loop = asyncio.new_event_loop()
         self._loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT))
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         self._run_all(hospital.connect() for hospital in self._hospitals.values())

@@ -16,7 +16,12 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, replace_file, write_file_durably
 from blockfed.protocol.rpc import Peer, Role
-from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME, SERVER_DOMAIN, build_subject
+from blockfed.transport.tls import (
+    CA_FILE_NAME,
+    CREDENTIAL_FILE_NAME,
+    build_subject,
+    get_wildcard_name,
+)
 
 CA_KEY_FILE_NAME = "ca-key.pem"
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
@@ -85,7 +90,7 @@ class CertificateAuthority:
     def sign(self, peer: Peer, public_key: CertificatePublicKeyTypes) -> bytes:
         """Return a PEM certificate for `peer`. Only replicas and workers can act as servers."""
         is_server = peer.role in (Role.REPLICA, Role.WORKER)
-        server_names = [x509.DNSName(f"*.{peer.name}.{SERVER_DOMAIN}")] if is_server else []
+        server_names = [x509.DNSName(get_wildcard_name(peer.name))] if is_server else []
         return self._sign_certificate(build_subject(peer), public_key, server_names)
 
     def issue_credentials(self, peer: Peer, directory: Path) -> None:

@@ -1,18 +1,13 @@
 """The `Network` that speaks HTTPS with mutual TLS."""
 
-import asyncio
-import errno
-import urllib.request
+from collections import defaultdict
 from collections.abc import AsyncIterable, AsyncIterator
-from contextlib import asynccontextmanager
-from functools import partial
-from types import SimpleNamespace
-from typing import Any, Self
+from contextlib import asynccontextmanager, suppress
+from typing import Self
 
-import aiohttp
-from yarl import URL
+import h11
 
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.concurrency import run_until_first
 from blockfed.protocol.rpc import (
     Address,
     Call,
@@ -22,52 +17,18 @@ from blockfed.protocol.rpc import (
     FrameReader,
     Reply,
     Request,
+    Role,
     Upload,
 )
 from blockfed.transport import framing
+from blockfed.transport.body import BodyReader, BodyWriter, Head, read_head
+from blockfed.transport.connector import open_stream, read_environment_proxy
+from blockfed.transport.stream import ConnectionLostError, TlsStream
 from blockfed.transport.tls import Credentials, get_server_name
 
-KEEPALIVE_TIMEOUT_SECONDS = 1800.0
 MAX_REPLY_BYTES = 1 << 30
-
-
-class _Attempt:
-    """One attempt to send a request, and what it has done so far."""
-
-    def __init__(self, timeout_seconds: float) -> None:
-        self._timeout_seconds = timeout_seconds
-        self.timeout = asyncio.timeout(timeout_seconds)
-        self.is_finished = False
-        self.is_connection_reused = False
-        self.has_consumed_frames = False
-        self.producer_error: Exception | None = None
-
-    def _set_timeout(self, *, is_enabled: bool) -> None:
-        if not (self.is_finished or self.timeout.expired()):
-            deadline = asyncio.get_running_loop().time() + self._timeout_seconds
-            self.timeout.reschedule(deadline if is_enabled else None)
-
-    async def generate_body(
-        self, message: bytes, frames: AsyncIterable[Frame]
-    ) -> AsyncIterator[bytes]:
-        yield framing.MESSAGE_LENGTH.pack(len(message)) + message
-        self.has_consumed_frames = True
-        try:
-            self._set_timeout(is_enabled=False)  # a slow producer is not the peer's fault
-            async for frame in frames:
-                for piece in framing.encode_frame(frame):
-                    self._set_timeout(is_enabled=True)
-                    yield piece
-                self._set_timeout(is_enabled=False)
-        except Exception as error:
-            self.producer_error = error
-            raise
-        finally:
-            self._set_timeout(is_enabled=True)
-
-
-async def _record_reuse(session: object, context: SimpleNamespace, parameters: object) -> None:
-    context.trace_request_ctx["attempt"].is_connection_reused = True
+# The interim reply exposes a dead pooled connection before any frame is consumed.
+UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
 
 
 class HttpNetwork:
@@ -86,8 +47,9 @@ class HttpNetwork:
     ) -> None:
         self.credentials = credentials
         self._gateway = gateway
-        self._proxy = urllib.request.getproxies().get("https") if use_environment_proxy else None
-        self._session: aiohttp.ClientSession | None = None
+        self._proxy = read_environment_proxy() if use_environment_proxy else None
+        self._idle_streams: defaultdict[Address, list[TlsStream]] = defaultdict(list)
+        self._active_streams: set[TlsStream] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -96,16 +58,18 @@ class HttpNetwork:
         await self.close()
 
     async def close(self) -> None:
-        session, self._session = self._session, None
-        if session:
-            await session.close()
+        """Close every connection. Requests in progress fail."""
+        while self._idle_streams:
+            for stream in self._idle_streams.popitem()[1]:
+                stream.close()
+        while self._active_streams:
+            self._active_streams.pop().shut_down()
 
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
-        async with self._post(address, endpoint, request, None, timeout) as reader:
-            content = await reader.read_to_end("the reply", MAX_REPLY_BYTES)
-        return framing.decode_message(endpoint.reply_type, content)
+        async with self._post(address, endpoint, request, None, timeout) as body:
+            return framing.decode_message(endpoint.reply_type, await _read_reply(body))
 
     async def upload(
         self,
@@ -115,16 +79,15 @@ class HttpNetwork:
         frames: AsyncIterable[Frame],
         timeout: float,
     ) -> Reply:
-        async with self._post(address, endpoint, request, frames, timeout) as reader:
-            content = await reader.read_to_end("the reply", MAX_REPLY_BYTES)
-        return framing.decode_message(endpoint.reply_type, content)
+        async with self._post(address, endpoint, request, frames, timeout) as body:
+            return framing.decode_message(endpoint.reply_type, await _read_reply(body))
 
     @asynccontextmanager
     async def download(
         self, address: Address, endpoint: Download[Request], request: Request, timeout: float
     ) -> AsyncIterator[FrameReader]:
-        async with self._post(address, endpoint, request, None, timeout) as reader:
-            yield reader
+        async with self._post(address, endpoint, request, None, timeout) as body:
+            yield framing.BodyFrameReader(body)
 
     @asynccontextmanager
     async def _post(
@@ -134,76 +97,96 @@ class HttpNetwork:
         request: Request,
         frames: AsyncIterable[Frame] | None,
         timeout: float,
-    ) -> AsyncIterator[framing.BodyReader]:
+    ) -> AsyncIterator[BodyReader]:
+        """Yield the body of a successful reply. If it is read to its end, the stream is pooled."""
         message = request.encode()
         description = f"the message for {endpoint.path}"
         framing.check_size(description, len(message), endpoint.max_request_bytes)
-        convert_error = partial(_convert_error, address, timeout)
-        async with await self._send(address, endpoint.path, message, frames, timeout) as response:
-            reader = framing.BodyReader(response.content, timeout, convert_error)
-            if response.status != 200:
-                raise framing.decode_error(await reader.read_to_end("the error", MAX_REPLY_BYTES))
-            yield reader
-
-    async def _send(
-        self,
-        address: Address,
-        path: str,
-        message: bytes,
-        frames: AsyncIterable[Frame] | None,
-        timeout: float,
-    ) -> aiohttp.ClientResponse:
-        host, port = self._gateway or (address.host, address.port)
-        is_direct = not self._proxy or urllib.request.proxy_bypass(host)
-        while True:
-            attempt = _Attempt(timeout)
-            body: Any = message if frames is None else attempt.generate_body(message, frames)
-            try:
-                async with attempt.timeout:
-                    return await self._get_session().post(
-                        URL.build(scheme="https", host=host, port=port, path=path),
-                        data=body,
-                        # The interim reply exposes a dead connection before a frame is consumed.
-                        expect100=frames is not None,
-                        server_hostname=get_server_name(address),
-                        proxy=None if is_direct else self._proxy,
-                        allow_redirects=False,
-                        trace_request_ctx={"attempt": attempt},
-                    )
-            except (OSError, aiohttp.ClientError) as error:
-                if attempt.producer_error:
-                    raise attempt.producer_error from None
-                was_closed_while_idle = attempt.is_connection_reused and not (
-                    attempt.has_consumed_frames or isinstance(error, TimeoutError)
+        stream, parser, head = await self._start_request(address, endpoint, message, timeout)
+        body = None
+        try:
+            is_site = self.credentials.peer.role == Role.SITE
+            stream.is_low_priority = is_site and not isinstance(endpoint, Call)
+            is_sent = frames is None
+            if frames is not None and isinstance(head, h11.InformationalResponse):
+                is_sent = await run_until_first(
+                    _send_upload(stream, message, frames), _detect_early_reply(stream)
                 )
-                if not was_closed_while_idle:
-                    raise _convert_error(address, timeout, error) from error
-            finally:
-                attempt.is_finished = True
+                head = await read_head(stream, parser)
+            body = BodyReader(stream, head, on_end=lambda: None)
+            if not (isinstance(head, h11.Response) and head.status_code == 200):
+                raise framing.decode_error(await _read_reply(body))
+            yield body
+        finally:
+            is_finished = body is not None and body.is_finished and is_sent
+            is_closing = (b"connection", b"close") in head.headers
+            self._release_stream(address, stream, is_finished and not is_closing)
 
-    def _get_session(self) -> aiohttp.ClientSession:
-        if self._session is None:
-            trace_config = aiohttp.TraceConfig()
-            trace_config.on_connection_reuseconn.append(_record_reuse)
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=self.credentials.client_context,
-                    limit=0,
-                    keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
-                ),
-                timeout=aiohttp.ClientTimeout(),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                auto_decompress=False,
-                trace_configs=[trace_config],
-            )
-        return self._session
+    async def _start_request(
+        self, address: Address, endpoint: Endpoint[Request], message: bytes, timeout: float
+    ) -> tuple[TlsStream, h11.Connection, Head]:
+        """Send all but an upload's body, and read the first head of the reply.
+
+        A pooled connection may have died while idle. Then the request goes to a new one.
+        """
+        if idle_streams := self._idle_streams.get(address):
+            stream = idle_streams.pop()
+            stream.stop_watching()
+            stream.timeout, stream.is_low_priority = timeout, False
+            try:
+                return await self._send_head(stream, address, endpoint, message)
+            except ConnectionLostError:
+                if self._idle_streams.get(address) is not idle_streams:  # `close` ended it
+                    raise
+        stream = await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)
+        return await self._send_head(stream, address, endpoint, message)
+
+    async def _send_head(
+        self, stream: TlsStream, address: Address, endpoint: Endpoint[Request], message: bytes
+    ) -> tuple[TlsStream, h11.Connection, Head]:
+        is_upload = isinstance(endpoint, Upload)
+        headers = [("Host", get_server_name(address))]
+        headers += UPLOAD_HEADERS if is_upload else [("Content-Length", str(len(message)))]
+        parser = h11.Connection(h11.CLIENT)
+        self._active_streams.add(stream)
+        try:
+            head = parser.send(h11.Request(method="POST", target=endpoint.path, headers=headers))
+            with suppress(ConnectionLostError):  # the read finds the reply or the cause
+                await stream.write(head, b"" if is_upload else message)
+            return stream, parser, await read_head(stream, parser)
+        except BaseException:
+            self._release_stream(address, stream, is_reusable=False)
+            raise
+
+    def _release_stream(self, address: Address, stream: TlsStream, is_reusable: bool) -> None:
+        if is_reusable and stream in self._active_streams:
+            idle_streams = self._idle_streams[address]
+            idle_streams.append(stream)
+            stream.start_watching(lambda: idle_streams.pop(idle_streams.index(stream)).close())
+        else:
+            stream.close()
+        self._active_streams.discard(stream)
 
 
-def _convert_error(address: Address, timeout: float, error: Exception) -> RequestError:
-    if isinstance(error, aiohttp.ClientConnectorError) and (
-        getattr(error.os_error, "errno", None) == errno.ECONNREFUSED
-    ):
-        detail = f"{address}: connection refused by {error.host}:{error.port}"
-        return RequestError(ErrorCode.CONNECTION_REFUSED, detail)
-    cause = f"no progress for {timeout:g} s" if isinstance(error, TimeoutError) else str(error)
-    return RequestError(ErrorCode.UNREACHABLE, f"{address}: {cause}")
+async def _send_upload(stream: TlsStream, message: bytes, frames: AsyncIterable[Frame]) -> bool:
+    """Return whether all was sent. If the connection broke, the server may have replied first."""
+    writer = BodyWriter(stream)
+    try:
+        await writer.write_chunk(framing.MESSAGE_LENGTH.pack(len(message)), message)
+        async for frame in frames:
+            await writer.write_chunk(*framing.encode_frame(frame))
+        await writer.finish()
+    except ConnectionLostError:
+        if not stream.is_broken:  # raised by `frames`
+            raise
+        return False
+    return True
+
+
+async def _detect_early_reply(stream: TlsStream) -> bool:
+    await stream.wait_for_data()
+    return False
+
+
+async def _read_reply(body: BodyReader) -> bytes:
+    return await framing.read_whole_body(body, "the reply", MAX_REPLY_BYTES)

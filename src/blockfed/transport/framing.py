@@ -1,27 +1,22 @@
-"""The encoding of frames and errors, which the client and the server share."""
+"""The content of bodies: messages, frames and errors. docs/transport.md specifies the format."""
 
-import asyncio
 import struct
-from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-import aiohttp
-import numpy as np
-from aiohttp.http import HttpProcessingError
-from aiohttp.web import RequestPayloadError
 from pydantic import ValidationError
 
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.model.record import Record, describe_validation_error
 from blockfed.protocol.errors import ErrorBody, ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame, FrameHeader
+from blockfed.transport.body import BodyReader, BodyWriter
+from blockfed.transport.session import allocate_buffer
 
 Message = TypeVar("Message", bound=Record)
 
 MESSAGE_LENGTH = struct.Struct("<I")
 FRAME_HEADER = struct.Struct("<II")
-ERROR_FRAME_INDEX = 0xFFFFFFFF  # the payload is an ErrorBody, and no frame follows
-WRITE_BYTES = 256 << 10
+ERROR_FRAME_INDEX = 0xFFFFFFFF  # only in a download; the payload is an ErrorBody
 
 
 def decode_message(message_type: type[Message], content: bytes) -> Message:
@@ -47,35 +42,54 @@ def check_size(description: str, size: int, limit: int) -> None:
         raise RequestError(ErrorCode.TOO_LARGE, detail)
 
 
-def encode_frame(frame: Frame) -> Iterator[bytes]:
-    """Yield `frame` in pieces small enough to show progress on a slow link."""
-    payload = frame.payload.cast("B") if frame.payload.nbytes else memoryview(b"")
-    check_size(f"frame {frame.index}", len(payload), MAX_CHUNK_BYTES)
-    yield FRAME_HEADER.pack(frame.index, len(payload))
-    for offset in range(0, len(payload), WRITE_BYTES):
-        yield bytes(payload[offset : offset + WRITE_BYTES])
+def encode_frame(frame: Frame) -> tuple[bytes, memoryview]:
+    """Return the header and the payload as bytes."""
+    size = frame.payload.nbytes
+    check_size(f"frame {frame.index}", size, MAX_CHUNK_BYTES)
+    payload = frame.payload.cast("B") if size else memoryview(b"")
+    return FRAME_HEADER.pack(frame.index, size), payload
 
 
-class BodyReader:
-    """A `FrameReader` over an HTTP body."""
+async def write_error_frame(body: BodyWriter, error: RequestError) -> None:
+    await body.write_chunk(*encode_frame(Frame(ERROR_FRAME_INDEX, memoryview(encode_error(error)))))
 
-    def __init__(
-        self,
-        content: aiohttp.StreamReader,
-        timeout: float,
-        convert_error: Callable[[Exception], RequestError],
-    ) -> None:
-        self._content = content
-        self._timeout = timeout
-        self._convert_error = convert_error
+
+async def read_bytes(body: BodyReader, size: int, description: str) -> memoryview:
+    buffer = allocate_buffer(size)
+    await body.read_into(buffer, description)
+    return buffer
+
+
+async def read_whole_body(body: BodyReader, description: str, limit: int) -> bytes:
+    content = bytearray()
+    while size := await body.read_segment_size():
+        check_size(description, len(content) + size, limit)
+        content += await read_bytes(body, size, description)
+    return bytes(content)
+
+
+async def read_prefixed_message(body: BodyReader, description: str, limit: int) -> bytes:
+    prefix = await read_bytes(body, MESSAGE_LENGTH.size, "the message length")
+    (size,) = MESSAGE_LENGTH.unpack(prefix)
+    check_size(description, size, limit)
+    return bytes(await read_bytes(body, size, description))
+
+
+class BodyFrameReader:
+    """The `FrameReader` over the rest of `body`. A payload that was not read is skipped."""
+
+    def __init__(self, body: BodyReader) -> None:
+        self._body = body
         self._unread_payload_size = 0
 
     async def read_header(self) -> FrameHeader | None:
-        await self.read_payload()
-        if not (start := await self._read_some(FRAME_HEADER.size)):
+        if self._unread_payload_size:
+            await self.read_payload()
+        await self._body.stream.yield_if_due()
+        if not await self._body.read_segment_size():
             return None
-        rest = await self.read_exactly(FRAME_HEADER.size - len(start), "a frame header")
-        header = FrameHeader(*FRAME_HEADER.unpack(start + rest))
+        content = await read_bytes(self._body, FRAME_HEADER.size, "a frame header")
+        header = FrameHeader(*FRAME_HEADER.unpack(content))
         check_size(f"frame {header.index}", header.size, MAX_CHUNK_BYTES)
         self._unread_payload_size = header.size
         if header.index == ERROR_FRAME_INDEX:
@@ -84,31 +98,4 @@ class BodyReader:
 
     async def read_payload(self) -> memoryview:
         size, self._unread_payload_size = self._unread_payload_size, 0
-        return await self.read_exactly(size, "a frame payload")
-
-    async def read_exactly(self, size: int, description: str) -> memoryview:
-        buffer = np.empty(size, np.uint8).data
-        offset = 0
-        while offset < size:
-            if not (piece := await self._read_some(size - offset)):
-                cause = f"the body ends after {offset} of the {size} bytes of {description}"
-                raise self._convert_error(EOFError(cause))
-            buffer[offset : offset + len(piece)] = piece
-            offset += len(piece)
-        return buffer
-
-    async def read_to_end(self, description: str, limit: int) -> bytes:
-        content = bytearray()
-        while piece := await self._read_some(WRITE_BYTES):
-            content += piece
-            check_size(description, len(content), limit)
-        return bytes(content)
-
-    async def _read_some(self, max_size: int) -> bytes:
-        try:
-            if piece := self._content.read_nowait(max_size):
-                return piece
-            async with asyncio.timeout(self._timeout):
-                return await self._content.read(max_size)
-        except (OSError, aiohttp.ClientError, HttpProcessingError, RequestPayloadError) as error:
-            raise self._convert_error(error) from error
+        return await read_bytes(self._body, size, "a frame payload")

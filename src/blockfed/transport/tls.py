@@ -1,26 +1,35 @@
-"""Credentials on disk, the identity in a certificate, and the TLS contexts built from them."""
+"""Credentials on disk, the identity in a certificate, and the TLS context built from them."""
 
 import ssl
-from collections.abc import Mapping
-from functools import cached_property
+from collections.abc import Callable, Mapping
+from functools import cached_property, partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from cryptography.x509.oid import NameOID
+from OpenSSL import SSL
 
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Peer, Role
+
+Parsed = TypeVar("Parsed")
 
 CA_FILE_NAME = "ca.pem"
 CREDENTIAL_FILE_NAME = "credential.pem"  # key and certificate, so renewal is one atomic replace
 SERVER_DOMAIN = "blockfed.internal"
+CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384"  # the faster one first
 
 
 def get_server_name(address: Address) -> str:
-    """Return the name that is sent as SNI and verified. It is never resolved."""
+    """Return the name that is sent as SNI. It is never resolved."""
     return f"p{address.port}.{address.node}.{SERVER_DOMAIN}"
+
+
+def get_wildcard_name(node: str) -> str:
+    """Return the name in the certificate of `node`, which matches each of its server names."""
+    return f"*.{node}.{SERVER_DOMAIN}"
 
 
 def build_subject(peer: Peer) -> x509.Name:
@@ -35,81 +44,90 @@ def build_subject(peer: Peer) -> x509.Name:
 
 def parse_subject(subject: x509.Name) -> Peer:
     """Invert `build_subject`. Raises ValueError for any other subject."""
+    if len(subject) != 3:
+        raise ValueError(f"subject {subject.rfc4514_string()} is not a role, a name and an ID")
     role, name, credential_id = (str(attribute.value) for attribute in subject)
     return Peer(Role(role), name, credential_id)
 
 
 def parse_peer_certificate(certificate: Mapping[str, Any]) -> Peer:
     """Return the identity in a verified certificate, given in the format of `getpeercert`."""
-    subject = dict(attribute for attributes in certificate["subject"] for attribute in attributes)
-    try:
-        role = Role(subject["organizationalUnitName"])
-        return Peer(role, subject["commonName"], subject["serialNumber"])
-    except (KeyError, ValueError):
-        detail = f"certificate subject {subject} lacks a role, a name or a credential ID"
-        raise RequestError(ErrorCode.FORBIDDEN, detail) from None
+    role, name, credential_id = (value for ((_, value),) in certificate["subject"])
+    return Peer(Role(role), name, credential_id)
+
+
+def check_server_certificate(certificate: x509.Certificate, node: str) -> None:
+    """Raise ValueError unless the verified `certificate` is that of `node`."""
+    names = [
+        name
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value.get_values_for_type(x509.DNSName)
+    ]
+    if get_wildcard_name(node) not in names:
+        raise ValueError(f"the server's certificate is for {names}, not for node {node}")
 
 
 class Credentials:
-    """The `ca.pem` and `credential.pem` in `directory`. Contexts are built on first use."""
+    """The `ca.pem` and `credential.pem` in `directory`. `context` serves both ends of TLS."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._contexts: list[ssl.SSLContext] = []
-        self.certificate, self.peer = self._read_identity()
-        self._read_certificate(CA_FILE_NAME)
+        self.reload()
+
+    def reload(self) -> None:
+        """Use the current files for new connections. An invalid file changes nothing."""
+        path = self.directory / CREDENTIAL_FILE_NAME
+        certificate = _load_pem_file(path, "certificate", x509.load_pem_x509_certificate)
+        key = _load_pem_file(path, "private key", partial(load_pem_private_key, password=None))
+        ca_path = self.directory / CA_FILE_NAME
+        _load_pem_file(ca_path, "certificate", x509.load_pem_x509_certificate)
+        if key.public_key() != certificate.public_key():
+            raise ConfigurationError(f"the private key in {path} does not match its certificate")
+        try:
+            self.peer = parse_subject(certificate.subject)
+        except ValueError as error:
+            raise ConfigurationError(f"{path} is not a blockfed credential: {error}") from error
+        self.certificate = certificate
+        self.context = _create_context(ca_path, certificate, key)
 
     @cached_property
     def client_context(self) -> ssl.SSLContext:
-        context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
-        context.hostname_checks_common_name = False
-        self._contexts.append(context)
-        return context
+        """A standard-library context, for asyncio streams. `reload` does not update it."""
+        return self._create_standard_context(ssl.PROTOCOL_TLS_CLIENT)
 
     @cached_property
     def server_context(self) -> ssl.SSLContext:
-        context = self._create_context(ssl.PROTOCOL_TLS_SERVER)
-        context.num_tickets = 0  # a resumed session would outlive the certificate's validity
-        self._contexts.append(context)
-        return context
+        """The counterpart of `client_context`."""
+        return self._create_standard_context(ssl.PROTOCOL_TLS_SERVER)
 
-    def reload(self) -> None:
-        """Use the current `credential.pem` for new connections. An invalid file changes nothing."""
-        identity = self._read_identity()
-        self._create_context(ssl.PROTOCOL_TLS_CLIENT)  # a failed load leaves a context unusable
-        for context in self._contexts:
-            context.load_cert_chain(self.directory / CREDENTIAL_FILE_NAME)
-        self.certificate, self.peer = identity
-
-    def _read_certificate(self, file_name: str) -> x509.Certificate:
-        path = self.directory / file_name
-        try:
-            return x509.load_pem_x509_certificate(path.read_bytes())
-        except OSError as error:
-            raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
-        except ValueError as error:
-            raise ConfigurationError(f"{path} contains no valid PEM certificate") from error
-
-    def _read_identity(self) -> tuple[x509.Certificate, Peer]:
-        certificate = self._read_certificate(CREDENTIAL_FILE_NAME)
-        try:
-            return certificate, parse_subject(certificate.subject)
-        except ValueError as error:
-            raise ConfigurationError(
-                f"{self.directory / CREDENTIAL_FILE_NAME} is not a blockfed credential: "
-                f"its subject is {certificate.subject.rfc4514_string()}"
-            ) from error
-
-    def _create_context(self, protocol: int) -> ssl.SSLContext:
+    def _create_standard_context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.verify_mode = ssl.CERT_REQUIRED
-        context.verify_flags |= ssl.VERIFY_X509_STRICT
-        try:
-            context.load_verify_locations(self.directory / CA_FILE_NAME)
-            context.load_cert_chain(self.directory / CREDENTIAL_FILE_NAME)
-        except OSError as error:
-            raise ConfigurationError(
-                f"cannot load the private key and certificates in {self.directory}: {error}"
-            ) from error
+        context.load_verify_locations(self.directory / CA_FILE_NAME)
+        context.load_cert_chain(self.directory / CREDENTIAL_FILE_NAME)
         return context
+
+
+def _load_pem_file(path: Path, description: str, parse: Callable[[bytes], Parsed]) -> Parsed:
+    try:
+        return parse(path.read_bytes())
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    except (TypeError, ValueError) as error:
+        raise ConfigurationError(f"{path} contains no valid PEM {description}") from error
+
+
+def _create_context(ca_path: Path, certificate: x509.Certificate, key: Any) -> SSL.Context:
+    context = SSL.Context(SSL.TLS_METHOD)
+    context.set_min_proto_version(SSL.TLS1_3_VERSION)
+    context.set_tls13_ciphersuites(CIPHER_SUITES)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    # No resumption: a resumed session would outlive its certificate's validity.
+    context.set_options(SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    context.load_verify_locations(ca_path)
+    context.use_certificate(certificate)
+    context.use_privatekey(key)
+    return context

@@ -1,0 +1,126 @@
+"""The server's side of one request."""
+
+import logging
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from http import HTTPStatus
+
+import h11
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
+from blockfed.transport import framing
+from blockfed.transport.body import BodyReader, BodyWriter, read_head
+from blockfed.transport.stream import TlsStream
+
+logger = logging.getLogger(__name__)
+
+CONTINUE_HEAD = b"HTTP/1.1 100 Continue\r\n\r\n"
+DOWNLOAD_HEAD = (
+    b"HTTP/1.1 200 OK\r\n"
+    b"Content-Type: application/octet-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
+)
+HTTP_STATUSES = {
+    ErrorCode.BAD_REQUEST: 400,
+    ErrorCode.CHECKSUM_MISMATCH: 400,
+    ErrorCode.FORBIDDEN: 403,
+    ErrorCode.NOT_FOUND: 404,
+    ErrorCode.FORKED_HISTORY: 409,
+    ErrorCode.STALE_COMMAND: 409,
+    ErrorCode.STALE_GRANT: 409,
+    ErrorCode.MISSING_STATE: 409,
+    ErrorCode.TOO_LARGE: 413,
+    ErrorCode.NOT_LEADER: 421,
+    ErrorCode.RATE_LIMITED: 429,
+    ErrorCode.INTERNAL_ERROR: 500,
+    ErrorCode.STORAGE_FULL: 507,
+}
+
+
+class Exchange:
+    """Reads one request from `stream` and answers it. `cancel` cancels the calling task."""
+
+    def __init__(
+        self, router: Router, peer: Peer, stream: TlsStream, cancel: Callable[[], object]
+    ) -> None:
+        self._router = router
+        self._peer = peer
+        self._stream = stream
+        self._cancel = cancel
+        self._path = ""
+        self._body: BodyReader | None = None
+
+    async def answer_request(self) -> bool:
+        """Return whether the connection can carry another request."""
+        try:
+            status, content = 200, await self._dispatch_request()
+        except Exception as exception:
+            error = _convert_handler_error(self._path, exception)
+            status, content = HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
+        self._stream.stop_watching()
+        self._stream.is_low_priority = False
+        is_reusable = self._body is not None and self._body.is_finished
+        if content is not None:
+            await self._stream.write(_encode_head(status, len(content), is_reusable), content)
+        return is_reusable
+
+    async def _dispatch_request(self) -> bytes | None:
+        """Return the JSON reply, or None after sending a download."""
+        parser = h11.Connection(h11.SERVER)
+        head = await read_head(self._stream, parser)
+        assert isinstance(head, h11.Request)
+        self._path = head.target.decode()
+        if head.method != b"POST" or self._path not in self._router.routes:
+            detail = f"no endpoint {head.method.decode()} {self._path}"
+            raise RequestError(ErrorCode.NOT_FOUND, detail)
+        endpoint, handler = self._router.routes[self._path]
+        self._router.authorize(self._peer, endpoint)
+        if parser.they_are_waiting_for_100_continue:
+            await self._stream.write(CONTINUE_HEAD)
+        # After its request a caller is silent, so any input means that it has disconnected.
+        body = BodyReader(self._stream, head, lambda: self._stream.start_watching(self._cancel))
+        self._body = body
+        is_upload = isinstance(endpoint, Upload)
+        read_message = framing.read_prefixed_message if is_upload else framing.read_whole_body
+        description = f"the message for {self._path}"
+        content = await read_message(body, description, endpoint.max_request_bytes)
+        request = framing.decode_message(endpoint.request_type, content)
+        is_site = self._peer.role == Role.SITE
+        self._stream.is_low_priority = is_site and not isinstance(endpoint, Call)
+        if isinstance(endpoint, Download):
+            await self._send_frames(handler(self._peer, request))
+            return None
+        reader = framing.BodyFrameReader(body)
+        reply = await handler(self._peer, request, *([reader] if is_upload else []))
+        while await reader.read_header():
+            pass
+        return bytes(reply.encode())
+
+    async def _send_frames(self, frames: AsyncIterator[Frame]) -> None:
+        writer = BodyWriter(self._stream, DOWNLOAD_HEAD)
+        try:
+            async for frame in frames:
+                await writer.write_chunk(*framing.encode_frame(frame))
+        except Exception as exception:
+            if not writer.has_started:
+                raise
+            await framing.write_error_frame(writer, _convert_handler_error(self._path, exception))
+        finally:
+            if isinstance(frames, AsyncGenerator):
+                await frames.aclose()
+        self._stream.stop_watching()
+        await writer.finish()
+
+
+def _encode_head(status: int, content_length: int, is_reusable: bool) -> bytes:
+    return (
+        f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n"
+        f"Content-Type: application/json\r\nContent-Length: {content_length}\r\n"
+        f"Connection: {'keep-alive' if is_reusable else 'close'}\r\n\r\n"
+    ).encode()
+
+
+def _convert_handler_error(path: str, error: Exception) -> RequestError:
+    if isinstance(error, RequestError):
+        return error
+    logger.error("the handler of %s failed", path, exc_info=error)
+    return RequestError(ErrorCode.INTERNAL_ERROR, f"{path} raised {type(error).__name__}")

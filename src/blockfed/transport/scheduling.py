@@ -1,0 +1,58 @@
+"""How connections wait: for their socket, and for their turn on the event loop."""
+
+import asyncio
+from collections import deque
+from selectors import EVENT_READ
+from weakref import WeakKeyDictionary
+
+TURNS_PER_ITERATION = 4
+
+_waiters_by_loop: WeakKeyDictionary[asyncio.AbstractEventLoop, deque[asyncio.Future[None]]]
+_waiters_by_loop = WeakKeyDictionary()
+
+
+async def poll_descriptor(descriptor: int, event: int, timeout: float | None) -> bool:
+    """Return whether `event` occurs within `timeout` seconds.
+
+    Readiness wins over an expired timer, so a pause of this process does not cause a timeout.
+    """
+    loop = asyncio.get_running_loop()
+    is_ready: asyncio.Future[bool] = loop.create_future()
+
+    def finish(result: bool) -> None:
+        if not is_ready.done():
+            is_ready.set_result(result)
+
+    (loop.add_reader if event == EVENT_READ else loop.add_writer)(descriptor, finish, True)
+    timer = None if timeout is None else loop.call_later(timeout, finish, False)
+    try:
+        return await is_ready
+    finally:
+        (loop.remove_reader if event == EVENT_READ else loop.remove_writer)(descriptor)
+        if timer:
+            timer.cancel()
+
+
+async def wait_for_turn() -> None:
+    """Return in FIFO order, to at most `TURNS_PER_ITERATION` tasks in each loop iteration.
+
+    Otherwise an iteration would serve every ready connection, and a control request, which needs
+    several iterations, would take seconds on a saturated process.
+    """
+    loop = asyncio.get_running_loop()
+    if loop not in _waiters_by_loop:
+        _waiters_by_loop[loop] = deque()
+        loop.call_soon(_grant_turns, loop)
+    _waiters_by_loop[loop].append(waiter := loop.create_future())
+    await waiter
+
+
+def _grant_turns(loop: asyncio.AbstractEventLoop) -> None:
+    waiters = _waiters_by_loop[loop]
+    for _ in range(min(TURNS_PER_ITERATION, len(waiters))):
+        if not (waiter := waiters.popleft()).cancelled():
+            waiter.set_result(None)
+    if waiters:
+        loop.call_soon(_grant_turns, loop)
+    else:
+        del _waiters_by_loop[loop]

@@ -1,0 +1,46 @@
+"""Socket options that bound kernel memory and wake-ups. journal/transport.md has their gains."""
+
+import contextlib
+import socket
+import struct
+import sys
+
+SOCKET_OPTIONS = [
+    (socket.IPPROTO_TCP, "TCP_NODELAY", 1),
+    # Otherwise thousands of connections queue 4 MiB each. Bytes in flight are not limited.
+    (socket.IPPROTO_TCP, "TCP_NOTSENT_LOWAT", 128 << 10),
+    # Probes keep an idle connection in NAT tables, and expose a peer that is gone.
+    (socket.SOL_SOCKET, "SO_KEEPALIVE", 1),
+    (socket.IPPROTO_TCP, "TCP_KEEPIDLE", 60),
+    (socket.IPPROTO_TCP, "TCP_KEEPINTVL", 15),
+]
+RECEIVE_WINDOW_BYTES = 1200 << 10  # so that a default frame passes in one turn
+SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least 600 MB/s
+
+# From Linux's asm-generic/socket.h, linux/socket.h and linux/tcp.h.
+SO_BUF_LOCK = 72
+SOCK_RCVBUF_LOCK = 2
+TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
+
+
+def configure_socket(connection: socket.socket) -> None:
+    """Make a new `connection` non-blocking, and set the options that this system supports."""
+    connection.setblocking(False)
+    for level, name, value in SOCKET_OPTIONS:
+        with contextlib.suppress(AttributeError, OSError):
+            connection.setsockopt(level, getattr(socket, name), value)
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError, struct.error):
+            _size_receive_buffer(connection)
+
+
+def _size_receive_buffer(connection: socket.socket) -> None:
+    # The buffer grows to fit this mark and stays after the reset. SO_RCVBUF would be capped by
+    # net.core.rmem_max, and would disable the autotuning that long links need.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, RECEIVE_WINDOW_BYTES)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_ROUND_TRIP.size)
+    (round_trip_microseconds,) = TCP_INFO_ROUND_TRIP.unpack(info)
+    if 0 < round_trip_microseconds <= SHORT_ROUND_TRIP_MICROSECONDS:
+        # Autotuning mistakes a busy reader for a long link, and queues many MiB per connection.
+        connection.setsockopt(socket.SOL_SOCKET, SO_BUF_LOCK, SOCK_RCVBUF_LOCK)

@@ -1,0 +1,171 @@
+"""A TLS connection on a non-blocking socket.
+
+Nothing is read ahead of the consumer, so payloads are decrypted straight into their buffers and
+TCP supplies the backpressure. One task may read while another writes.
+"""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+from selectors import EVENT_READ, EVENT_WRITE
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.transport.scheduling import poll_descriptor, wait_for_turn
+from blockfed.transport.session import RECORD_BYTES, TlsError, TlsSession, allocate_buffer
+from blockfed.transport.sockets import configure_socket
+
+IO_BYTES = 256 << 10  # per system call; small enough to stay in the L2 cache
+TURN_BYTES = 1 << 20
+
+
+class ConnectionLostError(RequestError):
+    """The connection was closed or broken, as opposed to a timeout."""
+
+
+class TlsStream:
+    """Owns `connection`. Each failure is a `RequestError` whose detail starts with `label`."""
+
+    def __init__(
+        self, connection: socket.socket, session: TlsSession, label: str, timeout: float
+    ) -> None:
+        self.label = label
+        self.timeout = timeout  # in seconds, for each wait on the socket
+        self.is_low_priority = False  # whether to queue behind other bulk transfers
+        self.is_broken = False
+        self._socket = connection
+        self._session = session
+        self._loop = asyncio.get_running_loop()
+        self._plaintext = bytearray()
+        self._turn_size = 0
+        configure_socket(connection)
+
+    async def perform_handshake(self) -> None:
+        try:
+            while not self._session.advance_handshake():
+                await self.write()
+                await self._receive(self.timeout)
+        except TlsError as error:
+            await self.write()  # the alert
+            raise self._create_error(error) from None
+        await self.write()
+
+    async def read_into(self, buffer: memoryview) -> None:
+        """Fill `buffer`."""
+        offset = min(len(buffer), len(self._plaintext))
+        buffer[:offset] = self._plaintext[:offset]
+        del self._plaintext[:offset]
+        while (offset := offset + self._decrypt_into(buffer[offset:])) < len(buffer):
+            await self._receive(self.timeout)
+
+    async def read_until(self, delimiter: bytes, description: str) -> bytes:
+        """Return the bytes up to and including `delimiter`, which must come within a record."""
+        while (index := self._plaintext.find(delimiter)) < 0:
+            if len(self._plaintext) > RECORD_BYTES:
+                detail = f"{description} is above the limit of {RECORD_BYTES} bytes"
+                raise RequestError(ErrorCode.TOO_LARGE, detail)
+            await self._extend_plaintext(self.timeout)
+        content = bytes(self._plaintext[: index + len(delimiter)])
+        del self._plaintext[: len(content)]
+        return content
+
+    async def wait_for_data(self) -> None:
+        """Wait, without a timeout, until a read would make progress."""
+        if not self._plaintext:
+            await self._extend_plaintext(None)
+
+    async def write(self, prefix: bytes = b"", payload: bytes | memoryview = b"") -> None:
+        """Send `prefix` and `payload`. The prefix shares a system call with the payload's start."""
+        view = memoryview(payload)
+        try:
+            await self._send(self._session.encrypt([prefix, view[:IO_BYTES]]))
+            for offset in range(IO_BYTES, len(view), IO_BYTES):
+                await self._send(self._session.encrypt([view[offset : offset + IO_BYTES]]))
+        except (OSError, TlsError) as error:
+            raise self._create_error(error) from None
+        except BaseException:
+            self.shut_down(socket.SHUT_WR)  # nothing may follow a partial record
+            raise
+
+    async def yield_if_due(self) -> None:
+        """Let other tasks run once a turn's bytes have moved. Call this between frames."""
+        if self._turn_size >= TURN_BYTES:
+            await (wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
+            self._turn_size = 0
+
+    def start_watching(self, callback: Callable[[], object]) -> None:
+        """Call `callback` once if the peer, which is expected to be silent, sends or closes."""
+
+        def notify() -> None:
+            self.stop_watching()
+            callback()
+
+        self._loop.add_reader(self._socket.fileno(), notify)
+
+    def stop_watching(self) -> None:
+        self._loop.remove_reader(self._socket.fileno())
+
+    async def discard_input(self) -> None:
+        """Read until the peer closes. A close with unread input could destroy our last reply."""
+        self.shut_down(socket.SHUT_WR)
+        with contextlib.suppress(OSError):
+            while await self._loop.sock_recv(self._socket, IO_BYTES):
+                await wait_for_turn()
+
+    def shut_down(self, direction: int = socket.SHUT_RDWR) -> None:
+        """Make current and later operations fail. Unlike `close`, any task may call this."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(direction)
+
+    def close(self) -> None:
+        if self._socket.fileno() >= 0:
+            self.stop_watching()
+            self._socket.close()
+
+    def _decrypt_into(self, buffer: memoryview) -> int:
+        try:
+            size = self._session.decrypt_into(buffer)
+        except TlsError as error:
+            raise self._create_error(error) from None
+        self._turn_size += size
+        return size
+
+    async def _extend_plaintext(self, timeout: float | None) -> None:
+        buffer = allocate_buffer(1024)
+        while not (size := self._decrypt_into(buffer)):
+            await self._receive(timeout)
+        self._plaintext += buffer[:size]
+
+    async def _receive(self, timeout: float | None) -> None:
+        while True:
+            try:
+                ciphertext = self._socket.recv(IO_BYTES)
+                break
+            except BlockingIOError:
+                pass
+            except OSError as error:
+                raise self._create_error(error) from None
+            await self._wait_for_socket(EVENT_READ, timeout)
+        if not ciphertext:
+            raise self._create_error("the peer closed the connection")
+        self._session.feed_ciphertext(ciphertext)
+
+    async def _send(self, ciphertext: memoryview) -> None:
+        self._turn_size += len(ciphertext)
+        while ciphertext:
+            with contextlib.suppress(BlockingIOError):
+                ciphertext = ciphertext[self._socket.send(ciphertext) :]
+            if ciphertext:
+                await self._wait_for_socket(EVENT_WRITE, self.timeout)
+
+    async def _wait_for_socket(self, event: int, timeout: float | None) -> None:
+        if not await poll_descriptor(self._socket.fileno(), event, timeout):
+            detail = f"{self.label}: no progress for {timeout:g} s"
+            raise RequestError(ErrorCode.UNREACHABLE, detail)
+        if self.is_low_priority:
+            await wait_for_turn()
+        self._turn_size = 0
+
+    def _create_error(self, cause: object) -> ConnectionLostError:
+        self.is_broken = True
+        return ConnectionLostError(ErrorCode.UNREACHABLE, f"{self.label}: {cause}")
