@@ -69,7 +69,7 @@ def test_client_of_a_foreign_authority_is_refused(tmp_path):
 
 
 def test_expired_client_certificate_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(authority, "CLIENT_VALIDITY", timedelta(hours=-1))
+    monkeypatch.setattr(authority, "CERTIFICATE_VALIDITY", timedelta(hours=-1))
     expect_failure(tmp_path, "unreachable: .*certificate expired")
 
 

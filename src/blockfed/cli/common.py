@@ -2,11 +2,13 @@
 
 import json
 import logging
+import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, Any
+from urllib.parse import urlsplit
 
 import typer
 from pydantic import ByteSize, TypeAdapter, ValidationError
@@ -16,6 +18,7 @@ from rich.console import Console
 from rich.table import Table
 
 from blockfed.client.upload import ProgressCallback
+from blockfed.errors import ConfigurationError
 
 DEFAULT_DIRECTORY = Path("federation")
 DEFAULT_TIMEOUT_SECONDS = 30
@@ -44,6 +47,16 @@ def parse_size(text: str) -> int:
         return int(TypeAdapter(ByteSize).validate_python(text))
     except ValidationError:
         raise typer.BadParameter(f"{text!r} is not a size such as 512MiB or 2GB") from None
+
+
+def parse_host_and_port(text: str) -> tuple[str, int | None]:
+    try:
+        url = urlsplit(f"//{text}")
+        if url.netloc != text or not re.fullmatch(r"[a-z0-9._:-]+", url.hostname or ""):
+            raise ValueError("expected HOST or HOST:PORT, with an IPv6 address in brackets")
+        return str(url.hostname), url.port
+    except ValueError as error:
+        raise ConfigurationError(f"invalid address {text!r}: {error}") from None
 
 
 def print_json(value: Any) -> None:

@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from blockfed.cli import audit, control, exchange, nodes, rounds, versions
+from blockfed.cli import audit, control, exchange, nodes, rounds, sites, topology, versions
 from blockfed.cli.demo import run_demo
 from blockfed.cli.simulate import simulate
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
@@ -35,6 +35,9 @@ app.command("status")(rounds.show_status)
 app.command("health")(control.check_health)
 app.command("backup")(control.back_up)
 app.command("restore")(control.restore)
+app.command("gateway")(topology.configure_gateway)
+app.add_typer(topology.app, name="node")
+app.add_typer(sites.app, name="site")
 
 cluster_group = add_group("cluster", "Run the nodes.")
 cluster_group.command("up")(nodes.cluster_up)

@@ -2,11 +2,16 @@
 
 from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlsplit
 
 import typer
 
-from blockfed.cli.common import DEFAULT_DIRECTORY, DirectoryOption, configure_logging, parse_size
+from blockfed.cli.common import (
+    DEFAULT_DIRECTORY,
+    DirectoryOption,
+    configure_logging,
+    parse_host_and_port,
+    parse_size,
+)
 from blockfed.cluster.initialize import get_listen_host, initialize_federation
 from blockfed.cluster.process import NodeProcess, supervise_processes
 from blockfed.cluster.replica_node import run_replica
@@ -130,14 +135,9 @@ def worker(
 def _parse_addresses(role: str, texts: list[str], default_port: int) -> list[Address]:
     addresses: list[Address] = []
     for index, text in enumerate(texts):
-        try:
-            url = urlsplit(f"//{text}")
-            if not url.hostname or url.path:
-                raise ValueError("expected HOST or HOST:PORT")
-            port = url.port or default_port
-        except ValueError as error:
-            raise ConfigurationError(f"invalid --{role} {text!r}: {error}") from None
-        if any((other.host, other.port) == (url.hostname, port) for other in addresses):
+        host, port = parse_host_and_port(text)
+        address = Address(node=f"{role}-{index}", host=host, port=port or default_port)
+        if any((other.host, other.port) == (host, address.port) for other in addresses):
             raise ConfigurationError(f"--{role} {text!r} is given twice")
-        addresses.append(Address(node=f"{role}-{index}", host=url.hostname, port=port))
+        addresses.append(address)
     return addresses

@@ -17,13 +17,11 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import Digest, describe_validation_error
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import operators
+from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.protocol.operators import (
-    MAX_SITES_PER_REQUEST,
     ClusterStatus,
     Progress,
     RollbackRequest,
-    SiteBatch,
-    SiteRecord,
     VersionNumber,
 )
 from blockfed.protocol.rpc import Address, Call, Empty, Peer, Reply, Request, Role
@@ -134,12 +132,20 @@ class Operator(Session):
         authority = CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
         for start in range(0, len(records), MAX_SITES_PER_REQUEST):
             batch = SiteBatch(sites=tuple(records[start : start + MAX_SITES_PER_REQUEST]))
-            self.call(operators.ADD_SITES, batch, timeout)
+            self.call(ADD_SITES, batch, timeout)
             for site in batch.sites:
                 peer = Peer(Role.SITE, site.name, site.credential_id)
                 authority.issue_credentials(peer, output_directory / site.name)
                 write_record(output_directory / site.name / CONNECTION_FILE_NAME, self.connection)
         return {name: output_directory / name for name in sites}
+
+    async def _write_credential(self) -> None:
+        """Sign locally if possible, which also replaces a certificate that has expired."""
+        if (path := self.directory / AUTHORITY_DIRECTORY_NAME).exists():
+            peer = self._network.credentials.peer
+            CertificateAuthority(path).issue_credentials(peer, self.directory)
+        else:
+            await super()._write_credential()
 
     async def _poll(self, endpoint: Call[Request, Progress], request: Request) -> int:
         while (number := (await self._leader.call(endpoint, request)).number) is None:

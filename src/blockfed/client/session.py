@@ -1,6 +1,7 @@
 """A connection to the cluster with its own event loop thread, for blocking callers."""
 
 import asyncio
+import contextlib
 import os
 import threading
 from collections.abc import Coroutine
@@ -8,10 +9,14 @@ from concurrent.futures import CancelledError, Future
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from blockfed.concurrency import cancel_tasks
 from blockfed.deployment.connection import open_network
 from blockfed.errors import BlockfedError
+from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import run_event_loop
+
+RENEWAL_GRACE_SECONDS = 2  # lets a short-lived process finish a renewal before it exits
 
 Result = TypeVar("Result")
 
@@ -61,6 +66,9 @@ class Session:
     async def _stop_background_work(self) -> None:
         pass
 
+    async def _write_credential(self) -> None:
+        await request_certificate(self._leader, self.directory)
+
     async def _limit(self, coroutine: Coroutine[Any, Any, Result], timeout: float | None) -> Result:
         try:
             async with asyncio.timeout(timeout) as limit:
@@ -72,7 +80,12 @@ class Session:
             raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
 
     async def _serve(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+        renewer = Renewer(self.directory, self._write_credential, self._network.credentials)
         async with self._network:
+            renewal = asyncio.create_task(renewer.run())
             started.set_result(asyncio.get_running_loop())
             await self._stop_requested.wait()
             await self._stop_background_work()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(renewer.lock.acquire(), RENEWAL_GRACE_SECONDS)
+            await cancel_tasks([renewal])

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from blockfed.cluster.keys import issue_node_credentials
 from blockfed.deployment import nodes
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, Connection, write_record
 from blockfed.deployment.federation import Federation
@@ -85,13 +86,10 @@ def initialize_federation(
 def write_replica_directory(
     directory: Path, federation: Federation, members: Sequence[MemberSpec], address: Address
 ) -> Path:
-    node_directory = _write_node_files(directory, federation, Role.REPLICA, address)
-    CertificateAuthority(directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME).issue_etcd_credentials(
-        address.node, [address.host], node_directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
-    )
     config = ReplicaConfig(
         name=address.node, members=tuple(members), listen_host=get_listen_host(address.host)
     )
+    node_directory = _write_node_files(directory, federation, config)
     write_record(node_directory / nodes.REPLICA_FILE_NAME, config)
     return node_directory
 
@@ -99,10 +97,10 @@ def write_replica_directory(
 def write_worker_directory(
     directory: Path, federation: Federation, replicas: Sequence[Address], address: Address
 ) -> Path:
-    node_directory = _write_node_files(directory, federation, Role.WORKER, address)
     config = WorkerConfig(
         address=address, replicas=tuple(replicas), listen_host=get_listen_host(address.host)
     )
+    node_directory = _write_node_files(directory, federation, config)
     write_record(node_directory / nodes.WORKER_FILE_NAME, config)
     return node_directory
 
@@ -134,11 +132,10 @@ def _write_operator_files(
 
 
 def _write_node_files(
-    directory: Path, federation: Federation, role: Role, address: Address
+    directory: Path, federation: Federation, config: ReplicaConfig | WorkerConfig
 ) -> Path:
-    node_directory = create_directory(directory / nodes.NODES_DIRECTORY_NAME / address.node)
-    authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
-    authority.issue_credentials(Peer(role, address.node, generate_credential_id()), node_directory)
+    node_directory = create_directory(directory / nodes.NODES_DIRECTORY_NAME / config.address.node)
+    issue_node_credentials(directory, config, node_directory)
     write_record(node_directory / nodes.FEDERATION_FILE_NAME, federation)
     return node_directory
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 
+from blockfed.cluster.keys import build_replica_renewers
 from blockfed.cluster.shutdown import wait_for_shutdown
 from blockfed.concurrency import run_until_first
 from blockfed.deployment import nodes
@@ -19,7 +20,9 @@ from blockfed.metadata.etcd import EtcdStore
 from blockfed.metadata.member import MemberSupervisor
 from blockfed.metadata.prefix import PrefixedStore
 from blockfed.metadata.store import MetadataStore
+from blockfed.replica.enrollment import add_enrollment_routes
 from blockfed.replica.service import Replica
+from blockfed.security.authority import CertificateAuthority
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.runtime import run_event_loop, tune_process
 from blockfed.transport.server import serve_router
@@ -44,6 +47,7 @@ async def _serve(
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
     credentials = Credentials(directory)
     etcd_credentials_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
+    renewers = build_replica_renewers(config, credentials)
     async with AsyncExitStack() as stack:
         network = await stack.enter_async_context(HttpNetwork(credentials))
         supervisor = etcd_binary and MemberSupervisor(
@@ -65,6 +69,8 @@ async def _serve(
             logger.info("using the external etcd's keys under %s", prefix)
             store = PrefixedStore(store, prefix)
         replica = Replica(config.name, federation, config.replicas, network, store, data_directory)
+        authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
+        add_enrollment_routes(replica.router, replica.coordinator, authority)
         if supervisor:
             supervisor.add_routes(replica.router)
             replica.describe_etcd = supervisor.describe_state
@@ -74,7 +80,7 @@ async def _serve(
         )
         logger.info("serving as %s", config.address)
         services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]
-        await run_until_first(*services)
+        await run_until_first(*services, *(renewer.run() for renewer in renewers))
 
 
 async def _run_until_shutdown(replica: Replica) -> None:

@@ -4,6 +4,7 @@ import logging
 import os
 import secrets
 import shutil
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -18,7 +19,9 @@ from blockfed.deployment.nodes import WorkerConfig
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory
 from blockfed.protocol.workers import WorkerInfo
+from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import run_event_loop, tune_process
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
@@ -97,6 +100,8 @@ async def _serve(
 ) -> None:
     async with HttpNetwork(credentials) as network:
         worker = Worker(info, federation, config.replicas, network, data_directory)
+        leader, directory = LeaderClient(network, config.replicas), credentials.directory
+        renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)
 
         async def drain_at_shutdown() -> None:
             await wait_for_shutdown()
@@ -105,4 +110,4 @@ async def _serve(
         port = config.listen_port or config.address.port
         async with serve_router(worker.router, credentials, config.listen_host, port):
             logger.info("serving as %s", config.address)
-            await run_until_first(drain_at_shutdown(), worker.run())
+            await run_until_first(drain_at_shutdown(), worker.run(), renewer.run())

@@ -38,6 +38,8 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
         for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
         if await _check_upload(term, upload, completion, parts)
     }
+    # A site may have been revoked while another upload was checked.
+    whole_uploads = {u: parts for u, parts in whole_uploads.items() if u.site in recorder.sites}
     if not whole_uploads:
         return
 
@@ -81,6 +83,13 @@ async def refuse_early_outliers(term: Term) -> None:
     max_ratio = term.recorder.state.settings.rounds.max_norm_ratio
     if refusals := term.recorder.round.find_early_outliers(max_ratio):
         await void_round(term, refusals, f"the norm guard refuses {format_names(refusals)}")
+
+
+async def refuse_revoked_sites(term: Term) -> None:
+    """Drop the updates that were accepted before their sites' revocation. The others are resent."""
+    if sites := term.recorder.round.updates.keys() - term.recorder.sites.keys():
+        refusal = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked in this round")
+        await void_round(term, dict.fromkeys(sites, refusal), f"{format_names(sites)} is revoked")
 
 
 async def _prepare(

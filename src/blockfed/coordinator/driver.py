@@ -7,7 +7,7 @@ from typing import NoReturn
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.coordinator.admission import find_expired_uploads
 from blockfed.coordinator.assignment import assign_chunks
-from blockfed.coordinator.batch import refuse_early_outliers, run_batch
+from blockfed.coordinator.batch import refuse_early_outliers, refuse_revoked_sites, run_batch
 from blockfed.coordinator.commit import build_rollback, commit_candidate, finalize_round
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.uploads import limit_batch
@@ -70,6 +70,7 @@ class Driver:
             finally:
                 term.rollback_number = None  # after a failure, the operator asks again
             return
+        await refuse_revoked_sites(term)
         assignment = await self._ensure_assignment()
         if assignment is None:
             await self._wait_for_workers()

@@ -5,8 +5,7 @@ from blockfed.coordinator.site_api import read_retained_version
 from blockfed.coordinator.term import Term
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.operators import Progress, RollbackRequest, SiteBatch, VersionNumber
+from blockfed.protocol.operators import Progress, RollbackRequest, VersionNumber
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
 
@@ -51,22 +50,6 @@ async def roll_back(term: Term, peer: Peer, request: RollbackRequest) -> Progres
         term.driver_signal.notify()
     await _wait_for_version(term, state.latest.number + 1)
     return Progress(number=None)
-
-
-async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
-    known_modalities = {name for block in term.layout.schema.blocks for name in block.modalities}
-
-    def check_sites() -> None:
-        for site in request.sites:
-            if unknown := sorted(set(site.modalities) - known_modalities):
-                detail = f"site {site.name!r}: {unknown} are not among {sorted(known_modalities)}"
-                raise RequestError(ErrorCode.BAD_REQUEST, detail)
-            if term.recorder.sites.get(site.name, site) != site:
-                raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is already enrolled")
-
-    action = build_action(peer, "site add", sites=request.sites)
-    await term.recorder.save_sites(request.sites, check_sites, action)
-    return Empty()
 
 
 async def _wait_for_version(term: Term, number: int) -> bool:

@@ -20,7 +20,7 @@ from blockfed.model.config import MAX_STALENESS_LIMIT
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.operators import SiteRecord
+from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 
 MAX_PRUNED_REFUSALS_PER_COMMIT = 100
@@ -61,7 +61,8 @@ class Recorder:
         self.history = history
         self.state = state
         self.round = open_round
-        self.sites: dict[str, SiteRecord] = {}
+        self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
+        self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placement: Placement | None = None
         self.refusals: dict[tuple[str, str], RefusalRecord] = {}  # by site and update ID
@@ -197,13 +198,16 @@ class Recorder:
         self.placement = placement
 
     @serialized
-    async def save_sites(
-        self, sites: Sequence[SiteRecord], check: Callable[[], None], action: Action
-    ) -> None:
-        """Add or replace `sites`, unless `check` raises."""
-        check()
-        puts = {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
+    async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:
+        """Store the records from `build`, which may raise. A retry is not logged again."""
+        if not (sites := [site for site in build() if self.registry.get(site.name) != site]):
+            return
+        state, puts = self.state, {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
+        if revoked := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
+            state = state.replace(revoked_credentials=(*state.revoked_credentials, *revoked))
+            puts[keys.STATE_KEY] = state.encode()
         await self.write_audited(Transaction(puts=puts), action)
+        self.state = state
         self._note_sites(sites)
 
     @serialized
@@ -235,10 +239,12 @@ class Recorder:
     def _note_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
         for site in sites:
-            if old_site := self.sites.get(site.name):
+            self.registry[site.name] = site
+            if old_site := self.sites.pop(site.name, None):
                 self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
-            self.site_counts.update(get_permitted_blocks(site.modalities))
-            self.sites[site.name] = site
+            if site.state is SiteState.ENROLLED:
+                self.site_counts.update(get_permitted_blocks(site.modalities))
+                self.sites[site.name] = site
 
     def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
         number = self.round.number

@@ -14,7 +14,7 @@ from blockfed.model.record import Digest
 from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.operators import SiteRecord
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
 from blockfed.protocol.workers import Heads
 

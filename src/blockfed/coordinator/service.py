@@ -7,7 +7,7 @@ from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, run_until_first
-from blockfed.coordinator import activity, control_api, operator_api, site_api, status
+from blockfed.coordinator import activity, control_api, membership, operator_api, site_api, status
 from blockfed.coordinator.driver import Driver
 from blockfed.coordinator.history import VersionHistory
 from blockfed.coordinator.recorder import Recorder, encode_votes
@@ -20,6 +20,13 @@ from blockfed.metadata.leadership import Election, Leadership, LeadershipLostErr
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.protocol import control, operators, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import (
+    ADD_SITES,
+    GET_REQUIREMENTS,
+    LIST_SITES,
+    REVOKE_SITE,
+    UPDATE_SITE,
+)
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
 from blockfed.protocol.sites import Stamp
@@ -68,7 +75,11 @@ class Coordinator:
         self.add_route(router, control.GET_RECENT_ACTIONS, control_api.get_recent_actions)
         self.add_route(router, control.GET_SNAPSHOT, partial(control_api.get_snapshot, self._store))
         self.add_route(router, control.GET_SITE_ACTIVITY, activity.get_site_activity)
-        self.add_route(router, operators.ADD_SITES, operator_api.add_sites)
+        self.add_route(router, ADD_SITES, membership.add_sites)
+        self.add_route(router, LIST_SITES, membership.list_sites)
+        self.add_route(router, UPDATE_SITE, membership.update_site)
+        self.add_route(router, REVOKE_SITE, membership.revoke_site)
+        self.add_route(router, GET_REQUIREMENTS, membership.get_requirements)
 
     def add_route(
         self,

@@ -7,7 +7,7 @@ from blockfed.coordinator.uploads import PendingUpload
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.operators import SiteRecord
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.protocol.sites import (
     POLL_SECONDS,
@@ -24,14 +24,14 @@ MAX_REFUSALS_PER_ROUND = 256  # for each site, because each one is stored
 
 
 async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
-    modalities = (await _get_site(term, peer)).modalities if peer.role is Role.SITE else ()
+    modalities = (await get_enrolled_site(term, peer)).modalities if peer.role is Role.SITE else ()
     return SiteProfile(encoded_schema=term.federation.encoded_schema, modalities=modalities)
 
 
 async def get_version(term: Term, peer: Peer, request: VersionRequest) -> VersionOffer:
     recorder, after = term.recorder, request.after
     if peer.role is Role.SITE:
-        await _get_site(term, peer)
+        await get_enrolled_site(term, peer)
     await term.confirm_leadership()
     _check_ancestor(term, request.highest_seen)
     # A commit during the wait is itself a write that confirms the leadership.
@@ -45,7 +45,8 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
     if request.number is not None:
         record = await read_retained_version(term, request.number)
     routing = term.assignment.placement.routing if term.assignment else None
-    return VersionOffer(manifest_json=record.manifest_json, routing=routing)
+    modalities = (await get_enrolled_site(term, peer)).modalities if peer.role is Role.SITE else ()
+    return VersionOffer(manifest_json=record.manifest_json, routing=routing, modalities=modalities)
 
 
 async def read_retained_version(term: Term, number: int) -> VersionRecord:
@@ -55,7 +56,7 @@ async def read_retained_version(term: Term, number: int) -> VersionRecord:
 
 async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> UpdateStatus:
     """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
-    site = await _get_site(term, peer)
+    site = await get_enrolled_site(term, peer)
     if request.unreachable_workers:
         term.pool.report_unreachable(site.name, request.unreachable_workers)
     deadline = get_monotonic_time() + POLL_SECONDS
@@ -68,7 +69,7 @@ async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> Updat
             raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
         request = request.replace(completion=None)
         await term.site_signals[site.name].wait(remaining_seconds)
-        site = await _get_site(term, peer)
+        site = await get_enrolled_site(term, peer)
 
 
 async def _advance_update(term: Term, site: SiteRecord, request: SubmitRequest) -> UpdateStatus:
@@ -115,13 +116,13 @@ def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStat
     return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
 
 
-async def _get_site(term: Term, peer: Peer) -> SiteRecord:
+async def get_enrolled_site(term: Term, peer: Peer) -> SiteRecord:
     site = term.recorder.sites.get(peer.name)
     if site and site.credential_id == peer.credential_id:
         term.contact_times[site.name] = get_monotonic_time()
         return site
     await term.confirm_leadership()  # a deposed leader does not know the newest sites
-    raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is not enrolled")
+    raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked or not enrolled")
 
 
 def _check_ancestor(term: Term, seen: VersionId | None) -> None:

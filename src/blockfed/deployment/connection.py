@@ -13,6 +13,7 @@ from blockfed.transport.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 
 CONNECTION_FILE_NAME = "connection.json"
+GATEWAY_FILE_NAME = "gateway.json"  # in the operator's directory, if sites use a gateway
 
 AnyRecord = TypeVar("AnyRecord", bound=Record)
 
@@ -21,6 +22,11 @@ class Connection(Record):
     federation: str
     replicas: tuple[Address, ...]
     gateway: tuple[str, int] | None = None  # one public host and port in front of every node
+
+
+class Gateway(Record):
+    host: str
+    port: int
 
 
 def read_record(path: Path, record_type: type[AnyRecord]) -> AnyRecord:
@@ -35,6 +41,15 @@ def read_record(path: Path, record_type: type[AnyRecord]) -> AnyRecord:
 
 def write_record(path: Path, record: Record) -> None:
     write_file_durably(path, f"{record.model_dump_json(indent=2)}\n".encode())
+
+
+def read_site_connection(directory: Path) -> Connection:
+    """Return how sites reach the federation in the operator's `directory`."""
+    connection = read_record(directory / CONNECTION_FILE_NAME, Connection)
+    if not (directory / GATEWAY_FILE_NAME).exists():
+        return connection
+    gateway = read_record(directory / GATEWAY_FILE_NAME, Gateway)
+    return connection.replace(gateway=(gateway.host, gateway.port))
 
 
 def open_network(directory: Path) -> tuple[HttpNetwork, Connection]:

@@ -38,7 +38,13 @@ class ReplyTooLargeError(StoreUnavailableError):
 def create_session(credentials_directory: Path) -> aiohttp.ClientSession:
     context = ssl.create_default_context(cafile=credentials_directory / CA_FILE_NAME)
     context.load_cert_chain(credentials_directory / CREDENTIAL_FILE_NAME)
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
+
+    async def load_renewed_certificate(*_: object) -> None:
+        context.load_cert_chain(credentials_directory / CREDENTIAL_FILE_NAME)
+
+    hooks = aiohttp.TraceConfig()
+    hooks.on_connection_create_start.append(load_renewed_certificate)
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context), trace_configs=[hooks])
 
 
 class EtcdGateway:

@@ -18,6 +18,7 @@ class RefusalReason(StrEnum):
     BLOCK_NOT_PERMITTED = "block_not_permitted"
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
     NORM_OUTLIER = "norm_outlier"
+    SITE_REVOKED = "site_revoked"
 
     @property
     def precedence(self) -> int:

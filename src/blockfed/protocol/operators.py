@@ -1,29 +1,12 @@
 """What an operator exchanges with the coordinator."""
 
-from typing import Annotated
-
-from pydantic import Field
-
 from blockfed.model.config import Settings
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Count, Name, Record
+from blockfed.model.record import Count, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Call, Empty, Role
-
-MAX_SITES_PER_REQUEST = 100
-
-
-class SiteRecord(Record):
-    name: Name
-    credential_id: str
-    modalities: tuple[Name, ...]
-    weight_multiplier: Annotated[float, Field(ge=1e-6, le=1e6)] = 1
-
-
-class SiteBatch(Record):
-    sites: Annotated[tuple[SiteRecord, ...], Field(max_length=MAX_SITES_PER_REQUEST)]
 
 
 class BlockStatus(Record):
@@ -79,4 +62,3 @@ GET_LATEST = Call("/v1/operator/latest", _OPERATORS, Empty, VersionId)
 GET_RECORD = Call("/v1/operator/record", _OPERATORS, VersionNumber, VersionRecord)
 CLOSE_ROUND = Call("/v1/operator/close", _OPERATORS, VersionNumber, Progress)
 ROLL_BACK = Call("/v1/operator/rollback", _OPERATORS, RollbackRequest, Progress)
-ADD_SITES = Call("/v1/operator/sites/add", _OPERATORS, SiteBatch, Empty)

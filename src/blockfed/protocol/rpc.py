@@ -27,6 +27,7 @@ class Role(StrEnum):
     OPERATOR = "operator"
     REPLICA = "replica"
     WORKER = "worker"
+    INVITEE = "invitee"  # holds a token, and may only join
 
 
 @dataclass(frozen=True)

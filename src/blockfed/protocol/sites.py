@@ -132,6 +132,7 @@ class VersionRequest(Record):
 class VersionOffer(Record):
     manifest_json: str | None = None  # None: the wait ended without a new version
     routing: Routing | None = None  # None: no worker is available
+    modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
 
 
 class ChunkRequest(Record):
@@ -151,4 +152,4 @@ SUBMIT_UPDATE = Call("/v1/update", _SITES, SubmitRequest, UpdateStatus)
 STAGE_CHUNKS = Upload("/v1/staging/put", _SITES, Grant, Empty)
 LIST_STAGED_CHUNKS = Call("/v1/staging/list", _SITES, Grant, ChunkIndexes)
 # Served by workers and by every replica.
-READ_CHUNKS = Download("/v1/chunks", set(Role), ChunkRequest)
+READ_CHUNKS = Download("/v1/chunks", {*_READERS, Role.REPLICA, Role.WORKER}, ChunkRequest)

@@ -26,8 +26,7 @@ from blockfed.transport.tls import (
 CA_KEY_FILE_NAME = "ca-key.pem"
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 AUTHORITY_VALIDITY = timedelta(days=20 * 365)
-SERVER_VALIDITY = timedelta(days=10 * 365)
-CLIENT_VALIDITY = timedelta(days=2 * 365)
+CERTIFICATE_VALIDITY = timedelta(days=2 * 365)
 
 
 def generate_credential_id() -> str:
@@ -44,12 +43,23 @@ def encode_private_key(key: ec.EllipticCurvePrivateKey) -> bytes:
     )
 
 
+def encode_public_key(key: ec.EllipticCurvePrivateKey) -> str:
+    public_format = serialization.PublicFormat.SubjectPublicKeyInfo
+    return key.public_key().public_bytes(serialization.Encoding.PEM, public_format).decode()
+
+
+def write_certificate(
+    directory: Path, key: ec.EllipticCurvePrivateKey, certificate_pem: bytes
+) -> None:
+    write_file_durably(directory / CREDENTIAL_FILE_NAME, encode_private_key(key) + certificate_pem)
+
+
 def write_credentials(
     directory: Path, ca_pem: bytes, key: ec.EllipticCurvePrivateKey, certificate_pem: bytes
 ) -> None:
     """Write a credentials directory durably. `credential.pem` is replaced last, atomically."""
     replace_file(create_directory(directory) / CA_FILE_NAME, ca_pem)
-    write_file_durably(directory / CREDENTIAL_FILE_NAME, encode_private_key(key) + certificate_pem)
+    write_certificate(directory, key, certificate_pem)
 
 
 class CertificateAuthority:
@@ -87,11 +97,20 @@ class CertificateAuthority:
         write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(key))
         return cls(directory)
 
-    def sign(self, peer: Peer, public_key: CertificatePublicKeyTypes) -> bytes:
+    def copy_to(self, directory: Path) -> None:
+        write_file_durably(create_directory(directory) / CA_FILE_NAME, self.certificate_pem)
+        write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(self._key))
+
+    def sign(
+        self,
+        peer: Peer,
+        public_key: CertificatePublicKeyTypes,
+        validity: timedelta | None = None,
+    ) -> bytes:
         """Return a PEM certificate for `peer`. Only replicas and workers can act as servers."""
         is_server = peer.role in (Role.REPLICA, Role.WORKER)
         server_names = [x509.DNSName(get_wildcard_name(peer.name))] if is_server else []
-        return self._sign_certificate(build_subject(peer), public_key, server_names)
+        return self._sign_certificate(build_subject(peer), public_key, server_names, validity)
 
     def issue_credentials(self, peer: Peer, directory: Path) -> None:
         """Write a credentials directory for `peer`, with a new key."""
@@ -111,8 +130,9 @@ class CertificateAuthority:
         subject: x509.Name,
         public_key: CertificatePublicKeyTypes,
         server_names: Sequence[x509.GeneralName],
+        validity: timedelta | None = None,
     ) -> bytes:
-        validity = SERVER_VALIDITY if server_names else CLIENT_VALIDITY
+        validity = validity or CERTIFICATE_VALIDITY
         builder = _start_certificate(subject, public_key, validity, is_authority=False)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if server_names:

@@ -1,0 +1,88 @@
+"""Commands that change a federation's machines after `blockfed init`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.common import DEFAULT_DIRECTORY, DirectoryOption, parse_host_and_port
+from blockfed.cli.nodes import WORKER_PORT
+from blockfed.cluster import expansion
+from blockfed.deployment import nodes
+from blockfed.deployment.connection import (
+    GATEWAY_FILE_NAME,
+    Gateway,
+    read_site_connection,
+    write_record,
+)
+from blockfed.deployment.gateway import render_haproxy_config
+from blockfed.files import write_file_durably
+
+GATEWAY_PORT = 443
+GATEWAY_CONFIG_FILE_NAME = "haproxy.cfg"
+
+app = typer.Typer(help="Add or replace a machine.", no_args_is_help=True)
+
+
+@app.command("add-worker")
+def add_worker(
+    address: Annotated[str, typer.Argument(metavar="HOST[:PORT]")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+) -> None:
+    """Write the directory of a new worker machine."""
+    host, port = parse_host_and_port(address)
+    path = expansion.add_worker(directory, host, port or WORKER_PORT)
+    print(f"Copy {path} to {host}, and run `blockfed worker {path.name}` there.")
+    _print_gateway_reminder(directory)
+
+
+@app.command("reissue")
+def reissue_node(
+    name: Annotated[str, typer.Argument(help="Such as replica-1.")],
+    address: Annotated[
+        str | None, typer.Option("--host", metavar="HOST[:PORT]", help="Default: the old address.")
+    ] = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+) -> None:
+    """Give a node's directory new keys, for a replacement machine."""
+    host, port = parse_host_and_port(address) if address else (None, None)
+    changed_paths = expansion.reissue_node(directory, name, host, port)
+    print(f"Copy {directory / nodes.NODES_DIRECTORY_NAME / name} to the new machine and start it.")
+    if changed_paths:
+        print("These files name the new address. Copy them to their nodes and restart those first:")
+        print("\n".join(f"  {path}" for path in changed_paths))
+        print("Sites that use no gateway need the new connection.json.")
+    if address:
+        _print_gateway_reminder(directory)
+
+
+def configure_gateway(
+    address: Annotated[
+        str, typer.Argument(metavar="HOST[:PORT]", help="The public address. Default port: 443.")
+    ],
+    bind: Annotated[str | None, typer.Option(help="Where HAProxy listens. Default: :PORT.")] = None,
+    worker_port_count: Annotated[
+        int, typer.Option(min=1, help="Ports to forward to a worker without a process_count.")
+    ] = 128,
+    max_connections: Annotated[
+        int, typer.Option(min=1, help="At least the sites times the server processes.")
+    ] = 100_000,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+) -> None:
+    """Write an HAProxy configuration for one public port, and use that port in new tokens."""
+    host, given_port = parse_host_and_port(address)
+    port, connection = given_port or GATEWAY_PORT, read_site_connection(directory)
+    port_counts = dict.fromkeys(connection.replicas, 1) | {
+        config.address: config.process_count or worker_port_count
+        for config in expansion.read_worker_configs(directory).values()
+    }
+    config_text = render_haproxy_config(port_counts, bind or f":{port}", max_connections)
+    write_file_durably(path := directory / GATEWAY_CONFIG_FILE_NAME, config_text.encode())
+    write_record(directory / GATEWAY_FILE_NAME, Gateway(host=host, port=port))
+    print(f"Run `haproxy -f {path}` on {host}. New tokens connect to port {port} there.")
+    print(f'A site with an older token sets "gateway": ["{host}", {port}] in its connection.json.')
+
+
+def _print_gateway_reminder(directory: Path) -> None:
+    if read_site_connection(directory).gateway:
+        print("Before that, run `blockfed gateway` again and reload HAProxy with the new file.")

@@ -1,0 +1,183 @@
+"""The coordinator's handlers for the registry of sites, and the certificates that it issues."""
+
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from blockfed.coordinator.audit import build_action
+from blockfed.coordinator.site_api import get_enrolled_site
+from blockfed.coordinator.term import Term
+from blockfed.model.record import compute_digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import (
+    Certificate,
+    Registry,
+    RoundRequirements,
+    SigningRequest,
+    SiteBatch,
+    SiteChange,
+    SiteName,
+    SiteRecord,
+    SiteState,
+)
+from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.protocol.sites import POLL_SECONDS
+from blockfed.security.authority import CertificateAuthority
+
+REVOCATION_POLL_SECONDS = 0.05
+
+
+async def list_sites(term: Term, _peer: Peer, _request: Empty) -> Registry:
+    await term.confirm_leadership()
+    sites = tuple(site for _, site in sorted(term.recorder.registry.items()))
+    return Registry(sites=sites, modalities=tuple(_list_modalities(term)))
+
+
+async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
+    """Register `request.sites`. Each replaces an invited or revoked site of the same name."""
+    recorder = term.recorder
+
+    def select_new_sites() -> list[SiteRecord]:
+        sites_by_lowercase = {name.lower(): site for name, site in recorder.registry.items()}
+        new_sites = []
+        for site in request.sites:
+            _check_modalities(term, site)
+            old_site = sites_by_lowercase.get(site.name.lower())
+            if old_site is None or old_site.credential_id != site.credential_id:  # else a retry
+                _check_replacement(term, old_site, site)
+                sites_by_lowercase[site.name.lower()] = site
+                new_sites.append(site)
+        return new_sites
+
+    await recorder.save_sites(select_new_sites, build_action(peer, "site add", sites=request.sites))
+    return Empty()
+
+
+async def update_site(term: Term, peer: Peer, request: SiteChange) -> SiteRecord:
+    changes = request.model_dump(exclude_none=True)
+
+    def change_site() -> list[SiteRecord]:
+        site = _get_record(term, request.name).replace(**changes)
+        if site.state is SiteState.REVOKED:
+            raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
+        _check_modalities(term, site)
+        return [site]
+
+    await term.confirm_leadership()
+    await term.recorder.save_sites(change_site, build_action(peer, "site update", **changes))
+    return term.recorder.registry[request.name]
+
+
+async def revoke_site(term: Term, peer: Peer, request: SiteName) -> Empty:
+    """Reply once no version that is committed later can count the site."""
+    recorder, name = term.recorder, request.name
+    await term.confirm_leadership()
+    await recorder.save_sites(
+        lambda: [_get_record(term, name).replace(state=SiteState.REVOKED)],
+        build_action(peer, "site revoke", name=name),
+    )
+    if upload := term.uploads.by_site.get(name):
+        term.uploads.remove(upload)
+    term.publish_changes([name])
+    term.driver_signal.notify()
+    for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
+        if name not in recorder.round.updates:
+            return Empty()
+        await term.site_signals[name].wait(REVOCATION_POLL_SECONDS)
+    raise RequestError(ErrorCode.UNAVAILABLE, f"the open round still holds an update of {name!r}")
+
+
+async def join_site(
+    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
+) -> Certificate:
+    """Use up the caller's invitation. A request with the same public key is a retry."""
+    public_key = _parse_public_key(request)
+    key_digest = compute_digest(request.public_key_pem.encode())
+
+    def enroll_site() -> list[SiteRecord]:
+        site = term.recorder.registry.get(peer.name)
+        if site is None or site.credential_id != peer.credential_id:
+            problem = "was replaced by a newer one"
+        elif site.state is SiteState.REVOKED:
+            problem = "is revoked"
+        elif site.join_key_digest == key_digest:
+            return [site]
+        elif site.state is SiteState.ENROLLED:
+            problem = "was already used; unless that was you, have the operator revoke the site"
+        elif time.time() > site.invitation_expires_at:
+            problem = "has expired; ask the operator for a new one"
+        else:
+            return [site.replace(state=SiteState.ENROLLED, join_key_digest=key_digest)]
+        raise RequestError(ErrorCode.FORBIDDEN, f"the token of site {peer.name!r} {problem}")
+
+    await term.confirm_leadership()
+    await term.recorder.save_sites(enroll_site, build_action(peer, "site join"))
+    return Certificate(pem=authority.sign(replace(peer, role=Role.SITE), public_key).decode())
+
+
+async def renew_certificate(
+    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
+) -> Certificate:
+    """Certify a new key for the caller's own identity."""
+    if peer.role is Role.SITE:
+        await get_enrolled_site(term, peer)
+    return Certificate(pem=authority.sign(peer, _parse_public_key(request)).decode())
+
+
+async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirements:
+    layout = term.layout
+    block_names = layout.get_permitted_blocks((await get_enrolled_site(term, peer)).modalities)
+    return RoundRequirements(
+        workers=tuple(member.info.address for member in term.pool.list_responsive()),
+        upload_bytes=sum(chunk.size for chunk in layout.get_trainable_chunks(block_names)),
+        download_bytes=sum(c.size for name in block_names for c in layout.blocks[name].chunks),
+        duration_seconds=term.recorder.state.settings.rounds.duration_seconds,
+    )
+
+
+def _parse_public_key(request: SigningRequest) -> ec.EllipticCurvePublicKey:
+    try:
+        key = serialization.load_pem_public_key(request.public_key_pem.encode())
+    except (ValueError, UnsupportedAlgorithm):
+        key = None
+    if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
+        return key
+    raise RequestError(ErrorCode.BAD_REQUEST, "public_key_pem is not a P-256 public key")
+
+
+def _get_record(term: Term, name: str) -> SiteRecord:
+    if site := term.recorder.registry.get(name):
+        return site
+    raise RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
+
+
+def _list_modalities(term: Term) -> Sequence[str]:
+    return sorted({name for block in term.layout.schema.blocks for name in block.modalities})
+
+
+def _check_modalities(term: Term, site: SiteRecord) -> None:
+    known_names = _list_modalities(term)
+    if unknown_names := sorted(set(site.modalities).difference(known_names)):
+        detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+def _check_replacement(term: Term, old_site: SiteRecord | None, site: SiteRecord) -> None:
+    if site.credential_id in term.recorder.state.revoked_credentials:
+        problem = "has a revoked credential"
+    elif old_site is None:
+        return
+    elif old_site.name != site.name:  # their files would collide on some file systems
+        problem = f"differs from site {old_site.name!r} only in letter case"
+    elif old_site.state is SiteState.ENROLLED:
+        problem = "is already enrolled; to give it a new key, revoke it first"
+    elif site.name in term.recorder.round.updates:
+        detail = f"the open round still holds an update of the revoked site {site.name!r}"
+        raise RequestError(ErrorCode.UNAVAILABLE, detail)
+    else:
+        return
+    raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} {problem}")

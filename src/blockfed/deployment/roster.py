@@ -1,0 +1,156 @@
+"""Reads a roster: a CSV table of sites, as spreadsheets save it."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from pydantic import ValidationError
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import Name, Record, describe_validation_error
+from blockfed.protocol.membership import WeightMultiplier
+
+MAX_ROSTER_BYTES = 16 << 20
+MAX_SITE_COUNT = 50_000
+MAX_COLUMN_COUNT = 1000
+DELIMITERS = ",;\t|"
+FIELDS_BY_HEADING = {
+    "name": "name",
+    "site": "name",
+    "sitename": "name",
+    "modalities": "modalities",
+    "modality": "modalities",
+    "weightmultiplier": "weight_multiplier",
+    "multiplier": "weight_multiplier",
+    "weight": "weight_multiplier",
+}
+NAME_RULE = "1 to 64 ASCII letters, digits, '.', '_' or '-', starting with a letter or a digit"
+
+Row = tuple[int, list[str]]  # the line number, and the cells without surrounding whitespace
+
+
+class RosterEntry(Record):
+    name: Name
+    modalities: tuple[str, ...] = ()
+    weight_multiplier: WeightMultiplier = 1
+
+
+def read_roster(path: Path, known_modalities: Sequence[str]) -> list[RosterEntry]:
+    try:
+        if path.stat().st_size > MAX_ROSTER_BYTES:
+            raise ConfigurationError(f"a roster has at most {MAX_ROSTER_BYTES} bytes")
+        return parse_roster(path.read_text("utf-8-sig"), known_modalities)
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{path} is not UTF-8 ({error}); save it as CSV UTF-8") from None
+    except (ConfigurationError, OSError) as error:
+        raise ConfigurationError(f"{path}: {error}") from None
+
+
+def parse_roster(text: str, known_modalities: Sequence[str]) -> list[RosterEntry]:
+    """Return one entry for each row below the header. Other columns are ignored."""
+    delimiter, header, rows = _find_header(text)
+    column_indexes = _index_columns(header)
+    entries: dict[str, RosterEntry] = {}  # by lowercase name
+    for line_number, cells in rows:
+        if not any(cells) or cells == header:
+            continue
+        try:
+            if any(cells[len(header) :]):
+                detail = f"{len(cells)} cells under {len(header)} headings"
+                raise ConfigurationError(f"{detail}; quote a cell that contains the separator")
+            cells += [""] * (len(header) - len(cells))
+            values = {field: cells[index] for field, index in column_indexes.items()}
+            entry = _parse_row(values, delimiter, known_modalities)
+            if entries.setdefault(entry.name.lower(), entry) is not entry:
+                raise ConfigurationError(f"site {entry.name!r} is listed twice")
+            if len(entries) > MAX_SITE_COUNT:
+                raise ConfigurationError(f"a roster has at most {MAX_SITE_COUNT} sites")
+        except ConfigurationError as error:
+            raise ConfigurationError(f"line {line_number}: {error}") from None
+    if not entries:
+        raise ConfigurationError("there is no site below the header")
+    return list(entries.values())
+
+
+def build_entry(name: str, modalities: Sequence[str], weight_multiplier: object) -> RosterEntry:
+    values = {"name": name, "modalities": modalities, "weight_multiplier": weight_multiplier}
+    try:
+        return RosterEntry.model_validate(values)
+    except ValidationError as error:
+        if error.errors()[0]["loc"] == ("name",):
+            raise ConfigurationError(f"site name {name!r:.100} is not {NAME_RULE}") from None
+        raise ConfigurationError(describe_validation_error(error)) from None
+
+
+def parse_modalities(text: str, known_modalities: Sequence[str]) -> tuple[str, ...]:
+    """Split a list such as `Report, xray`, and return the federation's spellings, sorted."""
+    names = set()
+    for word in re.findall(r"[^\s,;|/+]+", text):
+        matches = [name for name in known_modalities if name.lower() == word.lower()]
+        if word not in matches and len(matches) != 1:
+            detail = f"unknown modality {word!r:.100}; the model has {list(known_modalities)}"
+            raise ConfigurationError(detail)
+        names.add(word if word in matches else matches[0])
+    return tuple(sorted(names))
+
+
+def _parse_row(
+    values: dict[str, str], delimiter: str, known_modalities: Sequence[str]
+) -> RosterEntry:
+    modalities = parse_modalities(values["modalities"], known_modalities)
+    if known_modalities and not modalities:
+        raise ConfigurationError(f"the row of {values['name']!r:.100} has no modality")
+    multiplier = values.get("weight_multiplier") or "1"
+    separators = "," if delimiter == "," else ",."  # other delimiters come with decimal commas
+    if re.fullmatch(rf"[1-9]\d{{0,2}}[{separators}]\d{{3}}", multiplier):
+        raise ConfigurationError(
+            f"weight_multiplier {multiplier!r} may have decimals or thousands; write it as "
+            f"{multiplier}0 or as {re.sub('[,.]', '', multiplier)}"
+        )
+    return build_entry(values["name"], modalities, multiplier.replace(",", "."))
+
+
+def _find_header(text: str) -> tuple[str, list[str], Iterator[Row]]:
+    """Return the delimiter, the first row that has the required headings, and the rows below it."""
+    cause = ""
+    for delimiter in DELIMITERS:
+        rows = _read_rows(text, delimiter)
+        try:
+            for _, cells in rows:
+                if {"name", "modalities"} <= {FIELDS_BY_HEADING.get(_fold(c)) for c in cells}:
+                    return delimiter, cells, rows
+        except ConfigurationError as error:
+            if delimiter == ",":  # under another delimiter, valid quoting can look invalid
+                cause = f" ({error})"
+    raise ConfigurationError(f"no row has the headings `name` and `modalities`{cause}")
+
+
+def _read_rows(text: str, delimiter: str) -> Iterator[Row]:
+    file = io.StringIO(text, newline=None)
+    reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        for cells in reader:
+            yield reader.line_num, [cell.strip() for cell in cells]
+    except csv.Error as error:
+        raise ConfigurationError(f"line {reader.line_num}: invalid CSV: {error}") from None
+
+
+def _index_columns(header: list[str]) -> dict[str, int]:
+    if len(header) > MAX_COLUMN_COUNT:
+        raise ConfigurationError(f"a roster has at most {MAX_COLUMN_COUNT} columns")
+    indexes: dict[str, int] = {}
+    for index, heading in enumerate(header):
+        if field := FIELDS_BY_HEADING.get(_fold(heading)):
+            if indexes.setdefault(field, index) != index:
+                other = header[indexes[field]]
+                raise ConfigurationError(f"the headings {other!r} and {heading!r} are both {field}")
+        elif re.search("weig|wieg|multip", heading.lower()):
+            # Ignoring this column would silently give every site the default weight.
+            raise ConfigurationError(f"unknown heading {heading!r}; is it `weight_multiplier`?")
+    return indexes
+
+
+def _fold(heading: str) -> str:
+    return re.sub(r"[\s_-]", "", heading.lower())

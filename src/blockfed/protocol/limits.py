@@ -1,0 +1,43 @@
+"""The limits on each site's requests, in each server process. docs/threat-model.md lists them."""
+
+from collections.abc import Hashable
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.errors import ErrorCode, RequestError
+
+MAX_CONNECTIONS = 64
+REQUEST_BURST = 1000
+REQUESTS_PER_SECOND = 200
+# A JSON message counts as one more request for each of these sizes. Chunks are not counted.
+REQUEST_UNIT_BYTES = 4 << 10
+REPLY_UNIT_BYTES = 64 << 10
+
+
+class RateLimiter:
+    """One token bucket for each caller, which holds `burst` units and gains `rate` each second."""
+
+    def __init__(self, description: str, burst: float, rate: float) -> None:
+        self._description = description
+        self._burst = burst
+        self._rate = rate
+        self._refilled_at: dict[Hashable, float] = {}  # when each bucket will be full again
+
+    def acquire(self, caller: Hashable) -> None:
+        """Take one unit, or raise `rate_limited` and take nothing."""
+        now = get_monotonic_time()
+        if (self._refilled_at.get(caller, now) - now) * self._rate + 1 > self._burst:
+            detail = (
+                f"above the limit of {self._rate:g} {self._description} per second, after a "
+                f"burst of {self._burst:g}"
+            )
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+        self.charge(caller, 1)
+
+    def charge(self, caller: Hashable, unit_count: float) -> None:
+        """Take the cost of work that is already done, even if the bucket becomes negative."""
+        now = get_monotonic_time()
+        refilled_at = max(now, self._refilled_at.get(caller, now))
+        self._refilled_at[caller] = refilled_at + unit_count / self._rate
+
+    def refill(self, caller: Hashable) -> None:
+        self._refilled_at.pop(caller, None)

@@ -1,0 +1,95 @@
+"""The registry of sites, enrollment, certificate renewal and the connection test."""
+
+from enum import StrEnum
+from typing import Annotated
+
+from pydantic import Field, FiniteFloat, StringConstraints
+
+from blockfed.model.record import Digest, Name, Record
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
+
+MAX_SITES_PER_REQUEST = 100
+PROBE_FRAME_BYTES = 128 << 10
+MAX_PROBE_FRAME_COUNT = 128
+
+WeightMultiplier = Annotated[float, Field(ge=1e-6, le=1e6)]
+
+
+class SiteState(StrEnum):
+    INVITED = "invited"
+    ENROLLED = "enrolled"
+    REVOKED = "revoked"
+
+
+class SiteRecord(Record):
+    name: Name
+    credential_id: str  # new for each invitation
+    modalities: tuple[Name, ...]
+    weight_multiplier: WeightMultiplier = 1
+    state: SiteState = SiteState.ENROLLED
+    invitation_expires_at: FiniteFloat = 0  # Unix time
+    join_key_digest: Digest | None = None  # of the public key that used the token
+
+
+class SiteBatch(Record):
+    sites: Annotated[tuple[SiteRecord, ...], Field(max_length=MAX_SITES_PER_REQUEST)]
+
+
+class Registry(Record):
+    sites: tuple[SiteRecord, ...]  # in every state, ordered by name
+    modalities: tuple[str, ...]  # that the model's blocks need
+
+
+class SiteName(Record):
+    name: Name
+
+
+class SiteChange(SiteName):
+    """A field that is None keeps its value."""
+
+    modalities: tuple[Name, ...] | None = None
+    weight_multiplier: WeightMultiplier | None = None
+
+
+class SigningRequest(Record):
+    public_key_pem: Annotated[str, StringConstraints(max_length=1000)]
+
+
+class Certificate(Record):
+    pem: str
+
+
+class NodeTime(Record):
+    unix_time: float
+
+
+class RoundRequirements(Record):
+    """What a site's network must reach and carry in each round."""
+
+    workers: tuple[Address, ...]
+    upload_bytes: int
+    download_bytes: int
+    duration_seconds: float
+
+
+_OPERATORS = {Role.OPERATOR}
+_SITES = {Role.SITE}
+
+# Served by the coordinator.
+ADD_SITES = Call("/v1/operator/sites/add", _OPERATORS, SiteBatch, Empty)
+LIST_SITES = Call("/v1/operator/sites/list", _OPERATORS, Empty, Registry)
+UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteRecord)
+REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, Empty)
+JOIN = Call("/v1/join", {Role.INVITEE}, SigningRequest, Certificate, max_request_bytes=2000)
+RENEW_CERTIFICATE = Call(
+    "/v1/renew",
+    {Role.SITE, Role.OPERATOR, Role.WORKER},
+    SigningRequest,
+    Certificate,
+    max_request_bytes=2000,
+)
+GET_REQUIREMENTS = Call("/v1/check/requirements", _SITES, Empty, RoundRequirements)
+# Served by every replica.
+GET_TIME = Call("/v1/check/time", _SITES, Empty, NodeTime)
+PROBE_UPLOAD = Upload("/v1/check/upload", _SITES, Empty, Empty)
+PROBE_DOWNLOAD = Download("/v1/check/download", _SITES, Empty)

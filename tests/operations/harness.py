@@ -1,0 +1,104 @@
+"""A small real cluster, and the command line as a user runs it."""
+
+import asyncio
+import os
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+
+import numpy as np
+from safetensors.numpy import save_file
+
+from blockfed.deployment.connection import open_network
+from blockfed.protocol.errors import RequestError
+from blockfed.testing import LocalCluster
+from blockfed.transport.leader import LeaderClient
+
+CONFIG = """
+name = "tuvara"
+[rounds]
+duration_seconds = 3600
+min_contributors = 1
+close_when_complete = {close_when_complete}
+[cluster]
+chunk_bytes = {chunk_bytes}
+batch_delay_seconds = 0.05
+[[blocks]]
+name = "trunk"
+tensors = ["trunk"]
+[[blocks]]
+name = "encoder.report"
+tensors = ["report"]
+modalities = ["report"]
+[[blocks]]
+name = "encoder.xray"
+tensors = ["xray"]
+modalities = ["xray"]
+"""
+
+
+@contextmanager
+def start_cluster(directory, *, element_count=4096, close_when_complete=False, **options):
+    config = CONFIG.format(
+        close_when_complete=str(close_when_complete).lower(), chunk_bytes=element_count
+    )
+    (directory / "federation.toml").write_text(config)
+    tensors = {name: np.zeros(element_count, np.float32) for name in ("trunk", "report", "xray")}
+    save_file(tensors, directory / "model.safetensors")
+    paths = directory / "federation.toml", directory / "model.safetensors", directory / "cluster"
+    with LocalCluster(*paths, **{"worker_count": 2, "partitionable": False, **options}) as cluster:
+        yield cluster
+
+
+def run_command(cluster, *arguments, expected_status=0, environment=None):
+    """Return the command's standard output and standard error, joined."""
+    result = subprocess.run(
+        [sys.executable, "-m", "blockfed", *map(str, arguments)],
+        cwd=cluster.directory,
+        env={**os.environ, **(environment or {})},
+        capture_output=True,
+        text=True,
+    )
+    output = result.stdout + result.stderr
+    assert result.returncode == expected_status, output
+    assert "Traceback" not in output
+    return output
+
+
+def submit_delta(client, delta, block="trunk", tensor="trunk"):
+    base = client.fetch_version(timeout=30)
+    return client.submit_update(
+        base, {tensor: base.tensors[tensor] + delta}, {block: 1}, timeout=30
+    )
+
+
+def run_as(directory, function):
+    """Return the result of `await function(leader_client)` with the identity in `directory`."""
+
+    async def run():
+        network, connection = open_network(directory)
+        async with network, asyncio.timeout(120):
+            return await function(LeaderClient(network, connection.replicas))
+
+    return asyncio.run(run())
+
+
+async def capture_error(awaitable):
+    try:
+        await awaitable
+    except RequestError as error:
+        return error
+    return None
+
+
+async def generate_frames(frames=()):
+    for frame in frames:
+        yield frame
+
+
+def wait_until(condition, timeout=30):
+    deadline = time.monotonic() + timeout
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
+        time.sleep(0.05)
