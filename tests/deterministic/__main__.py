@@ -1,0 +1,48 @@
+"""Runs a range of seeds in parallel: `python -m tests.deterministic --count 1000`."""
+
+import argparse
+import multiprocessing
+import sys
+import time
+import traceback
+from collections import Counter
+
+from tests.deterministic.schedule import run_schedule
+
+
+def summarize_schedule(seed):
+    started_at = time.process_time()
+    try:
+        result = run_schedule(seed)
+    except Exception:
+        return seed, [traceback.format_exc()], {}
+    return seed, result.failures, result.counts | {"cpu_seconds": time.process_time() - started_at}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--count", type=int, default=1000)
+    parser.add_argument("--processes", type=int, help="default: one for each core")
+    parser.add_argument("--trace", action="store_true", help="print the first seed's messages")
+    arguments = parser.parse_args()
+    if arguments.trace:
+        result = run_schedule(arguments.first_seed)
+        print(*result.format_trace(), *result.failures, sep="\n")
+        return bool(result.failures)
+
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    totals, failed_seeds = Counter(), []
+    with multiprocessing.Pool(arguments.processes) as pool:
+        for seed, failures, counts in pool.imap_unordered(summarize_schedule, seeds):
+            totals.update(counts)
+            if failures:
+                failed_seeds.append(seed)
+                print(f"seed {seed}: {failures[0].strip().splitlines()[-1][:160]}", flush=True)
+    print(*(f"{name}={total:.0f}" for name, total in totals.items()))
+    print(f"{len(failed_seeds)} of the seeds in {seeds} failed: {sorted(failed_seeds)[:50]}")
+    return bool(failed_seeds)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

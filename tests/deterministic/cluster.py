@@ -1,0 +1,161 @@
+"""The simulated machines, which run the production `Replica` and `Worker`."""
+
+import functools
+import secrets
+import tempfile
+import traceback
+from pathlib import Path
+from unittest import mock
+
+from safetensors.numpy import save_file
+
+from blockfed.cluster.initialize import initialize_federation
+from blockfed.deployment import nodes
+from blockfed.metadata.peers import MemberSpec
+from blockfed.protocol.rpc import Address, Peer, Role
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.replica.service import Replica
+from blockfed.worker.service import Worker
+from tests.deterministic.config import BASE_PROBE
+from tests.deterministic.disk import Disk
+from tests.deterministic.loop import ProcessLoop
+from tests.deterministic.network import Fabric, SimulatedNetwork
+from tests.deterministic.store import Consensus, SimulatedStore
+
+SYNC_STEP = "disk/sync"
+DRAIN_TIMEOUT_SECONDS = 10
+
+
+class Node:
+    """One machine with one process. `run(node)` is the process's main coroutine."""
+
+    def __init__(self, cluster, role, name, run, identity=None):
+        self.name = name
+        self.peer = Peer(role, identity or name, identity or name)
+        self.address = Address(node=name, host=name, port=1)
+        self.disk = Disk(cluster.scheduler, cluster.directory / name)
+        self.clock_skew_seconds = 0.0
+        self.is_powered = True
+        self.loop = self.network = self.service = None
+        self.has_read_state = False  # this process has read the committed state
+        self._cluster = cluster
+        self._run = run
+        cluster.fabric.nodes[name] = self
+
+    @property
+    def is_running(self):
+        return self.loop is not None and not self.loop.is_dead
+
+    def start(self):
+        scheduler, drift = self._cluster.scheduler, self._cluster.max_clock_drift
+        scheduler.log(self.name, "starts")
+        self.is_powered = True
+        self.loop = ProcessLoop(scheduler, self, scheduler.draw_seconds(1 / drift, drift))
+        self.network = SimulatedNetwork(self._cluster.fabric, self)
+        self.loop.create_task(self._run_process())
+
+    def crash(self, image=None):
+        """End the process. With `image`, the machine loses power and its disk holds `image`."""
+        self.loop.is_dead = True
+        self.is_powered = image is None
+        self.has_read_state = False
+        self._cluster.fabric.reset_connections(self)
+        if image is not None:  # after the running callback, which may be this process's
+            self._cluster.scheduler.call_later(0, self.disk.restore_image, image)
+
+    def sync_file(self, descriptor):
+        self._cluster.fabric.report_step(SYNC_STEP, False, self, self, None)
+        self.disk.sync(descriptor)
+
+    async def _run_process(self):
+        try:
+            await self._run(self)
+        except Exception:
+            self._cluster.scheduler.fail(self.name, traceback.format_exc())
+
+
+class Cluster:
+    def __init__(self, scheduler, directory, config):
+        self.scheduler = scheduler
+        self.directory = directory
+        self.config = config
+        self.probe = config.probe
+        self.max_clock_drift = config.max_clock_drift
+        self.fabric = Fabric(scheduler)
+        federation, initial_image = create_federation(config.probe.chunk_count)
+        self.federation = federation.replace(
+            cluster=config.cluster, initial_settings=config.settings
+        )
+        self.replicas = [
+            Node(self, Role.REPLICA, f"replica-{index}", self._run_replica)
+            for index in range(config.probe.replica_count)
+        ]
+        self.replica_addresses = [node.address for node in self.replicas]
+        self.replicas[0].disk.restore_image(initial_image)
+        self.consensus = Consensus(self.fabric, self.replicas)
+        self.workers = []
+        for node in self.replicas:
+            node.start()
+        for _ in range(config.worker_count):
+            self.add_worker()
+
+    def add_worker(self):
+        node = Node(self, Role.WORKER, f"worker-{len(self.workers)}", self._run_worker)
+        self.workers.append(node)
+        node.start()
+
+    def drain_worker(self, node, on_exit):
+        async def drain():
+            await node.service.drain(DRAIN_TIMEOUT_SECONDS)
+            node.crash()
+            on_exit()
+
+        node.loop.create_task(drain())
+
+    def find_leader(self):
+        leaders = (n for n in self.replicas if n.is_running and n.service)
+        return next((node for node in leaders if node.service.coordinator.term), None)
+
+    async def _run_replica(self, node):
+        store = SimulatedStore(self.consensus, node)
+        node.service = Replica(
+            node.name,
+            self.federation,
+            self.replica_addresses,
+            node.network,
+            store,
+            node.disk.directory,
+        )
+        await node.service.run()
+
+    async def _run_worker(self, node):
+        info = WorkerInfo(
+            worker_id=secrets.token_hex(8),
+            address=node.address,
+            machine=node.name,
+            memory_bytes=self.config.staging_memory_bytes,
+            disk_bytes=self.config.staging_disk_bytes,
+        )
+        node.service = Worker(
+            info, self.federation, self.replica_addresses, node.network, node.disk.directory
+        )
+        await node.service.run()
+
+
+@functools.cache
+def create_federation(chunk_count):
+    """Return a federation as `blockfed init` creates it, and its first replica's disk image."""
+    probe = BASE_PROBE.replace(chunk_count=chunk_count)
+    address = Address(node="replica-0", host="localhost", port=1)
+    with tempfile.TemporaryDirectory() as name, mock.patch("time.time", return_value=0.0):
+        config_path, model_path, directory = (Path(name, n) for n in ("config", "model", "out"))
+        config_path.write_text(probe.format_config())
+        save_file(probe.create_initial_tensors(), model_path)
+        members = [MemberSpec(address=address, etcd_peer_port=2, etcd_client_port=3)]
+        federation = initialize_federation(config_path, model_path, directory, members, [])
+        data_directory = directory / nodes.NODES_DIRECTORY_NAME / address.node
+        data_directory /= nodes.DATA_DIRECTORY_NAME
+        paths = sorted(path for path in data_directory.rglob("*") if path.is_file())
+        image = {str(path.relative_to(data_directory)): path.read_bytes() for path in paths}
+    assert federation.layout  # cached once, and shared by every copy
+    return federation, image

@@ -1,0 +1,71 @@
+"""Redirects the clock, the random sources, the disk syncs and the log to the simulation."""
+
+import contextlib
+import gc
+import itertools
+import logging
+import os
+import random
+import secrets
+import shutil
+import tempfile
+import time
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+START_UNIX_TIME = 86_400 * 11_000 - 10  # a schedule crosses midnight, which affects retention
+DISK_USAGE = SimpleNamespace(total=1 << 40, used=0, free=1 << 40)
+# tmpfs never reuses an inode number, on which `Disk` relies.
+MEMORY_DIRECTORY = "/dev/shm" if os.path.isdir("/dev/shm") else None
+
+
+class _TraceHandler(logging.Handler):
+    def __init__(self, scheduler, directory):
+        super().__init__()
+        self._scheduler = scheduler
+        self._directory = directory
+
+    def emit(self, record):
+        message = record.getMessage().replace(self._directory, "")
+        self._scheduler.log(self._scheduler.running_loop.node.name, record.levelname, message)
+
+
+@contextlib.contextmanager
+def simulate_environment(scheduler):
+    """Yield a temporary directory for the disks."""
+    list_directory, write_at = os.listdir, os.pwrite
+
+    def get_unix_time():
+        loop = scheduler.running_loop
+        return START_UNIX_TIME + scheduler.now + (loop.node.clock_skew_seconds if loop else 0)
+
+    def write_if_space(*arguments):
+        scheduler.running_loop.node.disk.check_space()
+        return write_at(*arguments)
+
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=MEMORY_DIRECTORY))
+        logger = logging.getLogger("blockfed")
+        replacements = [
+            (time, "time", get_unix_time),
+            (secrets, "token_bytes", random.randbytes),
+            (tempfile, "_name_sequence", map(str, itertools.count())),
+            (os, "listdir", lambda path: sorted(list_directory(path))),
+            (os, "pwrite", write_if_space),
+            (os, "fsync", lambda descriptor: scheduler.running_loop.node.sync_file(descriptor)),
+            (os, "fdatasync", lambda descriptor: os.fsync(descriptor)),
+            (shutil, "disk_usage", lambda _: DISK_USAGE),
+            (logger, "handlers", [_TraceHandler(scheduler, directory)]),
+            (logger, "propagate", False),
+        ]
+        for owner, name, value in replacements:
+            stack.enter_context(mock.patch.object(owner, name, value, create=name == "fdatasync"))
+        stack.callback(logger.setLevel, logger.level)
+        logger.setLevel(logging.INFO)
+        stack.callback(random.setstate, random.getstate())
+        random.seed(scheduler.random.getrandbits(64))
+        stack.callback(gc.enable)
+        gc.disable()  # finalizers must run at reproducible points
+        stack.callback(scheduler.close)
+        yield Path(directory)

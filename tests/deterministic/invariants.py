@@ -1,0 +1,152 @@
+"""The checks that need to see inside the cluster: its disks, its store and its workers' memory."""
+
+import re
+
+import numpy as np
+
+from blockfed.coordinator.state import BATCH_PREFIX, STATE_KEY, BatchRecord, ClusterState
+from blockfed.model.record import compute_digest
+from blockfed.protocol.replicas import VOTE
+from blockfed.protocol.workers import RECONCILE
+from blockfed.testing.history import events
+from blockfed.testing.history.events import OPERATOR
+
+DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+
+
+class Auditor:
+    def __init__(self, cluster, workload):
+        self.state = None
+        self.versions = []  # the committed records, by number
+        self.is_void_justified = False  # more than one node has failed, or messages were faulty
+        self.void_count = 0
+        # By replica: what an injected fault removed from its disk, until it is whole again.
+        self.destroyed_digests = {}
+        self.corrupted_digests = {}
+        self._cluster = cluster
+        self._workload = workload
+        self._fail = cluster.scheduler.fail
+        self._candidates = {}  # by digest
+        self._heads = {}  # of the batches in the store
+        self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
+        cluster.fabric.step_observers.append(self._observe_step)
+        cluster.consensus.write_observers.append(self._observe_write)
+
+    def list_damaged_replicas(self):
+        """Return the replicas that have not yet recovered from an injected loss of data."""
+        for losses in (self.destroyed_digests, self.corrupted_digests):
+            for node in [n for n in losses if n.has_read_state and self.is_disk_complete(n)]:
+                del losses[node]
+        return list(self.destroyed_digests | self.corrupted_digests)
+
+    def is_disk_complete(self, node):
+        """Return whether `node` durably holds every record, and every retained version's chunks."""
+        required_digests = {record.digest for record in self.versions}.union(
+            *(self.versions[number].chunk_digests for number in self.state.retained_versions)
+        )
+        return required_digests <= self.read_intact_files(node).keys()
+
+    def read_intact_files(self, node):
+        """Return the content of the durable chunks and records on the disk of `node`, by digest."""
+        files = {}
+        for path, content in node.disk.read_durable_image().items():
+            if match := DIGEST_PATTERN.search(path):
+                digest = match.group()
+                if record := self._candidates.get(digest):
+                    documents = record.manifest_json, record.ledger_json
+                    is_intact = all(f"{text}\n".encode() in content for text in documents)
+                else:
+                    is_intact = compute_digest(content) == digest
+                if is_intact:
+                    files[digest] = content
+        return files
+
+    def count_soft_state(self):
+        """Return the number of staged uploads and accumulators on all workers."""
+        return sum(
+            len(worker._staging.uploads)
+            + worker._staging.memory_bytes
+            + worker._staging.disk_bytes
+            + len(worker._accumulators._values)
+            for worker in (node.service for node in self._cluster.workers)
+        )
+
+    def check_rollbacks(self):
+        requested = {e.number: e.target for e in self._workload.events if e.kind == "rollback"}
+        manifests = [record.manifest for record in self.versions]
+        committed = {m.number: m.rollback_of for m in manifests if m.rollback_of is not None}
+        if committed != requested:
+            self._fail("store", f"the rollbacks are {committed}; the operator was told {requested}")
+
+    def _observe_step(self, step, is_reply, caller, callee, message):
+        if step == VOTE.path and not is_reply:
+            self._candidates[message.record.digest] = message.record
+        elif step == RECONCILE.path and is_reply:
+            self._check_accumulators(callee)
+
+    def _check_accumulators(self, node):
+        """A running worker never deletes an accumulator that the store names as a head."""
+        worker_id = node.service.info.worker_id
+        chunk_indexes = set(node.service._accumulators.list_chunks(self._heads))
+        if deleted := self._head_chunks.get(worker_id, set()) - chunk_indexes:
+            self._fail(node.name, f"deleted the head accumulators of chunks {sorted(deleted)}")
+        self._head_chunks[worker_id] = chunk_indexes
+
+    def _observe_write(self, transaction):
+        if STATE_KEY in transaction.puts:
+            old_state, self.state = self.state, ClusterState.decode(transaction.puts[STATE_KEY])
+            if old_state is None or old_state.latest != self.state.latest:
+                self._audit_commit(self._candidates[self.state.latest.digest])
+            elif BATCH_PREFIX in transaction.deleted_prefixes:
+                self.void_count += 1
+                if not self.is_void_justified:
+                    self._fail("store", "the round was voided after the failure of one node")
+        if transaction.deleted_prefixes or any(BATCH_PREFIX in key for key in transaction.puts):
+            self._read_heads()
+
+    def _read_heads(self):
+        self._heads = {}
+        for value in self._cluster.consensus.read_prefix(BATCH_PREFIX).values():
+            batch = BatchRecord.decode(value)
+            for update in batch.updates:
+                self._heads |= dict.fromkeys(update.example_counts, batch.batch_id)
+        self._head_chunks = {}
+        for node in self._cluster.workers:
+            if node.service:
+                self._check_accumulators(node)
+
+    def _audit_commit(self, record):
+        number, parent = record.manifest.number, self.versions[-1] if self.versions else None
+        if (number, record.manifest.parent_digest) != (
+            len(self.versions),
+            parent and parent.digest,
+        ):
+            self._fail("store", f"P1: version {number} does not extend {len(self.versions) - 1}")
+            return
+        self.versions.append(record)
+        holders, contents = [], {}
+        for node in self._cluster.replicas:
+            files = self.read_intact_files(node)
+            contents |= files
+            digests = files.keys() | self.corrupted_digests.get(node, set())
+            # Until the new process reads the state, its loss equals one just after this commit.
+            if not node.has_read_state:
+                digests |= self.destroyed_digests.get(node, set())
+            if digests >= {record.digest, *record.chunk_digests}:
+                holders.append(node.name)
+        if len(holders) <= len(self._cluster.replicas) // 2:
+            self._fail("store", f"P1: version {number} is committed, but only on {holders}")
+        else:
+            self._record_content(record.manifest, contents)
+
+    def _record_content(self, manifest, contents):
+        """Give the history checker the version's values, even if no site ever fetches it."""
+        layout = self._cluster.federation.layout
+        content = np.zeros(layout.size, np.uint8)
+        for index, stored in manifest.index_chunks(layout).items():
+            content[layout.chunks[index].byte_range] = memoryview(contents[stored.digest])
+        names = [name for block in layout.blocks.values() for name in block.tensor_names]
+        tensors = {name: layout.view_tensor(content, name) for name in names}
+        revisions = {name: entry.revision for name, entry in manifest.blocks.items()}
+        blocks = self._cluster.probe.observe_version(tensors, revisions, include_patterns=True)
+        self._workload.record(events.Fetch, OPERATOR, number=manifest.number, blocks=blocks)

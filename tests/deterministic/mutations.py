@@ -1,0 +1,182 @@
+"""Removals of the mechanisms behind the design's invariants 1-8, which the simulation must detect.
+
+Each mutation replaces named attributes of the production code. A replacement fails if its target
+has been renamed, and the test fails if the mutation no longer has an effect.
+"""
+
+import asyncio
+import contextlib
+import pkgutil
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from unittest import mock
+
+import numpy as np
+
+from blockfed.metadata.leadership import LEADER_KEY
+from blockfed.metadata.store import StoreUnavailableError, TransactionResult
+from blockfed.protocol import replicas, workers
+from blockfed.protocol.errors import RefusalReason, RequestError
+from blockfed.protocol.sites import Stamp
+from tests.deterministic.store import BATCH_STEP, STATE_STEP
+
+
+@dataclass(frozen=True)
+class Mutation:
+    wrappers: dict[str, Callable]  # by qualified name: a function of the original and its arguments
+    expected_failure: str  # a regular expression
+    features: tuple[str, ...] = ()  # the faults and the steps at which the mechanism matters
+    steps: tuple[str, ...] = ()
+
+    @contextlib.contextmanager
+    def apply(self):
+        with contextlib.ExitStack() as stack:
+            for name, wrapper in self.wrappers.items():
+                stack.enter_context(mock.patch(name, _bind(wrapper, pkgutil.resolve_name(name))))
+            yield
+
+
+def _bind(wrapper, original):
+    return lambda *arguments, **options: wrapper(original, *arguments, **options)
+
+
+def _return_constant(value):
+    return lambda *_, **__: value
+
+
+async def _ignore_lost_accumulators(original, term):
+    return await original(term) or {}
+
+
+def _read_missing_accumulator_as_zero(original, accumulators, chunk, batch_id):
+    try:
+        return original(accumulators, chunk, batch_id)
+    except RequestError:
+        return np.zeros(chunk.size // 4, np.float32)
+
+
+def _fold_in_place(original, parent, *arguments):
+    result = original(parent, *arguments)
+    if parent is not None:
+        parent[:] = result
+    return result
+
+
+def _is_leader_write(transaction):
+    return LEADER_KEY in transaction.puts and len(transaction.puts) > 1
+
+
+async def _skip_leader_comparison(original, store, transaction):
+    if _is_leader_write(transaction):
+        expected = {key: value for key, value in transaction.expected.items() if key != LEADER_KEY}
+        result = await original(store, replace(transaction, expected=expected))
+        return replace(result, actual={**transaction.expected, **result.actual})
+    return await original(store, transaction)
+
+
+async def _report_timeout_as_success(original, store, transaction):
+    try:
+        return await original(store, transaction)
+    except StoreUnavailableError:
+        if not _is_leader_write(transaction):
+            raise
+        return TransactionResult(succeeded=True)
+
+
+async def _apply_reconcile_out_of_order(original, worker, peer, command):
+    worker._accumulators.remove_obsolete(command.replace(stamp=Stamp(2**31, 0)))
+    return await original(worker, peer, command)
+
+
+async def _collect_candidates(original, archive, _latest_number):
+    await original(archive, 2**31)
+
+
+def _allow_duplicates(original, *arguments):
+    refusal = original(*arguments)
+    return None if refusal and refusal.reason is RefusalReason.DUPLICATE_UPDATE else refusal
+
+
+async def _forget_older_outcomes(original, history, latest, *arguments):
+    outcome = await original(history, latest, *arguments)
+    return outcome if outcome and outcome.version_number == latest.manifest.number else None
+
+
+async def _never_resend_after_acceptance(original, sender):
+    await original(sender)
+    sender._upload = lambda *_: asyncio.Event().wait()
+
+
+def _forget_rollback_when_checking(original, open_round, state, *arguments):
+    return original(open_round, state.replace(min_base_version=0), *arguments)
+
+
+TRANSACT = "tests.deterministic.store.SimulatedStore.transact"
+CHECK_DECLARATION = "blockfed.coordinator.round.OpenRound.check_declaration"
+
+MUTATIONS = {
+    "1_missing_parent_reads_as_empty": Mutation(
+        {
+            "blockfed.coordinator.assignment._locate_accumulators": _ignore_lost_accumulators,
+            "blockfed.worker.accumulators.Accumulators.get": _read_missing_accumulator_as_zero,
+        },
+        "P[346]",
+        ("cut_all_power",),
+        (workers.FINALIZE.path,),
+    ),
+    "1_accumulators_are_mutable": Mutation(
+        {"blockfed.worker.shard.fold_chunks": _fold_in_place},
+        "P[36]",
+        ("crash_node",),
+        (workers.FOLD.path,),
+    ),
+    "2_writes_do_not_compare_the_leader_key": Mutation(
+        {TRANSACT: _skip_leader_comparison},
+        "P[1367]|Forked|head accumulators",
+        ("delay_message", "pause_node"),
+        (BATCH_STEP, STATE_STEP),
+    ),
+    "2_unknown_outcome_is_not_resolved": Mutation(
+        {TRANSACT: _report_timeout_as_success},
+        "P[1367]|Forked|forked|head accumulators",
+        ("delay_message", "stop_store"),
+        (STATE_STEP,),
+    ),
+    "3_reconcile_ignores_its_stamp": Mutation(
+        {"blockfed.worker.service.Worker._apply_reconcile": _apply_reconcile_out_of_order},
+        "head accumulators",
+        ("duplication", "delay"),
+    ),
+    "4_commit_ignores_incarnations": Mutation(
+        {"blockfed.coordinator.recorder.encode_votes": _return_constant({})},
+        "P1",
+        ("replace_disk", "full_replica"),
+        (replicas.VOTE.path,),
+    ),
+    "4_vote_does_not_pin_chunks": Mutation(
+        {"blockfed.replica.archive.Archive._collect_garbage": _collect_candidates}, "P1"
+    ),
+    "4_vote_does_not_sync_chunks": Mutation(
+        {"blockfed.replica.chunk_store.ChunkStore.sync": _return_constant(None)}, "P1"
+    ),
+    "5_counted_bases_need_not_increase": Mutation(
+        {CHECK_DECLARATION: _allow_duplicates}, "P3", ("twin_site",)
+    ),
+    "6_retry_is_validated_again": Mutation(
+        {"blockfed.coordinator.recorder.find_outcome": _forget_older_outcomes}, "P7"
+    ),
+    "6_accepted_is_treated_as_final": Mutation(
+        {"blockfed.client.upload.UpdateSender.wait_until_accepted": _never_resend_after_acceptance},
+        "liveness",
+        ("cut_all_power",),
+        (workers.FINALIZE.path,),
+    ),
+    "7_identity_ignores_content": Mutation(
+        {"blockfed.model.checksum.xxh3_64_intdigest": _return_constant(0)},
+        "P[36]",
+        ("twin_site", "reset"),
+    ),
+    "8_rollback_allows_earlier_bases": Mutation(
+        {CHECK_DECLARATION: _forget_rollback_when_checking}, "P2", ("rollback",)
+    ),
+}

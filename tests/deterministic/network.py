@@ -1,0 +1,272 @@
+"""An in-memory `Network`. Each request has its own connection, so requests overtake each other."""
+
+import math
+import traceback
+from collections import deque
+from contextlib import aclosing, asynccontextmanager
+from dataclasses import dataclass
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
+from blockfed.testing.history.probe import PRIVATE_MARKER
+from blockfed.transport.server import STALL_TIMEOUT_SECONDS
+
+END_OF_FRAMES = b""
+CONTINUE = b"100"  # as over HTTP, an upload sends no frame before this interim reply
+
+
+@dataclass(frozen=True)
+class MessageFaults:
+    """The probability of each fault, for each message or frame."""
+
+    loss: float = 0  # this and everything after it in the same direction
+    reset: float = 0
+    delay: float = 0
+    duplication: float = 0
+    corruption: float = 0  # of an uploaded or a committed chunk, which have checksums
+
+
+class Fabric:
+    """The links between all nodes."""
+
+    def __init__(self, scheduler):
+        self.scheduler = scheduler
+        self.nodes = {}  # by name
+        self.faults = MessageFaults()
+        self.max_latency_seconds = scheduler.draw_seconds(1e-3, 5e-2)
+        self.cancellation_probability = scheduler.random.choice([0, 0.5, 1])
+        self.blocked_until = {}  # by source and target node
+        self.connections = {}  # the open ones, as keys
+        # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
+        self.step_observers = []
+
+    def draw_latency(self):
+        return self.scheduler.draw_seconds(1e-4, self.max_latency_seconds)
+
+    def is_blocked(self, source, target):
+        return self.blocked_until.get((source, target), 0) > self.scheduler.now
+
+    def report_step(self, *step):
+        """Tell the observers about a protocol step, and return the delay of its message."""
+        return sum(observe(*step) or 0 for observe in self.step_observers)
+
+    def reset_connections(self, node):
+        for connection in list(self.connections):
+            if node in (connection.caller, connection.callee):
+                connection.reset()
+
+
+class _Stream:
+    """One direction of a connection: an ordered stream of messages, frames and errors."""
+
+    def __init__(self, fabric, source, target):
+        self.on_arrival = None
+        self._fabric = fabric
+        self._link = source, target
+        self._latency = fabric.draw_latency()
+        self._arrival_time = 0.0
+        self._items = deque()
+        self._waiter = None
+
+    def send(self, item, delay=0):
+        fabric, scheduler = self._fabric, self._fabric.scheduler
+        if scheduler.draw_chance(fabric.faults.delay):
+            delay += scheduler.draw_seconds(0.01, 12)
+        if fabric.is_blocked(*self._link):  # TCP retransmits after the partition, or gives up
+            delay += scheduler.random.choice([fabric.blocked_until[self._link], math.inf])
+            delay -= scheduler.now
+        if scheduler.draw_chance(fabric.faults.loss):
+            delay = math.inf
+        self._arrival_time = max(self._arrival_time, scheduler.now + self._latency + delay)
+        if self._arrival_time < math.inf:
+            scheduler.call_at(self._arrival_time, self._deliver, item)
+
+    async def receive(self, loop, timeout):
+        if not self._items:
+            self._waiter = loop.create_future()
+            timer = loop.call_later(timeout, self._wake_receiver)
+            try:
+                await self._waiter
+            finally:
+                timer.cancel()
+            if not self._items:
+                detail = f"{self._link[0].name}: no progress for {timeout:g} s"
+                raise RequestError(ErrorCode.UNREACHABLE, detail)
+        if isinstance(item := self._items.popleft(), RequestError):
+            raise RequestError(item.code, item.detail, item.node)
+        return item
+
+    def _deliver(self, item):
+        self._items.append(item)
+        self._wake_receiver()
+        if self.on_arrival:
+            self.on_arrival(item)
+
+    def _wake_receiver(self):
+        if self._waiter and not self._waiter.done():
+            self._waiter.set_result(None)
+
+
+class _FrameReader:
+    def __init__(self, stream, loop, timeout):
+        self._receive = lambda: stream.receive(loop, timeout)
+        self._frame = None
+
+    async def read_header(self):
+        self._frame = await self._receive()
+        return FrameHeader(self._frame.index, len(self._frame.payload)) if self._frame else None
+
+    async def read_payload(self):
+        return self._frame.payload
+
+
+class _Connection:
+    def __init__(self, fabric, caller, callee, endpoint):
+        self.caller, self.callee = caller, callee
+        self.requests = _Stream(fabric, caller, callee)
+        self.replies = _Stream(fabric, callee, caller)
+        self.requests.on_arrival = self._accept
+        self._fabric = fabric
+        self._scheduler = fabric.scheduler
+        self._endpoint = endpoint
+        self._is_reset = False
+        self._handler_task = None
+
+    def send_message(self, stream, message, delay=0):
+        is_reply = stream is self.replies
+        content = message if isinstance(message, RequestError | bytes) else message.encode()
+        source, target = (self.callee, self.caller) if is_reply else (self.caller, self.callee)
+        path = self._endpoint.path
+        self._scheduler.log(source.name, "<-" if is_reply else "->", target.name, path, content)
+        self._check_privacy(content)
+        # The message is in flight when an observer injects a fault.
+        was_reset = self._is_reset or self._draw_reset()
+        delay += self._fabric.report_step(path, is_reply, self.caller, self.callee, message)
+        if not was_reset:
+            stream.send(content, delay)
+
+    async def send_frames(self, stream, frames):
+        async for frame in frames:
+            payload = bytearray(frame.payload)
+            self._check_privacy(payload)
+            is_checksummed = "accumulators" not in self._endpoint.path
+            if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
+                payload[0] ^= 1
+            if not (self._is_reset or self._draw_reset()):
+                stream.send(Frame(frame.index, memoryview(payload)))
+
+    def end_frames(self):
+        if not self._is_reset:
+            self.requests.send(END_OF_FRAMES)
+
+    def reset(self):
+        if not self._is_reset:
+            self._is_reset = True
+            self._scheduler.call_later(0, self._send_resets)
+
+    def close(self, is_complete):
+        del self._fabric.connections[self]
+        if not is_complete:
+            self.reset()
+
+    def _send_resets(self):
+        for stream, peer in ((self.requests, self.caller), (self.replies, self.callee)):
+            if peer.is_powered:
+                stream.send(RequestError(ErrorCode.UNREACHABLE, f"{peer.name}: connection reset"))
+
+    def _draw_reset(self):
+        if self._scheduler.draw_chance(self._fabric.faults.reset):
+            self.reset()
+        return self._is_reset
+
+    def _check_privacy(self, content):
+        if not isinstance(content, RequestError) and PRIVATE_MARKER in content:
+            self._scheduler.fail(self.caller.name, "P8: a private block is on the network")
+
+    def _accept(self, item):
+        self.requests.on_arrival = self._cancel_handler_on_reset
+        if isinstance(item, RequestError):
+            return
+        if self.callee.is_running:
+            self._handler_task = self.callee.loop.create_task(self._serve(self.callee.loop))
+        elif self.callee.is_powered:
+            detail = f"{self.callee.name}: connection refused"
+            self.replies.send(RequestError(ErrorCode.CONNECTION_REFUSED, detail))
+
+    def _cancel_handler_on_reset(self, item):
+        is_reset = isinstance(item, RequestError) and self._handler_task
+        if is_reset and self._scheduler.draw_chance(self._fabric.cancellation_probability):
+            self._handler_task.cancel()
+
+    async def _serve(self, loop):
+        try:
+            reply = await self._run_handler(loop)
+        except RequestError as error:
+            reply = RequestError(error.code, error.detail, error.node)
+        except Exception:
+            self._scheduler.fail(self.callee.name, traceback.format_exc())
+            return
+        if not loop.is_dead:
+            self.send_message(self.replies, reply)
+
+    async def _run_handler(self, loop):
+        router, peer = self.callee.service.router, self.caller.peer
+        endpoint, handler = router.routes[self._endpoint.path]
+        request = endpoint.request_type.decode(await self.requests.receive(loop, 0))
+        router.authorize(peer, endpoint)
+        if isinstance(endpoint, Upload):
+            if not self._is_reset:
+                self.replies.send(CONTINUE)
+            frames = _FrameReader(self.requests, loop, STALL_TIMEOUT_SECONDS)
+            return await handler(peer, request, frames)
+        if isinstance(endpoint, Download):
+            async with aclosing(handler(peer, request)) as frames:
+                await self.send_frames(self.replies, frames)
+            return END_OF_FRAMES
+        return await handler(peer, request)
+
+
+class SimulatedNetwork:
+    """The `Network` of one process."""
+
+    def __init__(self, fabric, node):
+        self._fabric = fabric
+        self._node = node
+        self._loop = node.loop
+
+    async def call(self, address, endpoint, request, timeout):
+        return await self.upload(address, endpoint, request, None, timeout)
+
+    async def upload(self, address, endpoint, request, frames, timeout):
+        connection, content = self._connect(address, endpoint, request), None
+        try:
+            if frames is not None:
+                await connection.replies.receive(self._loop, timeout)  # CONTINUE
+                await connection.send_frames(connection.requests, frames)
+                connection.end_frames()
+            content = await connection.replies.receive(self._loop, timeout)
+        finally:
+            connection.close(is_complete=content is not None)
+        return endpoint.reply_type.decode(content)
+
+    @asynccontextmanager
+    async def download(self, address, endpoint, request, timeout):
+        connection, is_complete = self._connect(address, endpoint, request), False
+        try:
+            yield _FrameReader(connection.replies, self._loop, timeout)
+            is_complete = True
+        finally:
+            connection.close(is_complete)
+
+    def _connect(self, address, endpoint, request):
+        fabric, scheduler = self._fabric, self._fabric.scheduler
+        ends = self._node, fabric.nodes[address.node]
+        connection = _Connection(fabric, *ends, endpoint)
+        fabric.connections[connection] = None
+        if self._loop.is_dead:  # it crashed during the running callback
+            connection.reset()
+        connection.send_message(connection.requests, request)
+        if not isinstance(endpoint, Upload) and scheduler.draw_chance(fabric.faults.duplication):
+            duplicate = _Connection(fabric, *ends, endpoint)
+            duplicate.send_message(duplicate.requests, request, scheduler.draw_seconds(1e-3, 12))
+        return connection
