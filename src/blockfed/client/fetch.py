@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
+from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, VersionId
@@ -77,10 +78,14 @@ class VersionFetcher:
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
         backoff, failure_count = Backoff(), 0
+        stalled_routing: Routing | None = None
         while True:
             version, manifest, routing = await self._request_version(number, after)
             missing_chunks = list(await sink.begin(version, manifest, chunks))
             progress = _Progress(chunks, missing_chunks, on_progress)
+            if routing == stalled_routing:  # the coordinator reaches a worker that this site cannot
+                routing = None
+            started_at = get_monotonic_time()
             use_replicas = routing is None or failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
             try:
                 await self._download(
@@ -89,6 +94,8 @@ class VersionFetcher:
             except RequestError as error:
                 self.last_error = error
                 failure_count += 1
+                has_timed_out = get_monotonic_time() - started_at >= TRANSFER_TIMEOUT_SECONDS
+                stalled_routing = routing if has_timed_out else None
                 await backoff.sleep()
             else:
                 self.last_error = None

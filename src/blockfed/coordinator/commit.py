@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from blockfed.coordinator.audit import append_actions
+from blockfed.coordinator.site_api import read_retained_version
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.model.ledger import Ledger
@@ -72,7 +73,8 @@ def _build_candidate(
 async def build_rollback(term: Term, number: int) -> VersionRecord:
     """Return a candidate with the content of version `number`. Revisions never repeat."""
     parent = term.recorder.round.parent
-    restored_entries = (await term.recorder.history.read_version(number)).manifest.blocks
+    # A commit since the operator's request may have ended the version's retention.
+    restored_entries = (await read_retained_version(term, number)).manifest.blocks
     entries = dict(parent.manifest.blocks)
     for name, restored in restored_entries.items():
         if restored.chunks != entries[name].chunks:

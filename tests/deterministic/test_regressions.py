@@ -1,0 +1,98 @@
+"""Scripted schedules for the bugs that random ones found. None depends on its seed."""
+
+import asyncio
+import math
+
+import pytest
+
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
+from blockfed.model.config import (
+    ClusterConfig,
+    ModalityConfig,
+    RetentionConfig,
+    RoundConfig,
+    Settings,
+)
+from blockfed.protocol import workers
+from blockfed.transport.leader import LeaderClient
+from tests.deterministic.config import BASE_PROBE, Config
+from tests.deterministic.schedule import run_schedule
+
+
+def run_scenario(scenario, recent_versions=None):
+    rounds = RoundConfig(duration_seconds=4, min_contributors=2, max_staleness=3)
+    config = Config(
+        probe=BASE_PROBE,
+        settings=Settings(
+            rounds=rounds,
+            modalities={"rare": ModalityConfig(min_contributors=BASE_PROBE.rare_site_count)},
+            retention=RetentionConfig(recent_versions=recent_versions, daily_versions=0),
+        ),
+        cluster=ClusterConfig(chunk_bytes=BASE_PROBE.chunk_bytes),
+        worker_count=3,
+        staging_memory_bytes=1 << 20,
+        staging_disk_bytes=0,
+        max_clock_drift=1,
+    )
+    result = run_schedule(0, features=(), config=config, scenario=scenario)
+    if result.failures:
+        pytest.fail("\n".join([*result.format_trace(is_verbose=False), *result.failures]))
+
+
+async def delay_next_request(simulation, step, seconds):
+    """Return once a request of `step` has been sent, which arrives after `seconds`."""
+    sent = asyncio.get_running_loop().create_future()
+
+    def observe_step(name, is_reply, *_):
+        if name == step and not is_reply and not sent.done():
+            sent.set_result(None)
+            return seconds
+        return None
+
+    simulation.cluster.fabric.step_observers.append(observe_step)
+    await sent
+
+
+def block_links(simulation, node, others):
+    for other in others:
+        simulation.cluster.fabric.blocked_until[node, other] = math.inf
+        simulation.cluster.fabric.blocked_until[other, node] = math.inf
+
+
+def connect_operator(simulation):
+    return LeaderClient(simulation.node.network, simulation.cluster.replica_addresses)
+
+
+def test_fetch_avoids_a_worker_that_only_this_site_cannot_reach():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        site = simulation.workload.sites[0]
+        await delay_next_request(simulation, workers.FINALIZE.path, 0)
+        block_links(simulation, site.node, simulation.cluster.workers[:1])
+        number = simulation.auditor.state.latest.number
+
+        async def fetch():
+            return await site.node.service.fetch_version(after=number)
+
+        fetch_task = site.node.loop.create_task(fetch())
+        await simulation.wait_until(fetch_task.done, "the fetch ends", TRANSFER_TIMEOUT_SECONDS + 2)
+
+        assert fetch_task.result().number > number
+        simulation.cluster.fabric.blocked_until.clear()
+
+    run_scenario(scenario)
+
+
+def test_rollback_is_dropped_if_a_commit_ends_the_retention_of_its_target():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        await delay_next_request(simulation, workers.FINALIZE.path, 1)
+        latest = simulation.auditor.state.latest.number
+
+        operator = simulation.workload.operator
+        number = await operator.roll_back(connect_operator(simulation), latest, after=latest)
+
+        assert number is None
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario, recent_versions=1)
