@@ -69,8 +69,11 @@ def test_client_of_a_foreign_authority_is_refused(tmp_path):
 
 
 def test_expired_client_certificate_is_refused(tmp_path, monkeypatch):
+    server_credentials = issue_credentials(tmp_path, WORKER)
     monkeypatch.setattr(authority, "CERTIFICATE_VALIDITY", timedelta(hours=-1))
-    expect_failure(tmp_path, "unreachable: .*certificate expired")
+    expect_failure(
+        tmp_path, "unreachable: .*certificate expired", server_credentials=server_credentials
+    )
 
 
 def test_server_of_a_foreign_authority_is_refused(tmp_path):
