@@ -1,7 +1,6 @@
 """Options and output that several commands share."""
 
 import json
-import logging
 import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
@@ -85,9 +84,3 @@ def show_transfer(description: str) -> Iterator[ProgressCallback]:
     ) as bar:
         task = bar.add_task(description, total=None)
         yield lambda completed, total: bar.update(task, completed=completed, total=total)
-
-
-def configure_logging(node_name: str) -> None:
-    logging.basicConfig(
-        level=logging.INFO, format=f"%(asctime)s %(levelname)s {node_name} %(message)s"
-    )

@@ -5,6 +5,7 @@ import sys
 import typer
 
 from blockfed.cli import audit, control, exchange, nodes, rounds, sites, topology, versions
+from blockfed.cli.dashboard import show_dashboard
 from blockfed.cli.demo import run_demo
 from blockfed.cli.simulate import simulate
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
@@ -32,6 +33,7 @@ app.command("worker")(nodes.worker)
 app.command("fetch")(exchange.fetch_version)
 app.command("submit")(exchange.submit_update)
 app.command("status")(rounds.show_status)
+app.command("dashboard")(show_dashboard)
 app.command("health")(control.check_health)
 app.command("backup")(control.back_up)
 app.command("restore")(control.restore)

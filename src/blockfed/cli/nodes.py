@@ -8,7 +8,6 @@ import typer
 from blockfed.cli.common import (
     DEFAULT_DIRECTORY,
     DirectoryOption,
-    configure_logging,
     parse_host_and_port,
     parse_size,
 )
@@ -20,6 +19,7 @@ from blockfed.deployment import nodes
 from blockfed.deployment.connection import read_record
 from blockfed.errors import ConfigurationError
 from blockfed.metadata.peers import MemberSpec
+from blockfed.monitoring.logs import configure_logging
 from blockfed.protocol.rpc import Address
 
 REPLICA_PORT = 7400

@@ -9,6 +9,7 @@ from pathlib import Path
 from blockfed.cluster.keys import build_replica_renewers
 from blockfed.cluster.shutdown import wait_for_shutdown
 from blockfed.concurrency import run_until_first
+from blockfed.dashboard.service import add_dashboard
 from blockfed.deployment import nodes
 from blockfed.deployment.connection import read_record
 from blockfed.deployment.federation import Federation
@@ -71,6 +72,7 @@ async def _serve(
         replica = Replica(config.name, federation, config.replicas, network, store, data_directory)
         authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
         add_enrollment_routes(replica.router, replica.coordinator, authority)
+        add_dashboard(replica, config.replicas, network)
         if supervisor:
             supervisor.add_routes(replica.router)
             replica.describe_etcd = supervisor.describe_state

@@ -1,0 +1,1 @@
+"""Prometheus metrics, health endpoints, structured logs and exports of learning curves."""

@@ -1,0 +1,40 @@
+import sys
+
+import pytest
+
+from blockfed.dashboard import history
+from blockfed.dashboard.history import Curve, VersionSummary, build_curves, select_numbers
+
+
+@pytest.mark.parametrize("latest_number", [1, 127, 128, 1000, 500_000])
+def test_the_sample_is_bounded_and_spans_the_history(latest_number):
+    numbers = select_numbers(latest_number)
+
+    assert len(numbers) <= history.MAX_SAMPLE_COUNT + history.RECENT_VERSION_COUNT
+    assert (numbers[0], numbers[-1]) == (1, latest_number)
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_coordinates"),
+    [
+        pytest.param({1: 2, 2: 1, 5: 0}, [(0, 0), (75, 50), (300, 100)], id="falling"),
+        pytest.param({3: 7}, [(150, 50)], id="one_value"),
+        pytest.param(
+            {1: -sys.float_info.max, 2: sys.float_info.max}, [(0, 100), (300, 0)], id="extreme"
+        ),
+    ],
+)
+def test_curve_coordinates(values, expected_coordinates):
+    assert Curve("loss", values).coordinates == expected_coordinates
+
+
+def test_many_one_time_metrics_do_not_displace_a_regular_one():
+    summaries = [
+        VersionSummary(number, 1, {}, {"loss": 1} | {f"a{number}.{i}": 0 for i in range(64)})
+        for number in (1, 2)
+    ]
+
+    names = [curve.name for curve in build_curves(summaries)]
+
+    assert len(names) == history.MAX_CURVE_COUNT
+    assert "loss" in names
