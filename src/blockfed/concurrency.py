@@ -41,6 +41,13 @@ async def run_until_first(*awaitables: Awaitable[Result]) -> Result:
         await cancel_tasks(tasks)
 
 
+async def run_to_completion(awaitable: Awaitable[Result]) -> Result:
+    """Await `awaitable`. If the caller is cancelled, it continues and its outcome is discarded."""
+    task = asyncio.ensure_future(awaitable)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return await asyncio.shield(task)
+
+
 class Signal:
     """Wakes every task that waits for some state to change."""
 

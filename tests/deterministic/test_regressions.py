@@ -1,6 +1,7 @@
 """Scripted schedules for the bugs that random ones found. None depends on its seed."""
 
 import asyncio
+import contextlib
 import math
 
 import pytest
@@ -13,7 +14,8 @@ from blockfed.model.config import (
     RoundConfig,
     Settings,
 )
-from blockfed.protocol import workers
+from blockfed.protocol import operators, workers
+from blockfed.protocol.errors import RequestError
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
@@ -96,3 +98,46 @@ def test_rollback_is_dropped_if_a_commit_ends_the_retention_of_its_target():
         await simulation.wait_for_progress()
 
     run_scenario(scenario, recent_versions=1)
+
+
+def test_retried_rollback_is_recognized_after_another_rollback():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        leader, operator = connect_operator(simulation), simulation.workload.operator
+        latest = simulation.auditor.state.latest.number
+        number = await operator.roll_back(leader, latest, after=latest)
+        await operator.roll_back(leader, latest - 1, after=number)
+
+        assert await operator.roll_back(leader, latest, after=latest) == number
+
+    run_scenario(scenario)
+
+
+def test_first_leader_resigns_if_it_reaches_no_worker():
+    async def scenario(simulation):
+        cluster = simulation.cluster
+        for node in cluster.replicas:
+            block_links(simulation, node, cluster.workers)
+        await simulation.wait_until(cluster.find_leader, "a replica leads")
+        cluster.fabric.blocked_until.clear()
+        block_links(simulation, cluster.find_leader(), cluster.workers)
+
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario)
+
+
+def test_write_of_a_disconnected_caller_fails_without_an_unretrieved_exception():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        cluster = simulation.cluster
+        cluster.fabric.cancellation_probability = 1
+        cluster.consensus.unavailable_until = simulation.scheduler.now + 10
+        request = operators.VersionNumber(number=simulation.auditor.state.latest.number + 1)
+        with contextlib.suppress(RequestError):
+            address = cluster.find_leader().address
+            await simulation.node.network.call(address, operators.CLOSE_ROUND, request, timeout=1)
+
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario)

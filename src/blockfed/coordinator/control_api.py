@@ -1,10 +1,10 @@
 """The coordinator's handlers for pauses, pins, settings, the audit log and snapshots."""
 
-import asyncio
 from typing import Any
 
 from pydantic import ValidationError
 
+from blockfed.concurrency import run_to_completion
 from blockfed.coordinator import state as keys
 from blockfed.coordinator.audit import build_action
 from blockfed.coordinator.state import ClusterState
@@ -72,7 +72,7 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
         term.schedule.deadline = term.build_schedule().deadline
 
     await term.confirm_leadership()
-    await asyncio.shield(apply())  # the caller may disconnect between its two steps
+    await run_to_completion(apply())  # the caller may disconnect between its two steps
     return term.recorder.state.settings
 
 

@@ -136,7 +136,7 @@ class Driver:
     async def _wait_for_workers(self) -> None:
         term = self._term
         timeout = 2 * term.federation.cluster.worker_timeout_seconds
-        if term.recorder.placement and get_monotonic_time() - self._workers_seen_at > timeout:
+        if get_monotonic_time() - self._workers_seen_at > timeout:
             raise LeadershipLostError("no worker is reachable; another replica may reach them")
         await term.driver_signal.wait(TICK_SECONDS)
 

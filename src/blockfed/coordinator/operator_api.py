@@ -37,11 +37,11 @@ async def roll_back(term: Term, peer: Peer, request: RollbackRequest) -> Progres
     """Restore a version, unless a rollback to it has committed since the operator first asked."""
     await term.confirm_leadership()
     state = term.recorder.state
-    if state.min_base_version > request.after:
-        manifest = (await term.recorder.history.read_version(state.min_base_version)).manifest
+    for number in range(request.after + 1, state.min_base_version + 1):
+        manifest = (await term.recorder.history.read_version(number)).manifest
         if manifest.rollback_of == request.number:
-            return Progress(number=manifest.number)
-    await read_retained_version(term, request.number)
+            return Progress(number=number)
+    state.check_retained(request.number)  # a newer state may already contain this rollback
     if term.recorder.state is state:
         action = build_action(peer, "version rollback", number=request.number)
         await term.recorder.log_request(action)

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from blockfed.concurrency import run_to_completion
 from blockfed.coordinator import state as keys
 from blockfed.coordinator.audit import list_unfiled_actions
 from blockfed.coordinator.history import VersionHistory, find_outcome
@@ -42,7 +43,7 @@ def serialized(
             async with recorder.lock:
                 return await method(recorder, *args, **kwargs)
 
-        return await asyncio.shield(run_locked())
+        return await run_to_completion(run_locked())
 
     return run
 
