@@ -1,6 +1,7 @@
 """One schedule: start a cluster, inject faults, heal, wait for progress, and check the history."""
 
 import asyncio
+import gc
 from dataclasses import dataclass
 from functools import partial
 
@@ -61,6 +62,7 @@ class Simulation:
         self.node = Node(self.cluster, Role.OPERATOR, "scenario", run_phases)
         self.node.start()
         self.scheduler.run_until(finished)
+        gc.collect(0)  # reports the exceptions that nobody retrieved
         if not self.scheduler.failures:
             self.auditor.check_rollbacks()
             violations = check_history(self.cluster.probe, self.workload.events)

@@ -9,7 +9,8 @@ from blockfed.client.site import Site
 from blockfed.client.version_cache import Version
 from blockfed.protocol import operators
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, UpdateRefusedError
-from blockfed.protocol.operators import RollbackRequest, SiteBatch, SiteRecord, VersionNumber
+from blockfed.protocol.membership import ADD_SITES, SiteBatch, SiteRecord
+from blockfed.protocol.operators import RollbackRequest, VersionNumber
 from blockfed.protocol.rpc import Empty, Role
 from blockfed.protocol.sites import (
     GET_VERSION,
@@ -207,7 +208,7 @@ class OperatorProgram:
             SiteRecord(name=name, credential_id=name, modalities=probe.get_modalities(name))
             for name in probe.site_names
         ]
-        await leader.call(operators.ADD_SITES, SiteBatch(sites=sites))
+        await leader.call(ADD_SITES, SiteBatch(sites=sites))
         self._workload.is_enrolled = True
         async with asyncio.TaskGroup() as tasks:
             while not self._workload.is_calm:

@@ -1,0 +1,54 @@
+"""The production roles keep every promise in seeded schedules, and the schedules detect bugs."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.deterministic.mutations import MUTATIONS
+from tests.deterministic.schedule import run_schedule
+
+SCHEDULE_COUNT = 200
+SEEDS_PER_TEST = 20
+MAX_SCHEDULES_PER_MUTATION = 150
+
+
+@pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, SEEDS_PER_TEST))
+def test_schedules_keep_every_promise(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        result = run_schedule(seed)
+        if result.failures:
+            pytest.fail(result.format_report(), pytrace=False)
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_schedules_detect_a_removed_invariant(name):
+    mutation = MUTATIONS[name]
+    with mutation.apply():
+        for seed in range(MAX_SCHEDULES_PER_MUTATION):
+            failures = run_schedule(seed, mutation.features, mutation.steps).failures
+            if any(re.search(mutation.expected_failure, failure) for failure in failures):
+                break
+        else:
+            pytest.fail(f"no failure matches {mutation.expected_failure!r}")
+
+    assert run_schedule(seed, mutation.features, mutation.steps).failures == []
+
+
+@pytest.mark.parametrize("seed", [0, 82])
+def test_trace_depends_only_on_the_seed(seed):
+    run_schedule(seed + 1)  # an earlier schedule must leave nothing behind
+    expected_lines = "\n".join(run_schedule(seed).format_trace()).splitlines()
+
+    output = subprocess.check_output(
+        [sys.executable, "-m", "tests.deterministic", f"--first-seed={seed}", "--trace"],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": str(seed + 1)},
+        text=True,
+    )
+
+    assert len(expected_lines) > 500
+    assert output.splitlines() == expected_lines
