@@ -8,7 +8,7 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
-from blockfed import Client
+from blockfed import Client, UpdateRefusedError
 from blockfed.client import enrollment
 from blockfed.client.invitation import invite_sites
 from blockfed.deployment.roster import RosterEntry
@@ -149,6 +149,21 @@ def test_roster_invites_only_new_sites_when_it_is_applied_again(cluster):
     run_command(cluster, "site", "join", "roster/r149.token", "r149")
     listed_rows = csv.reader(io.StringIO(run_command(cluster, "site", "list", "--csv")))
     assert ["r149", "enrolled", "report xray", "1.5"] in list(listed_rows)
+
+
+def test_running_client_follows_an_update(cluster):
+    with Client(cluster.enroll_site("growing", ["report"])) as client:
+        assert set(client.fetch_version(site_blocks_only=True).tensors) == {"trunk", "report"}
+        with pytest.raises(UpdateRefusedError, match="block_not_permitted"):
+            submit_delta(client, 1, "encoder.xray", "xray")
+
+        run_command(cluster, "site", "update", "growing", "-m", "xray", "--weight-multiplier", 3)
+
+        assert set(client.fetch_version(site_blocks_only=True).tensors) == {"trunk", "xray"}
+        assert client.get_modalities() == ("xray",)
+        submit_delta(client, 2, "encoder.xray", "xray")
+        ledger = cluster.operator.get_record(cluster.close_round()).ledger
+    assert ledger.updates_by_site["growing"].weight_factor == 3
 
 
 def test_revocation_drops_the_accepted_update_and_the_name_can_join_again(tmp_path):

@@ -243,7 +243,10 @@ def test_port_in_use_names_the_port(tmp_path):
     asyncio.run(run())
 
 
-def test_call_overtakes_bulk_transfers_and_nothing_leaks(tmp_path):
+def test_call_overtakes_bulk_transfers_and_nothing_leaks(tmp_path, monkeypatch):
+    # One credential stands for many sites here.
+    monkeypatch.setattr("blockfed.transport.site_connections.MAX_CONNECTIONS", 1000)
+
     upload_count, frame_counts = 100, [0]
 
     async def discard(peer, request, reader):

@@ -18,12 +18,13 @@ from blockfed.cli.common import (
     print_json,
     print_table,
 )
+from blockfed.client.diagnosis import Diagnosis
 from blockfed.client.enrollment import enroll_site
 from blockfed.client.invitation import invite_sites, is_invitation_expired
 from blockfed.client.operator import Operator
 from blockfed.deployment.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.deployment.token import MAX_TOKEN_BYTES, decode_token
-from blockfed.errors import ConfigurationError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import create_directory, write_file_durably
 from blockfed.protocol import membership
 from blockfed.protocol.membership import Registry, SiteChange, SiteName, SiteRecord, SiteState
@@ -97,6 +98,19 @@ def join_with_token(
         raise ConfigurationError(f"token file {token_file!s:.60}: {cause}") from None
     name = run_event_loop(enroll_site(invitation, site_directory, timeout))
     print(f"Joined {invitation.connection.federation!r} as {name!r}.")
+    print(f"Test the network with `blockfed site check {site_directory}`.")
+
+
+@app.command("check")
+def check_site(site_directory: SiteDirectoryArgument, as_json: JsonOption = False) -> None:
+    """At a hospital: test the certificate, the clock, every port and the link's speed."""
+    findings = run_event_loop(Diagnosis(site_directory).run())
+    if as_json:
+        print_json(findings)
+    else:
+        print("\n".join(map(str, findings)))
+    if fault_count := sum(finding.remedy is not None for finding in findings):
+        raise BlockfedError(f"{fault_count} of {len(findings)} checks failed")
 
 
 @app.command("list")

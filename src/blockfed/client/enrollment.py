@@ -8,6 +8,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from blockfed.client.diagnosis import Diagnosis
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, open_network, write_record
 from blockfed.deployment.token import Invitation
 from blockfed.errors import BlockfedError, ConfigurationError
@@ -89,7 +90,8 @@ async def _request_certificate(
         async with network, asyncio.timeout(timeout):
             reply = await leader.call(JOIN, SigningRequest(public_key_pem=encode_public_key(key)))
     except TimeoutError:
-        cause = leader.describe_errors() or "no reply"
+        faults = await Diagnosis(token_directory).find_handshake_faults()
+        cause = "\n".join(faults) or leader.describe_errors() or "no reply"
         message = f"cannot join within {timeout:g} s; the same command can be run again.\n{cause}"
         raise TimeoutError(message) from None
     return reply.pem.encode()

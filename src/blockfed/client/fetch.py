@@ -58,6 +58,7 @@ class VersionFetcher:
         self, leader: LeaderClient, profile: Profile, highest_seen: VersionId | None = None
     ) -> None:
         self.highest_seen = highest_seen
+        self.modalities = profile.modalities  # the site's, as of the last offer
         self.last_error: RequestError | None = None
         self._leader = leader
         self._profile = profile
@@ -118,6 +119,7 @@ class VersionFetcher:
             number=manifest.number, digest=compute_digest(offer.manifest_json.encode())
         )
         self._check_history(version, manifest)
+        self.modalities = offer.modalities
         return version, manifest, offer.routing
 
     def _check_history(self, version: VersionId, manifest: Manifest) -> None:

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import logging
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -86,16 +87,19 @@ class Site:
     ) -> Version:
         profile = await self.get_profile()
         layout = profile.layout
-        block_names = list(layout.blocks)
-        if site_blocks_only:
-            block_names = layout.get_permitted_blocks(profile.modalities)
         self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
         while True:
+            block_names = list(layout.blocks)
+            if site_blocks_only:
+                block_names = layout.get_permitted_blocks(profile.modalities)
             fetcher.highest_seen = self._read_highest_seen()
             cache = VersionCache(self._directory / "cache", layout)
             version, manifest = await fetcher.fetch(
                 cache, block_names, number=number, after=after, on_progress=on_progress
             )
+            if fetcher.modalities != profile.modalities:  # an operator has changed them
+                self._profile = profile = replace(profile, modalities=fetcher.modalities)
+                continue
             # A concurrent fetch, even by another process, may have exposed a higher version.
             if await asyncio.to_thread(self._raise_highest_seen, version):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)

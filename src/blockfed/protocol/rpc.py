@@ -15,6 +15,7 @@ from pydantic import Field, StringConstraints
 
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.limits import REQUEST_BURST, REQUESTS_PER_SECOND, RateLimiter
 
 Request = TypeVar("Request", bound=Record)
 Reply = TypeVar("Reply", bound=Record)
@@ -37,6 +38,11 @@ class Peer:
     role: Role
     name: str
     credential_id: str  # constant across renewals; the unit of revocation
+
+    @property
+    def is_external(self) -> bool:
+        """Whether a hospital holds this identity, which makes it subject to limits."""
+        return self.role in (Role.SITE, Role.INVITEE)
 
 
 class Address(Record):
@@ -123,7 +129,8 @@ class Router:
     """The serving side: the handlers of one process, and its check of each caller."""
 
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
-        self._check_peer = check_peer
+        self.check_peer = check_peer
+        self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
         self.routes: dict[str, tuple[Endpoint[Any], Callable[..., Any]]] = {}
 
     def add_call(
@@ -148,4 +155,11 @@ class Router:
         if peer.role not in endpoint.roles:
             detail = f"role {peer.role} may not call {endpoint.path}"
             raise RequestError(ErrorCode.FORBIDDEN, detail)
-        self._check_peer(peer)
+        self.check_peer(peer)
+        if peer.is_external:
+            self._limiter.acquire(peer)
+
+    def charge(self, peer: Peer, unit_count: float) -> None:
+        """Count a large message as `unit_count` more requests."""
+        if peer.is_external:
+            self._limiter.charge(peer, unit_count)

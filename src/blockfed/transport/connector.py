@@ -19,6 +19,14 @@ from blockfed.transport.tls import Credentials, check_server_certificate, get_se
 MAX_PROXY_REPLY_BYTES = 16 << 10
 
 
+class ProxyError(OSError):
+    """The proxy did not open a tunnel."""
+
+    def __init__(self, target: str, status_line: bytes) -> None:
+        super().__init__(f"the proxy answered CONNECT {target} with {status_line!r:.200}")
+        self.status = status_line.partition(b" ")[2][:3].decode("latin-1")
+
+
 def read_environment_proxy() -> SplitResult | None:
     if not (url := urllib.request.getproxies().get("https")):
         return None
@@ -32,6 +40,15 @@ def read_environment_proxy() -> SplitResult | None:
     raise ConfigurationError("HTTPS_PROXY must have the form http://[user:password@]host[:port]")
 
 
+def select_proxy(proxy: SplitResult | None, host: str, port: int) -> SplitResult | None:
+    """Return `proxy`, unless NO_PROXY excludes the target."""
+    return proxy if proxy and not urllib.request.proxy_bypass(f"{host}:{port}") else None
+
+
+async def open_connection(host: str, port: int, proxy: SplitResult | None) -> socket.socket:
+    return await (_open_tunnel(proxy, host, port) if proxy else _open_socket(host, port))
+
+
 async def open_stream(
     credentials: Credentials,
     address: Address,
@@ -42,13 +59,11 @@ async def open_stream(
     """Return a connection whose peer has proved to be `address.node`."""
     host, port = gateway or (address.host, address.port)
     label = f"{address} via gateway {host}:{port}" if gateway else str(address)
+    if proxy := select_proxy(proxy, host, port):
+        label += f" via proxy {proxy.hostname}"
     try:
         async with asyncio.timeout(timeout):
-            if proxy and not urllib.request.proxy_bypass(f"{host}:{port}"):
-                label += f" via proxy {proxy.hostname}"
-                connection = await _open_tunnel(proxy, host, port)
-            else:
-                connection = await _open_socket(host, port)
+            connection = await open_connection(host, port, proxy)
     except (OSError, UnicodeError) as error:
         if getattr(error, "errno", None) == errno.ECONNREFUSED:
             detail = f"{label}: connection refused"
@@ -98,7 +113,7 @@ async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socke
             reply += piece
         status_line = reply.partition(b"\r\n")[0]
         if not status_line.partition(b" ")[2].startswith(b"2"):
-            raise OSError(f"the proxy answered CONNECT {target} with {status_line!r:.200}")
+            raise ProxyError(target, status_line)
     except BaseException:
         connection.close()
         raise

@@ -7,6 +7,7 @@ from http import HTTPStatus
 import h11
 
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.limits import REPLY_UNIT_BYTES, REQUEST_UNIT_BYTES
 from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, read_head
@@ -60,6 +61,7 @@ class Exchange:
         self._stream.is_low_priority = False
         is_reusable = self._body is not None and self._body.is_finished
         if content is not None:
+            self._router.charge(self._peer, len(content) / REPLY_UNIT_BYTES)
             await self._stream.write(_encode_head(status, len(content), is_reusable), content)
         return is_reusable
 
@@ -83,6 +85,7 @@ class Exchange:
         read_message = framing.read_prefixed_message if is_upload else framing.read_whole_body
         description = f"the message for {self._path}"
         content = await read_message(body, description, endpoint.max_request_bytes)
+        self._router.charge(self._peer, len(content) / REQUEST_UNIT_BYTES)
         request = framing.decode_message(endpoint.request_type, content)
         is_site = self._peer.role == Role.SITE
         self._stream.is_low_priority = is_site and not isinstance(endpoint, Call)
@@ -109,6 +112,12 @@ class Exchange:
                 await frames.aclose()
         self._stream.stop_watching()
         await writer.finish()
+
+
+async def refuse_connection(stream: TlsStream, error: RequestError) -> None:
+    """Answer the connection's first request without reading it."""
+    content = framing.encode_error(error)
+    await stream.write(_encode_head(HTTP_STATUSES[error.code], len(content), False), content)
 
 
 def _encode_head(status: int, content_length: int, is_reusable: bool) -> bytes:

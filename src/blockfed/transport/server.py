@@ -3,15 +3,18 @@
 import asyncio
 import logging
 import socket
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Router
-from blockfed.transport.exchange import Exchange
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.limits import MAX_CONNECTIONS
+from blockfed.protocol.rpc import Peer, Router
+from blockfed.transport.exchange import Exchange, refuse_connection
 from blockfed.transport.session import TlsSession
+from blockfed.transport.site_connections import SiteConnections
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import Credentials, parse_subject
 
@@ -52,13 +55,15 @@ class _Server:
         self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._streams: dict[asyncio.Task[None], TlsStream] = {}
+        self._site_connections = SiteConnections(router)
+        self._sweep_task = asyncio.create_task(self._site_connections.run())
         listener.setblocking(False)
         self._accept_handle = self._loop.call_soon(self._start_accepting)
 
     async def stop(self) -> None:
         self._accept_handle.cancel()
         self._loop.remove_reader(self._listener)
-        await cancel_tasks(self._streams)
+        await cancel_tasks([self._sweep_task, *self._streams])
 
     def _start_accepting(self) -> None:
         self._loop.add_reader(self._listener, self._accept_connections)
@@ -84,7 +89,7 @@ class _Server:
 
     async def _serve_connection(self, stream: TlsStream, session: TlsSession) -> None:
         try:
-            await self._answer_requests(stream, session)
+            await self._serve_peer(stream, session)
         except (RequestError, TimeoutError, ValueError) as error:
             logger.debug("closing the connection from %s: %r", stream.label, error)
         stream.stop_watching()
@@ -92,15 +97,28 @@ class _Server:
             async with asyncio.timeout(LINGER_TIMEOUT_SECONDS):
                 await stream.discard_input()
 
-    async def _answer_requests(self, stream: TlsStream, session: TlsSession) -> None:
+    async def _serve_peer(self, stream: TlsStream, session: TlsSession) -> None:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             await stream.perform_handshake()
-        peer = parse_subject(session.get_peer_certificate().subject)
-        task = asyncio.current_task()
+        certificate = session.get_peer_certificate()
+        peer, task = parse_subject(certificate.subject), asyncio.current_task()
         assert task is not None
+        if self._site_connections.is_full(peer):
+            detail = f"a site may hold {MAX_CONNECTIONS} connections to each process"
+            await refuse_connection(stream, RequestError(ErrorCode.RATE_LIMITED, detail))
+            return
+        with self._site_connections.register(peer, task):
+            expires_at = certificate.not_valid_after_utc.timestamp()
+            await self._answer_requests(stream, peer, expires_at, task)
+
+    async def _answer_requests(
+        self, stream: TlsStream, peer: Peer, expires_at: float, task: asyncio.Task[None]
+    ) -> None:
         while True:
             async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
                 await stream.wait_for_data()
+            if time.time() > expires_at:  # the caller reconnects, with its renewed certificate
+                return
             is_reusable = await Exchange(self._router, peer, stream, task.cancel).answer_request()
             if not is_reusable or task.cancelling():  # a handler may have absorbed a cancellation
                 return
