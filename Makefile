@@ -4,7 +4,7 @@ BIN := .venv/bin
 .PHONY: demo test lint
 
 demo: .venv/installed
-	$(BIN)/blockfed simulate tuvara --scale 0.002 --rounds 3
+	$(BIN)/blockfed demo
 
 test: lint
 	$(BIN)/pytest --numprocesses $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 ))

@@ -147,8 +147,9 @@ def _screen(term: Term, uploads: dict[PendingUpload, tuple[StagedSummary, ...]])
                 for block in upload.declaration.example_counts
             }
     max_ratio = recorder.state.settings.rounds.max_norm_ratio
+    counts = {upload.site: upload.declaration.example_counts for upload in uploads}
     screening.refusals = (
-        recorder.round.find_outliers(screening.norms, max_ratio) | screening.refusals
+        recorder.round.find_outliers(screening.norms, counts, max_ratio) | screening.refusals
     )
     for upload in uploads:
         if upload.site not in screening.refusals:

@@ -4,7 +4,11 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
-from blockfed.aggregation.norm_guard import MIN_NORM_COUNT, compute_norm_limit
+from blockfed.aggregation.norm_guard import (
+    MIN_NORM_COUNT,
+    compute_norm_limit,
+    compute_size_allowance,
+)
 from blockfed.aggregation.weights import average_metrics, compute_weight_factor
 from blockfed.coordinator.state import BatchRecord, ClusterState
 from blockfed.model.config import Settings
@@ -19,6 +23,7 @@ from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, bui
 from blockfed.protocol.workers import Heads
 
 Norms = Mapping[str, float]  # by block
+ExampleCounts = Mapping[str, int]  # by block
 
 
 class OpenRound:
@@ -73,7 +78,12 @@ class OpenRound:
             metrics=declaration.metrics,
         )
 
-    def find_outliers(self, new_norms: Mapping[str, Norms], max_ratio: float) -> dict[str, Refusal]:
+    def find_outliers(
+        self,
+        new_norms: Mapping[str, Norms],
+        new_counts: Mapping[str, ExampleCounts],
+        max_ratio: float,
+    ) -> dict[str, Refusal]:
         """Return the sites of `new_norms` that the guard refuses. All of them join the median."""
         norms_by_block: dict[str, dict[str, float]] = defaultdict(dict)
         for site, norms in new_norms.items():
@@ -83,10 +93,12 @@ class OpenRound:
         for block, norms_by_site in norms_by_block.items():
             limit = compute_norm_limit((self._norms[block] | norms_by_site).values(), max_ratio)
             for site, norm in norms_by_site.items():
-                if norm > limit:
+                if norm <= limit:
+                    continue
+                if norm > (site_limit := limit * self._compute_allowance(site, block, new_counts)):
                     detail = (
-                        f"the delta of block {block!r} has norm {norm:.4g}, above "
-                        f"max_norm_ratio={max_ratio:g} times the sites' median"
+                        f"the delta of block {block!r} has norm {norm:.4g}, above the limit of "
+                        f"{site_limit:.4g} from the sites' median and max_norm_ratio={max_ratio:g}"
                     )
                     refusals[site] = build_refusal(RefusalReason.NORM_OUTLIER, detail)
         return refusals
@@ -100,7 +112,18 @@ class OpenRound:
             sites = (site for site, update in self.updates.items() if block in update.norms)
             for site, _ in zip(sites, range(MIN_NORM_COUNT - 1), strict=False):
                 early_norms[site][block] = self.updates[site].norms[block]
-        return self.find_outliers(early_norms, max_ratio)
+        return self.find_outliers(early_norms, {}, max_ratio)
+
+    def _compute_allowance(
+        self, site: str, block: str, new_counts: Mapping[str, ExampleCounts]
+    ) -> float:
+        """Compare the site's size with those in the previous round, this round and the batch."""
+        updates = (*self.parent.ledger.updates, *self.updates.values())
+        counts = {**{update.site: update.example_counts for update in updates}, **new_counts}
+        block_counts = [
+            site_counts[block] for site_counts in counts.values() if block in site_counts
+        ]
+        return compute_size_allowance(counts[site][block], block_counts)
 
     def compute_total_weights(self, settings: Settings) -> dict[str, float]:
         """Return the denominator of each block that has at least K contributors."""
