@@ -72,6 +72,7 @@ def run_site(site_directory, modalities):
     accuracies = []
     for training_round in join_federation(model, site_directory, round_count=5, timeout=120):
         accuracies.append(compute_accuracy(model, *test_data))
+        training_round.report_evaluation({"accuracy": accuracies[-1]}, EXAMPLE_COUNT)
         loss = train(model, *training_data)
         training_round.submit(dict.fromkeys(modalities, EXAMPLE_COUNT), metrics={"loss": loss})
     return [*accuracies, compute_accuracy(model, *test_data)]

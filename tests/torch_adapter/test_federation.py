@@ -137,6 +137,22 @@ def test_round_without_a_submission_keeps_only_private_training(cluster, enroll_
     assert_close(restarted_model.heads["local"].state_dict(), private_state, rtol=0, atol=0)
 
 
+def test_evaluation_is_filed_under_the_loaded_version(cluster, enroll_site):
+    site_directory = enroll_site()
+    loop = join_federation(MultimodalModel(), site_directory, timeout=TIMEOUT)
+    training_round = next(loop)
+
+    training_round.report_evaluation({"accuracy": torch.tensor(0.5), "auc": torch.nan}, 8)
+    ledger = cluster.operator.get_record(cluster.close_round(timeout=TIMEOUT)).ledger
+
+    (report,) = ledger.evaluations.reports
+    assert (report.site, report.version_number) == (
+        site_directory.name,
+        training_round.base_version,
+    )
+    assert (report.metrics, report.example_count) == ({"accuracy": 0.5}, 8)
+
+
 def make_stale(model, cluster):
     for _ in range(3):
         cluster.close_round(timeout=TIMEOUT)

@@ -21,6 +21,8 @@ from blockfed.cli.rounds import COMMIT_TIMEOUT_SECONDS
 from blockfed.client.operator import Operator
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import SET_PINNED, PinRequest
+from blockfed.protocol.evaluation import GET_EVALUATION
+from blockfed.protocol.operators import VersionNumber
 
 NumberArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest.")]
 
@@ -73,6 +75,7 @@ def show_version(
     with Operator(directory) as operator:
         number = operator.get_status(timeout).latest.number if number is None else number
         record = operator.get_record(number, timeout)
+        evaluation = operator.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
     summary, ledger = _summarize(record), record.ledger
     blocks = {
         name: {"revision": entry.revision}
@@ -80,7 +83,9 @@ def show_version(
         for name, entry in record.manifest.blocks.items()
     }
     if as_json:
-        print_json(summary | {"blocks": blocks, "updates": ledger.updates})
+        print_json(
+            summary | {"blocks": blocks, "evaluation": evaluation, "updates": ledger.updates}
+        )
         return
     console.print(f"Version {number}, created {summary['created_at']}, digest {record.digest}")
     if record.manifest.rollback_of is not None:
@@ -100,6 +105,14 @@ def show_version(
     )
     if ledger.metrics:
         print_table(("metric", "mean"), ((k, f"{v:.6g}") for k, v in ledger.metrics.items()))
+    if evaluation:
+        print_table(
+            ("evaluation at the sites", "mean", "sites", "examples"),
+            (
+                (name, f"{metric.mean:.6g}", metric.site_count, metric.example_count)
+                for name, metric in evaluation.items()
+            ),
+        )
 
 
 def export_version(

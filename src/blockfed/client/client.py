@@ -4,12 +4,19 @@ import os
 from collections.abc import Mapping
 from typing import Any
 
+from pydantic import ValidationError
+
+from blockfed.client.counts import validate_count
 from blockfed.client.session import Session
 from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.upload import ProgressCallback
 from blockfed.client.version_cache import Version
+from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
+from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import Schema
+from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.evaluation import REPORT_EVALUATION, EvaluationRequest
 from blockfed.protocol.sites import Outcome
 
 
@@ -123,6 +130,30 @@ class Client(Session):
             return update
 
         return Submission(self, self.run(submit(), timeout))
+
+    def report_evaluation(
+        self,
+        version: Version,
+        metrics: Mapping[str, float],
+        example_count: int,
+        *,
+        timeout: float | None = None,
+    ) -> None:
+        """Record the `metrics` of `version` on `example_count` of the site's examples, durably.
+
+        Only the site's first report of a version counts. Raises `UpdateRefusedError` if the
+        version is too old, or below one that the site has evaluated.
+        """
+        try:
+            request = EvaluationRequest(
+                version=version.id,
+                example_count=validate_count("example_count", example_count),
+                metrics=dict(metrics),
+            )
+        except ValidationError as error:
+            raise BlockfedError(f"invalid evaluation: {describe_validation_error(error)}") from None
+        if refusal := self.run(self._leader.call(REPORT_EVALUATION, request), timeout).refusal:
+            raise UpdateRefusedError(refusal.reason, refusal.detail)
 
     def _describe_wait(self) -> str | None:
         return self._site.describe_wait()

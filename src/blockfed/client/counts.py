@@ -16,7 +16,10 @@ def compute_block_counts(
     schema: Schema, site_modalities: Collection[str], example_counts: Mapping[str, int]
 ) -> dict[str, int]:
     """Return each shared block's example count, from counts by modality or by block name."""
-    counts = {key: _validate_count(key, count) for key, count in example_counts.items()}
+    counts = {
+        key: validate_count(f"example_counts[{key!r}]", count)
+        for key, count in example_counts.items()
+    }
     if not counts:
         raise ExampleCountError(
             "example_counts is empty; give the number of examples of each modality"
@@ -41,13 +44,11 @@ def compute_block_counts(
     return {block.name: compute_count(block) for block in schema.blocks if not block.private}
 
 
-def _validate_count(key: str, count: int) -> int:
+def validate_count(label: str, count: int) -> int:
     """Return `count`, which may be a NumPy or PyTorch integer, as an int."""
     try:
         if not isinstance(count, bool) and operator.index(count) >= 0:
             return operator.index(count)
     except TypeError:
         pass
-    raise ExampleCountError(
-        f"example_counts[{key!r}] must be a non-negative integer, not {count!r}"
-    )
+    raise ExampleCountError(f"{label} must be a non-negative integer, not {count!r}")

@@ -200,6 +200,7 @@ def _build_successor(
     manifest = parent.manifest
     blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
     ledger = Ledger(
+        evaluations=parent.ledger.evaluations.advance(manifest.number + 1, ()),
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
     )

@@ -105,5 +105,7 @@ def _build_record(
     term: Term, entries: dict[str, BlockEntry], ledger: Ledger, rollback_of: int | None = None
 ) -> VersionRecord:
     parent, schema_digest = term.recorder.state.latest, term.federation.schema_digest
+    filed = term.recorder.round.parent.ledger.evaluations
+    ledger = ledger.replace(evaluations=filed.advance(parent.number + 1, term.recorder.evaluations))
     ledger = append_actions(ledger, term.recorder.round.parent, term.recorder.actions)
     return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)

@@ -18,6 +18,7 @@ from blockfed.coordinator.state import BatchRecord, ClusterState, RefusalRecord
 from blockfed.metadata.leadership import Leadership
 from blockfed.metadata.store import MetadataStore, Transaction
 from blockfed.model.config import MAX_STALENESS_LIMIT
+from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
@@ -69,6 +70,7 @@ class Recorder:
         self.refusals: dict[tuple[str, str], RefusalRecord] = {}  # by site and update ID
         self.round_refusal_counts: Counter[str] = Counter()  # by site
         self.actions: list[Action] = []  # those that no committed ledger holds yet
+        self.evaluations: list[EvaluationReport] = []  # likewise
         self._leadership = leadership
 
     @classmethod
@@ -91,6 +93,9 @@ class Recorder:
         recorder._note_refusals([RefusalRecord.decode(value) for value in refusal_values])
         actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
         recorder.actions = list_unfiled_actions(open_round.parent.ledger, actions)
+        report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
+        reports = map(EvaluationReport.decode, report_values)
+        recorder.evaluations = open_round.parent.ledger.evaluations.list_unfiled(reports)
         if placement_value := await store.get(keys.PLACEMENT_KEY):
             recorder.placement = Placement.decode(placement_value)
         return recorder
@@ -179,8 +184,12 @@ class Recorder:
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
             deletes=[refusal.key for refusal in expired_refusals],
-            # An action of this round may be newer than `record`; none of the previous round is.
-            deleted_prefixes=[keys.BATCH_PREFIX, f"{keys.ACTION_PREFIX}{self.round.number - 1}/"],
+            deleted_prefixes=[
+                keys.BATCH_PREFIX,
+                # An entry of this round may be newer than `record`; none of the previous round is.
+                f"{keys.ACTION_PREFIX}{self.round.number - 1}/",
+                f"{keys.EVALUATION_PREFIX}{self.round.number - 1}/",
+            ],
         )
         if not await self._leadership.write(transaction):
             return False
@@ -188,6 +197,7 @@ class Recorder:
         self.state = state
         self.round = OpenRound(self.round.layout, record)
         self.actions = list_unfiled_actions(record.ledger, self.actions)
+        self.evaluations = record.ledger.evaluations.list_unfiled(self.evaluations)
         self.round_refusal_counts.clear()
         for refusal in expired_refusals:
             del self.refusals[refusal.site, refusal.update_id]
@@ -236,6 +246,12 @@ class Recorder:
         puts = {**transaction.puts, key: action.encode()}
         if await self._leadership.write(replace(transaction, puts=puts)):
             self.actions.append(action)
+
+    async def write_evaluation(self, report: EvaluationReport) -> None:
+        """Store `report` until a ledger holds it. The caller holds the lock."""
+        key = f"{keys.EVALUATION_PREFIX}{self.round.number}/{report.site}/{report.version_number}"
+        await self._leadership.write(Transaction(puts={key: report.encode()}))
+        self.evaluations.append(report)
 
     def _note_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks

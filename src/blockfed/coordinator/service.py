@@ -7,7 +7,15 @@ from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, run_until_first
-from blockfed.coordinator import activity, control_api, membership, operator_api, site_api, status
+from blockfed.coordinator import (
+    activity,
+    control_api,
+    evaluation_api,
+    membership,
+    operator_api,
+    site_api,
+    status,
+)
 from blockfed.coordinator.driver import Driver
 from blockfed.coordinator.history import VersionHistory
 from blockfed.coordinator.recorder import Recorder, encode_votes
@@ -18,7 +26,7 @@ from blockfed.coordinator.votes import collect_votes
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
-from blockfed.protocol import control, operators, sites, workers
+from blockfed.protocol import control, evaluation, operators, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
     ADD_SITES,
@@ -63,6 +71,8 @@ class Coordinator:
         self.add_route(router, sites.GET_PROFILE, site_api.get_profile)
         self.add_route(router, sites.GET_VERSION, site_api.get_version)
         self.add_route(router, sites.SUBMIT_UPDATE, site_api.submit_update)
+        self.add_route(router, evaluation.REPORT_EVALUATION, evaluation_api.report_evaluation)
+        self.add_route(router, evaluation.GET_EVALUATION, evaluation_api.get_evaluation)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
         self.add_route(router, operators.GET_STATUS, status.get_status)
         self.add_route(router, operators.GET_LATEST, operator_api.get_latest)

@@ -15,6 +15,7 @@ BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
 SITE_PREFIX = "sites/"  # + name: SiteRecord
 REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
 ACTION_PREFIX = "actions/"  # + round number/sequence: Action
+EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number: EvaluationReport
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
 SECONDS_PER_DAY = 86_400

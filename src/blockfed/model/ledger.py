@@ -5,6 +5,7 @@ from functools import cached_property
 
 from pydantic import JsonValue
 
+from blockfed.model.evaluation import Evaluations
 from blockfed.model.record import Record
 
 
@@ -48,6 +49,7 @@ class Ledger(Record):
     updates: tuple[AcceptedUpdate, ...] = ()
     blocks: dict[str, BlockHealth] = {}
     metrics: dict[str, float] = {}  # example-weighted means of the updates' metrics
+    evaluations: Evaluations = Evaluations()  # of earlier versions
     actions: tuple[Action, ...] = ()  # since those of the parent
     previous_action_version: int | None = None  # the last earlier version that has actions
     # Cumulative over all versions, so that the latest ledger is enough to open a round.

@@ -82,12 +82,7 @@ class TrainingRound:
         The keys of `example_counts` are modalities; a block name overrides that block's count.
         Returns None, and logs the reason, if no block trained or the update was refused.
         """
-        site, base = self._site, self._base
-        if base is None:
-            raise BlockfedError(
-                f"the round with base_version={self.base_version} has ended; "
-                "call submit in the body of the join_federation loop"
-            )
+        site, base = self._site, self._get_base()
         if site.submissions:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         site.save_private_blocks()
@@ -112,6 +107,21 @@ class TrainingRound:
             site.submissions.append(submission)
             return submission
         return None
+
+    def report_evaluation(self, metrics: Mapping[str, SupportsFloat], example_count: int) -> None:
+        """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
+        site, base = self._site, self._get_base()
+        if values := _convert_metrics(metrics):
+            with _log_refusal(base.number, "evaluation of"):
+                site.client.report_evaluation(base, values, example_count, timeout=site.timeout)
+
+    def _get_base(self) -> Version:
+        if self._base is None:
+            raise BlockfedError(
+                f"the round with base_version={self.base_version} has ended; "
+                "use it in the body of the join_federation loop"
+            )
+        return self._base
 
 
 class _Site:
@@ -174,13 +184,13 @@ class _Site:
 
 
 @contextlib.contextmanager
-def _log_refusal(base_version: int) -> Iterator[None]:
+def _log_refusal(base_version: int, subject: str = "update from") -> Iterator[None]:
     try:
         yield
     except UpdateRefusedError as error:
         if error.reason in PROGRAMMING_ERRORS:
             raise
-        logger.warning("the update from version %d was refused: %s", base_version, error)
+        logger.warning("the %s version %d was refused: %s", subject, base_version, error)
     except CorruptOutboxError as error:
         logger.warning("the update from version %d was dropped: %s", base_version, error)
 
