@@ -66,7 +66,7 @@ def test_check_site_result(result, expected_error_count):
 
 def test_turnaround_runs_from_the_common_start_to_each_sites_last_chunk():
     results = [
-        make_result(index, accepted_at=105 + index / 199, offered_at=108, fetched_at=110 + index)
+        make_result(index, accepted_at=105 + index / 199, outcome_at=108, fetched_at=110 + index)
         for index in range(200)
     ]
 

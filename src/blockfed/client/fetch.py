@@ -1,8 +1,9 @@
 """Fetches whole versions, in increasing order, into any kind of storage."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Protocol
 
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
@@ -42,7 +43,7 @@ async def fetch_profile(leader: LeaderClient) -> Profile:
 
 
 class ChunkSink(Protocol):
-    """Receives a version's chunks. A fetch may move on to a newer version before it ends."""
+    """Receives a version's chunks. A fetch may move on to another version before it ends."""
 
     async def begin(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
@@ -51,6 +52,21 @@ class ChunkSink(Protocol):
 
     async def store(self, chunk: Chunk, payload: memoryview) -> None:
         """Keep a chunk whose digest has been verified."""
+
+
+@dataclass(frozen=True)
+class _Offer:
+    version: VersionId
+    manifest: Manifest
+    is_committed: bool  # False: a candidate, whose chunks are only prefetched
+    routing: Routing | None
+
+
+@functools.lru_cache(maxsize=1)  # one process may host many sites
+def _parse_manifest(manifest_json: str) -> tuple[VersionId, Manifest]:
+    manifest = Manifest.decode(manifest_json)
+    digest = compute_digest(manifest_json.encode())
+    return VersionId(number=manifest.number, digest=digest), manifest
 
 
 class VersionFetcher:
@@ -79,48 +95,57 @@ class VersionFetcher:
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
         backoff, failure_count = Backoff(), 0
+        offer: _Offer | None = None
         stalled_routing: Routing | None = None
         while True:
-            version, manifest, routing = await self._request_version(number, after)
-            missing_chunks = list(await sink.begin(version, manifest, chunks))
+            offer = await self._request_version(number, after, offer)
+            missing_chunks = list(await sink.begin(offer.version, offer.manifest, chunks))
             progress = _Progress(chunks, missing_chunks, on_progress)
-            if routing == stalled_routing:  # the coordinator reaches a worker that this site cannot
-                routing = None
+            if offer.routing == stalled_routing:  # the coordinator reaches a worker that we cannot
+                offer = replace(offer, routing=None)
             started_at = get_monotonic_time()
-            use_replicas = routing is None or failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
+            use_replicas = offer.is_committed and (
+                offer.routing is None or failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
+            )
             try:
-                await self._download(
-                    manifest, missing_chunks, routing, use_replicas, sink, progress
-                )
+                if missing_chunks:
+                    await self._download(offer, missing_chunks, use_replicas, sink, progress)
             except RequestError as error:
                 self.last_error = error
                 failure_count += 1
                 has_timed_out = get_monotonic_time() - started_at >= TRANSFER_TIMEOUT_SECONDS
-                stalled_routing = routing if has_timed_out else None
+                stalled_routing = offer.routing if has_timed_out and offer.is_committed else None
                 await backoff.sleep()
-            else:
-                self.last_error = None
-                self.highest_seen = version
-                return version, manifest
+                continue
+            self.last_error = None
+            if offer.is_committed:
+                self.highest_seen = offer.version
+                return offer.version, offer.manifest
 
     async def _request_version(
-        self, number: int | None, after: int | None
-    ) -> tuple[VersionId, Manifest, Routing | None]:
-        request = VersionRequest(number=number, after=after, highest_seen=self.highest_seen)
+        self, number: int | None, after: int | None, previous: _Offer | None
+    ) -> _Offer:
+        request = VersionRequest(
+            number=number,
+            after=after,
+            highest_seen=self.highest_seen,
+            prefetched_digest=previous.version.digest if previous else None,
+        )
         try:
-            while (offer := await self._leader.call(GET_VERSION, request)).manifest_json is None:
+            while (reply := await self._leader.call(GET_VERSION, request)).digest is None:
                 pass
         except RequestError as error:
             if error.code is ErrorCode.NOT_FOUND:
                 raise VersionUnavailableError(error.detail) from None
             raise
-        manifest = Manifest.decode(offer.manifest_json)
-        version = VersionId(
-            number=manifest.number, digest=compute_digest(offer.manifest_json.encode())
-        )
-        self._check_history(version, manifest)
-        self.modalities = offer.modalities
-        return version, manifest, offer.routing
+        self.modalities = reply.modalities
+        if previous and reply.digest == previous.version.digest:
+            version, manifest = previous.version, previous.manifest
+        else:
+            version, manifest = _parse_manifest(reply.manifest_json or "")
+        if reply.is_committed:
+            self._check_history(version, manifest)
+        return _Offer(version, manifest, reply.is_committed, reply.routing)
 
     def _check_history(self, version: VersionId, manifest: Manifest) -> None:
         """Refuse a version below the highest one seen, or one that does not descend from it."""
@@ -139,14 +164,13 @@ class VersionFetcher:
 
     async def _download(
         self,
-        manifest: Manifest,
+        offer: _Offer,
         chunks: Sequence[Chunk],
-        routing: Routing | None,
         use_replicas: bool,
         sink: ChunkSink,
         progress: "_Progress",
     ) -> None:
-        stored_chunks = manifest.index_chunks(self._profile.layout)
+        stored_chunks, routing = offer.manifest.index_chunks(self._profile.layout), offer.routing
         chunks_by_digest: dict[Digest, list[Chunk]] = defaultdict(list)
         for chunk in chunks:
             chunks_by_digest[stored_chunks[chunk.index].digest].append(chunk)

@@ -1,5 +1,6 @@
 """Turns the open round, or a rollback, into the next committed version."""
 
+import asyncio
 import logging
 import math
 import time
@@ -16,6 +17,8 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
+
+PREFETCH_DELAY_SECONDS = 0.1  # a quicker vote is not worth a second request from every site
 
 logger = logging.getLogger(__name__)
 
@@ -90,15 +93,27 @@ async def commit_candidate(term: Term, record: VersionRecord) -> None:
     """Have a majority store `record`, then publish it and open the next round."""
     routing = term.assignment.placement.routing if term.assignment else None
     request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=routing)
-    votes = await collect_votes(term.network, term.replicas, request)
-    if not await term.recorder.commit_version(record, votes):
-        raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+    offer = asyncio.get_running_loop().call_later(
+        PREFETCH_DELAY_SECONDS, _offer_candidate, term, record
+    )
+    try:
+        votes = await collect_votes(term.network, term.replicas, request)
+        if not await term.recorder.commit_version(record, votes):
+            raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+    finally:
+        offer.cancel()
+        term.candidate = None
     logger.info(
         "committed version %d with %d updates", record.manifest.number, len(record.ledger.updates)
     )
     term.schedule, term.last_error = term.build_schedule(), None
     term.version_signal.notify()
     term.publish_changes(list(term.site_signals))
+
+
+def _offer_candidate(term: Term, record: VersionRecord) -> None:
+    term.candidate = record
+    term.version_signal.notify()
 
 
 def _build_record(

@@ -34,19 +34,30 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
         await get_enrolled_site(term, peer)
     await term.confirm_leadership()
     _check_ancestor(term, request.highest_seen)
+
+    def select_record() -> VersionRecord | None:
+        if after is None or recorder.state.latest.number > after:
+            return recorder.round.parent
+        candidate = term.candidate if recorder.state.latest.number == after else None
+        return candidate if candidate and candidate.digest != request.prefetched_digest else None
+
     # A commit during the wait is itself a write that confirms the leadership.
-    if after is not None:
-        await term.version_signal.wait_until(
-            lambda: recorder.state.latest.number > after or term.leadership.is_lost, POLL_SECONDS
-        )
-        if recorder.state.latest.number <= after:
-            return VersionOffer()
-    record = recorder.round.parent
+    await term.version_signal.wait_until(
+        lambda: select_record() is not None or term.leadership.is_lost, POLL_SECONDS
+    )
+    record = select_record()
     if request.number is not None:
         record = await read_retained_version(term, request.number)
-    routing = term.assignment.placement.routing if term.assignment else None
+    if record is None:
+        return VersionOffer()
     modalities = (await get_enrolled_site(term, peer)).modalities if peer.role is Role.SITE else ()
-    return VersionOffer(manifest_json=record.manifest_json, routing=routing, modalities=modalities)
+    return VersionOffer(
+        digest=record.digest,
+        is_committed=record.manifest.number <= recorder.state.latest.number,
+        manifest_json=None if record.digest == request.prefetched_digest else record.manifest_json,
+        routing=term.assignment.placement.routing if term.assignment else None,
+        modalities=modalities,
+    )
 
 
 async def read_retained_version(term: Term, number: int) -> VersionRecord:

@@ -15,6 +15,7 @@ from blockfed.coordinator.uploads import UploadTable
 from blockfed.coordinator.workers import WorkerPool
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Leadership
+from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.sites import Stamp
@@ -62,6 +63,7 @@ class Term:
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
         self.open_batch_id: Stamp | None = None
+        self.candidate: VersionRecord | None = None  # the version that replicas are voting on
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.last_error: RequestError | None = None  # of a step in the open round
         self.is_recovering = True  # still collecting the grants of earlier leaders

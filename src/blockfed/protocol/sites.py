@@ -127,10 +127,15 @@ class VersionRequest(Record):
     number: Count | None = None  # None: the latest
     after: StrictInt | None = None  # wait for a latest version above this number
     highest_seen: VersionId | None = None
+    prefetched_digest: Digest | None = None  # the last candidate that the site was offered
 
 
 class VersionOffer(Record):
-    manifest_json: str | None = None  # None: the wait ended without a new version
+    """A site may download a candidate's chunks while the replicas vote, but never expose them."""
+
+    digest: Digest | None = None  # None: the wait ended without a new version
+    is_committed: bool = False
+    manifest_json: str | None = None  # None if it is the prefetched one
     routing: Routing | None = None  # None: no worker is available
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
 

@@ -48,8 +48,8 @@ class SiteResult(Record):
     accepted_at: float | None = None
     outcome: Outcome | None = None
     refusal_reason: RefusalReason | None = None
-    offered_at: float | None = None  # when the site received the next manifest
-    fetched_at: float | None = None  # when it had verified the last chunk
+    outcome_at: float | None = None  # when the site learned that its update had committed
+    fetched_at: float | None = None  # when it held the committed version, verified
     fetched_version: VersionId | None = None
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0

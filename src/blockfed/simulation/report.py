@@ -58,13 +58,13 @@ def compute_timings(
     `committed_at` is when the driver learned of the version; a site may have learned earlier.
     """
     accepted = [result.accepted_at for result in results if result.accepted_at is not None]
-    offered = [result.offered_at for result in results if result.offered_at is not None]
+    learned = [result.outcome_at for result in results if result.outcome_at is not None]
     fetched = sorted(result.fetched_at for result in results if result.fetched_at is not None)
     if not (accepted and fetched):
         return {}
     plans = [sites[result.site_index] for result in results]
     trained_at = start_at + max(plan.arrival_seconds for plan in plans)
-    committed_at = min(committed_at, *offered)
+    committed_at = min([committed_at, *learned])
     accepted_at = min(max(accepted), committed_at)
     timings = {
         "turnaround_p99_seconds": fetched[math.ceil(0.99 * len(fetched)) - 1] - trained_at,

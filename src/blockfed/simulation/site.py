@@ -54,18 +54,14 @@ class GeneratedUpdate:
 class DigestSink:
     """A `ChunkSink` that keeps each chunk's digest in place of its payload."""
 
-    def __init__(self, layout: Layout, clock: DriverClock, held: dict[int, StoredChunk]) -> None:
-        self.offered_at: float | None = None
+    def __init__(self, layout: Layout, held: dict[int, StoredChunk]) -> None:
         self._layout = layout
-        self._clock = clock
         self._digests = {index: stored.digest for index, stored in held.items()}
         self._offered: dict[int, StoredChunk] = {}
 
     async def begin(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
-        if self.offered_at is None:
-            self.offered_at = self._clock.get_time()
         self._offered = manifest.index_chunks(self._layout, {chunk.block for chunk in chunks})
         return [
             chunk
@@ -107,7 +103,7 @@ class SimulatedSite:
         layout = self._profile.layout
         held_chunks = manifest.index_chunks(layout, self._plan.example_counts)
         self._version = version
-        self._sink = DigestSink(layout, self._clock, held_chunks)
+        self._sink = DigestSink(layout, held_chunks)
         self._fetcher = VersionFetcher(self._connection.leader, self._profile, version)
 
     def announce_round(self, start: RoundStart) -> None:
@@ -170,19 +166,18 @@ class SimulatedSite:
 
     async def _follow_update(self, sender: UpdateSender) -> None:
         try:
-            self._update_result(outcome=await sender.wait_until_committed())
+            outcome = await sender.wait_until_committed()
+            self._update_result(outcome=outcome, outcome_at=self._clock.get_time())
         except UpdateRefusedError as error:
             self._update_result(refusal_reason=error.reason)
         self._report_result(self._result)
 
     async def _fetch(self, number: int) -> None:
-        self._sink.offered_at = None
         after = max(number - 1, self._version.number)
         self._version, _ = await self._fetcher.fetch(
             self._sink, list(self._plan.example_counts), after=after
         )
         self._update_result(
-            offered_at=self._sink.offered_at,
             fetched_at=self._clock.get_time(),
             fetched_version=self._version,
         )
