@@ -114,13 +114,14 @@ def test_exited_node_refuses_connections_until_it_restarts(network):
             pass
 
 
-@pytest.mark.parametrize("has_sock_diag", [True, False])
-def test_query_socket_inode_finds_the_callers_socket(monkeypatch, has_sock_diag):
-    if not has_sock_diag:
-        monkeypatch.setattr(relay_process, "SOCK_DIAG_BY_FAMILY", 999)
+def test_both_inode_lookups_find_the_callers_socket():
     with socket.create_server((HOST, 0)) as listener:
         caller = socket.create_connection(listener.getsockname())
+        ports, inode = (
+            (caller.getsockname()[1], caller.getpeername()[1]),
+            os.fstat(caller.fileno()).st_ino,
+        )
 
-        inode = relay_process.query_socket_inode(caller.getsockname()[1], caller.getpeername()[1])
-
-        assert inode == os.fstat(caller.fileno()).st_ino
+        assert relay_process.search_inode(*ports) == inode
+        has_sock_diag = relay_process.query_inode(ports[1], 0) is not None
+        assert relay_process.query_inode(*ports) == (inode if has_sock_diag else None)

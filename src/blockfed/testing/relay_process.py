@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
@@ -36,6 +36,7 @@ INODE_OFFSET = 84  # of idiag_inode in a reply
 class Connection:
     ports: tuple[int, int]  # the caller's own port, and the one that it called
     destination: str
+    accepted_at: float = field(default_factory=time.monotonic)
     source: str | None = None  # looked up only during a partition
 
 
@@ -46,6 +47,12 @@ class Firewall:
         self.pids: dict[str, int] = {}
         self._blocked_links: set[tuple[str, ...]] = set()
         self._changed = threading.Condition()
+        self._owners: dict[str, str] = {}
+        self._owners_read_at = 0.0
+        self._owners_lock = threading.Lock()
+        with socket.create_server((HOST, 0)) as listener:
+            has_sock_diag = query_inode(listener.getsockname()[1], 0) is not None
+        self._query_inode = query_inode if has_sock_diag else search_inode
 
     def set_blocked_links(self, links: list[list[str]]) -> None:
         with self._changed:
@@ -70,21 +77,29 @@ class Firewall:
             self._changed.wait_for(lambda: link not in self._blocked_links)
 
     def _find_source(self, connection: Connection) -> str:
-        """Return the node whose process group has the caller's socket open."""
-        target = f"socket:[{query_socket_inode(*connection.ports)}]"
-        nodes_by_group = {pid: node for node, pid in list(self.pids.items())}
-        for pid in psutil.pids():
-            with contextlib.suppress(OSError):
-                node = nodes_by_group.get(os.getpgid(pid))
-                for path in Path(f"/proc/{pid}/fd").iterdir() if node else ():
-                    with contextlib.suppress(OSError):
-                        if node and os.readlink(path) == target:
-                            return node
-        return SITES
+        inode = self._query_inode(*connection.ports)
+        with self._owners_lock:  # one scan serves every connection that was open before it
+            if self._owners_read_at < connection.accepted_at:
+                self._owners_read_at = time.monotonic()
+                self._owners = read_descriptor_owners(dict(self.pids))
+            return self._owners.get(f"socket:[{inode}]", SITES)
 
 
-def query_socket_inode(local_port: int, remote_port: int) -> int | None:
-    """Return the inode of a loopback TCP socket, from sock_diag(7) or else the kernel's table."""
+def read_descriptor_owners(pids: dict[str, int]) -> dict[str, str]:
+    """Return the node whose process group has each file open, by the file's name in /proc."""
+    nodes_by_group = {pid: node for node, pid in pids.items()}
+    owners = {}
+    for pid in psutil.pids():
+        with contextlib.suppress(OSError, KeyError):
+            node = nodes_by_group[os.getpgid(pid)]
+            for descriptor in os.listdir(f"/proc/{pid}/fd"):
+                with contextlib.suppress(OSError):
+                    owners[os.readlink(f"/proc/{pid}/fd/{descriptor}")] = node
+    return owners
+
+
+def query_inode(local_port: int, remote_port: int) -> int | None:
+    """Return the inode of a loopback TCP socket, from sock_diag(7)."""
     host = socket.inet_aton(HOST)
     request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)  # in any state
     request += struct.pack("!HH16s16sIq", local_port, remote_port, host, host, 0, -1)
@@ -97,7 +112,11 @@ def query_socket_inode(local_port: int, remote_port: int) -> int | None:
         reply = netlink.recv(4096)
         if struct.unpack_from("=H", reply, 4)[0] == SOCK_DIAG_BY_FAMILY:
             return int(struct.unpack_from("=I", reply, INODE_OFFSET)[0])
-    # Some sandboxes lack sock_diag. The table takes 0.1 s to read on a busy machine.
+    return None
+
+
+def search_inode(local_port: int, remote_port: int) -> int | None:
+    """Like `query_inode`, for sandboxes without sock_diag. It takes 0.1 s on a busy machine."""
     row = rf":{local_port:04X} \w+:{remote_port:04X}(?: +\S+){{6}} +(\d+)"
     match = re.search(row, Path("/proc/net/tcp").read_text())
     return int(match[1]) if match else None

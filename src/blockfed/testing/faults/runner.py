@@ -2,6 +2,7 @@
 
 import logging
 import random
+import re
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -63,7 +64,8 @@ def run_faults(
                 load.finish()
             except TimeoutError as error:
                 experiment.record_failure(str(error))
-            _check_processes(experiment)
+            _check_exits(experiment)
+            _check_logs(experiment)
     return run_directory.check_record()
 
 
@@ -95,7 +97,7 @@ def _inject_fault(experiment: Experiment, name: str, mode: Mode) -> Iterator[Non
             yield
     finally:
         experiment.recorder.append(Fault(actor=OPERATOR, name=name, targets=targets), started_at)
-    _check_processes(experiment)
+    _check_exits(experiment)
 
 
 def _audit_disks(experiment: Experiment) -> None:
@@ -121,9 +123,13 @@ def _fetch_as_unenrolled_site(experiment: Experiment) -> None:
         site.fetch_version()
 
 
-def _check_processes(experiment: Experiment) -> None:
-    """Record each node that has exited by itself or logged an unhandled exception."""
+def _check_exits(experiment: Experiment) -> None:
     for node in experiment.cluster.nodes:
-        _, marker, trace = node.read_log().partition("Traceback (most recent call last)")
-        if marker or node.exit_status is not None:
-            experiment.record_failure(f"{node.name} failed: {trace[:3000] or 'it has exited'}")
+        if node.exit_status is not None:
+            experiment.record_failure(f"{node.name} exited with status {node.exit_status}")
+
+
+def _check_logs(experiment: Experiment) -> None:
+    for node in experiment.cluster.nodes:
+        for trace in re.findall(r"^Traceback .*\n(?: .*\n)+.*", node.read_log(), re.MULTILINE):
+            experiment.record_failure(f"{node.name} logged an unhandled exception:\n{trace}")
