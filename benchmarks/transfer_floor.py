@@ -31,8 +31,10 @@ from transport_engines import BARE_ENGINES, DEFAULT_ENGINES, ENGINES, TIMEOUT_SE
 
 from blockfed.concurrency import Signal, run_all, run_until_first
 from blockfed.model.record import Record
+from blockfed.protocol import rpc
 from blockfed.protocol.rpc import Address, Call, Empty, Peer, Role, Router
 from blockfed.security.authority import CertificateAuthority
+from blockfed.transport import site_connections
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.runtime import run_event_loop, tune_process
 from blockfed.transport.server import serve_router
@@ -64,6 +66,8 @@ def prepare_credentials(directory):
 
 
 async def serve_engines(directory, host, port, bound_ports):
+    # All sites share one credential here, so the limits for one site must not apply.
+    site_connections.MAX_CONNECTIONS = rpc.REQUEST_BURST = 1 << 30
     credentials, counts, released = Credentials(directory / Role.WORKER), Counter(), Signal()
 
     async def wait_at_barrier(peer, arrival):
