@@ -28,6 +28,17 @@ def test_curve_coordinates(values, expected_coordinates):
     assert Curve("loss", values).coordinates == expected_coordinates
 
 
+def test_an_evaluation_is_drawn_at_its_version_with_the_latest_mean():
+    summaries = [
+        VersionSummary(2, 1, {}, {}, {1: {"auc": 0.5}}),
+        VersionSummary(3, 1, {}, {}, {1: {"auc": 0.7}, 0: {"auc": 0.4}}),
+    ]
+
+    (curve,) = build_curves(summaries)
+
+    assert (curve.name, list(curve.values.items())) == ("auc (evaluation)", [(0, 0.4), (1, 0.7)])
+
+
 def test_many_one_time_metrics_do_not_displace_a_regular_one():
     summaries = [
         VersionSummary(number, 1, {}, {"loss": 1} | {f"a{number}.{i}": 0 for i in range(64)})

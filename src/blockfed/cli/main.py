@@ -4,7 +4,17 @@ import sys
 
 import typer
 
-from blockfed.cli import audit, control, exchange, nodes, rounds, sites, topology, versions
+from blockfed.cli import (
+    audit,
+    control,
+    exchange,
+    monitoring,
+    nodes,
+    rounds,
+    sites,
+    topology,
+    versions,
+)
 from blockfed.cli.dashboard import show_dashboard
 from blockfed.cli.demo import run_demo
 from blockfed.cli.simulate import simulate
@@ -61,6 +71,10 @@ version_group.command("rollback")(versions.roll_back)
 version_group.command("pin")(versions.pin_version)
 version_group.command("unpin")(versions.unpin_version)
 version_group.command("verify")(audit.verify_versions)
+
+monitoring_group = add_group("monitoring", "Connect Prometheus or TensorBoard.")
+monitoring_group.command("prometheus")(monitoring.configure_prometheus)
+monitoring_group.command("tensorboard")(monitoring.export_tensorboard)
 
 audit_group = add_group("audit", "List contributions and operator actions.")
 audit_group.command("contributions")(audit.list_contributions)

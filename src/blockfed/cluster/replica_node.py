@@ -21,6 +21,7 @@ from blockfed.metadata.etcd import EtcdStore
 from blockfed.metadata.member import MemberSupervisor
 from blockfed.metadata.prefix import PrefixedStore
 from blockfed.metadata.store import MetadataStore
+from blockfed.monitoring.metrics import monitor_replica
 from blockfed.replica.enrollment import add_enrollment_routes
 from blockfed.replica.service import Replica
 from blockfed.security.authority import CertificateAuthority
@@ -72,6 +73,7 @@ async def _serve(
         replica = Replica(config.name, federation, config.replicas, network, store, data_directory)
         authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
         add_enrollment_routes(replica.router, replica.coordinator, authority)
+        monitor_replica(replica, credentials)
         add_dashboard(replica, config.replicas, network)
         if supervisor:
             supervisor.add_routes(replica.router)

@@ -18,6 +18,7 @@ from blockfed.deployment.federation import Federation
 from blockfed.deployment.nodes import WorkerConfig
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory
+from blockfed.monitoring.metrics import monitor_worker
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.client import HttpNetwork
@@ -100,6 +101,7 @@ async def _serve(
 ) -> None:
     async with HttpNetwork(credentials) as network:
         worker = Worker(info, federation, config.replicas, network, data_directory)
+        monitor_worker(worker, credentials)
         leader, directory = LeaderClient(network, config.replicas), credentials.directory
         renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)
 

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
@@ -20,6 +20,7 @@ class VersionSummary:
     update_count: int
     blocks: dict[str, BlockHealth]
     metrics: dict[str, float]
+    evaluations: dict[int, dict[str, float]] = field(default_factory=dict)  # by evaluated version
 
 
 @dataclass(frozen=True)
@@ -57,7 +58,13 @@ class VersionSampler:
         if not record:
             return None
         ledger = record.ledger
-        return VersionSummary(number, len(ledger.updates), ledger.blocks, ledger.metrics)
+        evaluations = {
+            evaluated_number: {name: summary.mean for name, summary in summaries.items()}
+            for evaluated_number, summaries in ledger.evaluations.summaries.items()
+        }
+        return VersionSummary(
+            number, len(ledger.updates), ledger.blocks, ledger.metrics, evaluations
+        )
 
 
 def select_numbers(latest_number: int) -> list[int]:
@@ -73,8 +80,11 @@ def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
     for summary in summaries:
         for name, value in summary.metrics.items():
             values[name][summary.number] = value
+        for number, means in summary.evaluations.items():  # a later ledger has more reports
+            for name, value in means.items():
+                values[f"{name} (evaluation)"][number] = value
     names = sorted(values, key=lambda name: (-len(values[name]), name))[:MAX_CURVE_COUNT]
-    return [Curve(name, values[name]) for name in sorted(names)]
+    return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(names)]
 
 
 def _scale(values: Sequence[float], length: float) -> list[float]:

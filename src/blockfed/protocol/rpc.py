@@ -28,6 +28,7 @@ class Role(StrEnum):
     OPERATOR = "operator"
     REPLICA = "replica"
     WORKER = "worker"
+    MONITOR = "monitor"  # may only read metrics and health
     INVITEE = "invitee"  # holds a token, and may only join
 
 
@@ -101,6 +102,11 @@ class Download(Endpoint[Request]):
     pass
 
 
+@dataclass(frozen=True)
+class Page(Endpoint[Empty]):
+    """Answers a plain HTTP GET with text, for standard tools such as Prometheus."""
+
+
 class Network(Protocol):
     """The calling side. Every failure is a `RequestError`, and nothing is retried."""
 
@@ -131,6 +137,7 @@ class Router:
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
         self.check_peer = check_peer
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
+        self.pages: dict[str, tuple[Page, Callable[[], bytes]]] = {}
         self.routes: dict[str, tuple[Endpoint[Any], Callable[..., Any]]] = {}
 
     def add_call(
@@ -149,6 +156,9 @@ class Router:
         self, endpoint: Download[Request], handler: Callable[[Peer, Request], AsyncIterator[Frame]]
     ) -> None:
         self.routes[endpoint.path] = (endpoint, handler)
+
+    def add_page(self, page: Page, render: Callable[[], bytes]) -> None:
+        self.pages[page.path] = (page, render)
 
     def authorize(self, peer: Peer, endpoint: Endpoint[Any]) -> None:
         """Raise unless `peer` may use `endpoint`. A transport calls this before any handler."""

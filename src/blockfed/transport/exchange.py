@@ -20,6 +20,8 @@ DOWNLOAD_HEAD = (
     b"HTTP/1.1 200 OK\r\n"
     b"Content-Type: application/octet-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
 )
+JSON_TYPE = "application/json"
+PAGE_TYPE = "text/plain; version=0.0.4; charset=utf-8"  # the version of Prometheus's text format
 HTTP_STATUSES = {
     ErrorCode.BAD_REQUEST: 400,
     ErrorCode.CHECKSUM_MISMATCH: 400,
@@ -48,6 +50,7 @@ class Exchange:
         self._stream = stream
         self._cancel = cancel
         self._path = ""
+        self._content_type = JSON_TYPE
         self._body: BodyReader | None = None
 
     async def answer_request(self) -> bool:
@@ -62,15 +65,21 @@ class Exchange:
         is_reusable = self._body is not None and self._body.is_finished
         if content is not None:
             self._router.charge(self._peer, len(content) / REPLY_UNIT_BYTES)
-            await self._stream.write(_encode_head(status, len(content), is_reusable), content)
+            head = _encode_head(status, len(content), is_reusable, self._content_type)
+            await self._stream.write(head, content)
         return is_reusable
 
     async def _dispatch_request(self) -> bytes | None:
-        """Return the JSON reply, or None after sending a download."""
+        """Return the reply, or None after sending a download."""
         parser = h11.Connection(h11.SERVER)
         head = await read_head(self._stream, parser)
         assert isinstance(head, h11.Request)
         self._path = head.target.decode()
+        if head.method == b"GET" and self._path in self._router.pages:
+            page, render = self._router.pages[self._path]
+            self._router.authorize(self._peer, page)
+            text, self._content_type = render(), PAGE_TYPE
+            return text
         if head.method != b"POST" or self._path not in self._router.routes:
             detail = f"no endpoint {head.method.decode()} {self._path}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
@@ -120,10 +129,12 @@ async def refuse_connection(stream: TlsStream, error: RequestError) -> None:
     await stream.write(_encode_head(HTTP_STATUSES[error.code], len(content), False), content)
 
 
-def _encode_head(status: int, content_length: int, is_reusable: bool) -> bytes:
+def _encode_head(
+    status: int, content_length: int, is_reusable: bool, content_type: str = JSON_TYPE
+) -> bytes:
     return (
         f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n"
-        f"Content-Type: application/json\r\nContent-Length: {content_length}\r\n"
+        f"Content-Type: {content_type}\r\nContent-Length: {content_length}\r\n"
         f"Connection: {'keep-alive' if is_reusable else 'close'}\r\n\r\n"
     ).encode()
 

@@ -89,17 +89,20 @@ class Worker:
         """Return once the other workers have taken over this one's chunks, or after `timeout`."""
         self._is_draining = True
         deadline = get_monotonic_time() + timeout
-        while self._has_leader() and get_monotonic_time() < deadline:
+        while self.has_leader() and get_monotonic_time() < deadline:
             await self._changed.wait(REGISTRATION_INTERVAL_SECONDS)
             if self._reconcile and not self._reconcile.is_needed:
                 return
 
-    def _has_leader(self) -> bool:
+    def get_staging(self) -> Staging:
+        return self._staging
+
+    def has_leader(self) -> bool:
         return get_monotonic_time() - self._reconciled_at < SILENCE_SECONDS
 
     async def _stay_registered(self, replica: Address) -> NoReturn:
         while True:
-            if not self._has_leader():
+            if not self.has_leader():
                 with contextlib.suppress(RequestError):
                     await self._network.call(
                         replica, workers.REGISTER_WORKER, self.info, self._timeout

@@ -1,0 +1,49 @@
+groups:
+  - name: blockfed
+    rules:
+      - alert: BlockfedQuorumLost
+        # Also fires when every replica is down.
+        expr: max by (federation) (up{role="replica"}) unless on (federation) blockfed_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica leads, so nothing commits.
+      - alert: BlockfedRoundOverdue
+        expr: blockfed_round_remaining_seconds < -300 and blockfed_round_paused == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The open round is more than five minutes past its deadline.
+      - alert: BlockfedBlockHeld
+        expr: max by (federation, block) (blockfed_block_consecutive_holds) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: Block {{ $labels.block }} was held in the last {{ $value }} rounds.
+      - alert: BlockfedReplicaLagging
+        expr: >-
+          max by (federation) (blockfed_latest_version)
+          - on (federation) group_right blockfed_stored_version >= 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value }} versions behind."
+      - alert: BlockfedDiskFilling
+        expr: >-
+          blockfed_disk_free_bytes < 0.1 * blockfed_disk_size_bytes
+          or (predict_linear(blockfed_disk_free_bytes[6h], 86400) < 0
+          and blockfed_disk_free_bytes < 0.4 * blockfed_disk_size_bytes)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.node }} is 90% full, or will be full within a day.
+      - alert: BlockfedNodeUnhealthy
+        expr: up{role=~"replica|worker"} == 0 or blockfed_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} at {{ $labels.instance }} is down or unhealthy."
+      - alert: BlockfedCertificateExpiring
+        expr: blockfed_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.node }} expires within a week.

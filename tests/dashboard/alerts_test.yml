@@ -1,0 +1,81 @@
+# promtool test rules tests/dashboard/alerts_test.yml
+rule_files: [../../src/blockfed/monitoring/alerts.yml]
+tests:
+  - name: a short election is tolerated, and a long outage is not
+    interval: 1m
+    input_series:
+      - {series: 'up{federation="f",role="replica",node="a"}', values: 1x9 0x10}
+      - {series: 'blockfed_leader{federation="f",node="a"}', values: 1 1 0 1x6 stale}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BlockfedQuorumLost}
+      - {eval_time: 9m, alertname: BlockfedQuorumLost}
+      - eval_time: 12m
+        alertname: BlockfedQuorumLost
+        exp_alerts:
+          - exp_labels: {federation: f, severity: critical}
+            exp_annotations: {summary: "No replica leads, so nothing commits."}
+      - eval_time: 16m
+        alertname: BlockfedNodeUnhealthy
+        exp_alerts:
+          - exp_labels: {federation: f, role: replica, node: a, severity: warning}
+            exp_annotations: {summary: "a at  is down or unhealthy."}
+  - name: the third hold in a row
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_block_consecutive_holds{federation="f",block="mri"}', values: 1 2 3 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BlockfedBlockHeld}
+      - eval_time: 2m
+        alertname: BlockfedBlockHeld
+        exp_alerts:
+          - exp_labels: {federation: f, block: mri, severity: warning}
+            exp_annotations: {summary: Block mri was held in the last 3 rounds.}
+      - {eval_time: 3m, alertname: BlockfedBlockHeld}
+  - name: only the replica that stays behind
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_latest_version{federation="f",node="a"}', values: 0+1x10}
+      - {series: 'blockfed_stored_version{federation="f",node="a"}', values: -1+1x10}
+      - {series: 'blockfed_stored_version{federation="f",node="b"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: BlockfedReplicaLagging
+        exp_alerts:
+          - exp_labels: {federation: f, node: b, severity: warning}
+            exp_annotations: {summary: b is 10 versions behind.}
+  - name: a full and a filling disk, but not a steady one
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_disk_size_bytes{node="full"}', values: 1000x60}
+      - {series: 'blockfed_disk_free_bytes{node="full"}', values: 90x60}
+      - {series: 'blockfed_disk_size_bytes{node="filling"}', values: 1000x60}
+      - {series: 'blockfed_disk_free_bytes{node="filling"}', values: 390-1x60}
+      - {series: 'blockfed_disk_size_bytes{node="steady"}', values: 1000x60}
+      - {series: 'blockfed_disk_free_bytes{node="steady"}', values: 200x60}
+    alert_rule_test:
+      - eval_time: 60m
+        alertname: BlockfedDiskFilling
+        exp_alerts:
+          - exp_labels: {node: full, severity: warning}
+            exp_annotations: {summary: "The disk of full is 90% full, or will be full within a day."}
+          - exp_labels: {node: filling, severity: warning}
+            exp_annotations: {summary: "The disk of filling is 90% full, or will be full within a day."}
+  - name: an overdue round, unless it is paused; an expiring certificate
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_round_remaining_seconds{node="a"}', values: 0-60x20}
+      - {series: 'blockfed_round_paused{node="a"}', values: 0x10 1x10}
+      - {series: 'blockfed_certificate_expiry_timestamp_seconds{node="a"}', values: 605400x20}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: BlockfedRoundOverdue
+        exp_alerts:
+          - exp_labels: {node: a, severity: critical}
+            exp_annotations: {summary: The open round is more than five minutes past its deadline.}
+      - {eval_time: 15m, alertname: BlockfedRoundOverdue}
+      - {eval_time: 5m, alertname: BlockfedCertificateExpiring}
+      - eval_time: 15m
+        alertname: BlockfedCertificateExpiring
+        exp_alerts:
+          - exp_labels: {node: a, severity: warning}
+            exp_annotations: {summary: The certificate of a expires within a week.}

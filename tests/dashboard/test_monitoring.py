@@ -1,0 +1,144 @@
+import http.client
+import json
+import logging
+import re
+import socket
+import ssl
+import struct
+from importlib.resources import files
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from tensorboardX.proto.event_pb2 import Event
+
+from blockfed.client.operator import Operator
+from blockfed.monitoring.logs import JsonFormatter, TerminalFormatter
+from blockfed.protocol import control, operators, replicas, sites
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Empty
+from blockfed.transport.tls import get_server_name
+from tests.control.harness import create_cluster, run_command, submit_increment, wait_until
+
+METRIC_NAME = "../val loss\n<b>"
+EXAMPLE_COUNT = 987_654_321
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with create_cluster(tmp_path_factory.mktemp("cluster"), replica_count=1) as cluster:
+        for name, loss in (("st-anne", 1), ("st-bert", 2)):
+            site = cluster.enroll_site(name)
+            submit_increment(site, {"trunk": EXAMPLE_COUNT}, {METRIC_NAME: loss})
+        cluster.close_round()
+        run_command(cluster, "monitoring", "prometheus", cluster.directory / "monitor")
+        yield cluster
+
+
+def fetch_page(directory, address, path):
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "credential.pem")
+    connection = http.client.HTTPConnection(address.host)
+    raw_socket = socket.create_connection((address.host, address.port), timeout=60)
+    with context.wrap_socket(raw_socket, server_hostname=get_server_name(address)) as tls_socket:
+        connection.sock = tls_socket
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def scrape_metrics(cluster, node):
+    status, text = fetch_page(cluster.directory / "monitor", node.address, "/metrics")
+    assert status == 200
+    return {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+
+
+def test_nodes_serve_every_metric_that_the_alerts_use(cluster):
+    replica_metrics = scrape_metrics(cluster, cluster.replicas[0])
+    worker_metrics = scrape_metrics(cluster, cluster.workers[0])
+
+    assert replica_metrics["blockfed_block_revision", "trunk"] == 1
+    assert replica_metrics["blockfed_block_consecutive_holds", "encoder.xray"] == 1
+    assert worker_metrics["blockfed_staging_budget_bytes", "memory"] > 0
+    rules = (files("blockfed.monitoring") / "alerts.yml").read_text()
+    assert set(re.findall(r"blockfed_\w+", rules)) <= {key[0] for key in replica_metrics}
+
+
+def test_a_site_cannot_read_other_sites_counts(cluster):
+    directory = cluster.directory / "sites" / "st-anne"
+    for node in (*cluster.replicas, *cluster.workers):
+        assert fetch_page(directory, node.address, "/metrics")[0] == 403
+    with Operator(directory) as session:
+        for endpoint, request in [
+            (control.GET_DASHBOARD, Empty()),
+            (control.GET_SITE_ACTIVITY, Empty()),
+            (control.GET_RECENT_ACTIONS, Empty()),
+            (control.GET_SNAPSHOT, Empty()),
+            (control.GET_RESTORE_POINT, Empty()),
+            (operators.GET_STATUS, Empty()),
+            (operators.GET_RECORD, operators.VersionNumber(number=1)),
+            (replicas.READ_RECORD, cluster.operator.get_record(1).id),
+        ]:
+            with pytest.raises(RequestError, match="forbidden"):
+                session.call(endpoint, request, 60)
+        offer = session.call(sites.GET_VERSION, sites.VersionRequest(), 60).model_dump_json()
+
+    assert not re.search(f"st-bert|{EXAMPLE_COUNT}", offer)
+    assert str(EXAMPLE_COUNT) in cluster.operator.get_record(1).ledger_json
+
+
+def test_the_monitoring_certificate_cannot_read_the_model(cluster):
+    directory = cluster.directory / "monitor"
+    (directory / "connection.json").write_bytes(cluster.operator.connection.encode())
+    digests = cluster.operator.get_record(1).chunk_digests
+
+    with Operator(directory) as session, pytest.raises(RequestError, match="forbidden"):
+        session.download_chunks(list(digests), None)
+
+
+def test_tensorboard_events_keep_names_as_text(cluster, tmp_path):
+    run_command(cluster, "monitoring", "tensorboard", tmp_path / "events")
+
+    (path,) = (path for path in tmp_path.rglob("*") if path.is_file())
+    content, scalars = path.read_bytes(), {}
+    while content:  # each record: its length, a checksum, the event, a checksum
+        (size,) = struct.unpack_from("<Q", content)
+        event = Event.FromString(content[12 : 12 + size])
+        scalars |= {(event.step, value.tag): value.simple_value for value in event.summary.value}
+        content = content[16 + size :]
+    assert scalars[1, f"metrics/{METRIC_NAME}"] == 1.5
+    assert scalars[1, "contributors/trunk"] == 2
+
+
+def test_a_node_logs_json_lines(cluster):
+    events = [json.loads(line) for line in cluster.replicas[0].read_log().splitlines()]
+
+    assert {"INFO replica-0"} == {
+        f"{event['level']} {event['node']}" for event in events if "committed" in event["message"]
+    }
+
+
+def test_a_name_cannot_forge_a_log_line():
+    record = logging.makeLogRecord({"msg": "site %s", "args": ("a\nERROR \x1b[2J",)})
+
+    assert TerminalFormatter().format(record) == r"site a\nERROR \x1b[2J"
+    (line,) = JsonFormatter("node").format(record).splitlines()
+    assert json.loads(line)["message"] == "site a\nERROR \x1b[2J"
+
+
+def test_health_reports_a_lost_quorum(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        nodes = (cluster.replicas[0], cluster.workers[0])
+
+        def get_statuses():
+            return [fetch_page(node.directory, node.address, "/health")[0] for node in nodes]
+
+        wait_until(lambda: get_statuses() == [200, 200])
+        for replica in cluster.replicas[1:]:
+            replica.kill()
+
+        wait_until(lambda: get_statuses() == [503, 503])
+        run_command(cluster, "health", expected_status=1)
