@@ -1,6 +1,7 @@
 """`blockfed demo`: simulated hospitals train a small model through a local cluster."""
 
 import json
+import signal
 from contextlib import closing
 from importlib.util import find_spec
 from pathlib import Path
@@ -52,6 +53,7 @@ def run_demo(
     from blockfed.demo.report import write_report
     from blockfed.demo.schedule import Schedule
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is deleted
     tune_process()
     torch.set_num_threads(1)
     site_count = site_count or choose_site_count()

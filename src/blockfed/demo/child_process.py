@@ -2,7 +2,9 @@
 
 import gc
 import multiprocessing
+import os
 import signal
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
@@ -44,21 +46,33 @@ class ChildProcess(Generic[Request, Reply]):
 
     def receive(self) -> Reply:
         try:
-            reply: Reply = self._connection.recv()
+            reply: Reply | BlockfedError = self._connection.recv()
         except (EOFError, ConnectionError):
             self._process.join()
             raise BlockfedError(
                 f"process {self._process.name!r} ended with exit code {self._process.exitcode}"
             ) from None
+        if isinstance(reply, BlockfedError):
+            raise reply
         return reply
 
 
 def _serve(connection: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent handles Ctrl-C
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
     torch.set_num_threads(1)
     tune_process()
-    with suppress(EOFError, ConnectionError):
+    try:
         handle = connection.recv()()
         gc.freeze()  # otherwise every full collection walks all of PyTorch's objects
         while True:
             connection.send(handle(connection.recv()))
+    except (BlockfedError, EOFError, OSError) as error:
+        with suppress(ConnectionError):
+            connection.send(BlockfedError(f"{multiprocessing.current_process().name}: {error}"))
+
+
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)

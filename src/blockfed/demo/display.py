@@ -6,6 +6,7 @@ from typing import NamedTuple
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 from rich.progress_bar import ProgressBar
+from rich.spinner import Spinner
 from rich.table import Table
 
 from blockfed.demo.comparison import Comparison
@@ -63,9 +64,9 @@ def describe_pathology(comparison: Comparison) -> str:
 
 def show_progress(comparisons: Iterable[Comparison], console: Console) -> Comparison:
     """Display each comparison, and return the last. A log file gets one line per round."""
-    with Live(console=console, auto_refresh=False) as live:
+    with Live(Spinner("dots", "Training round 1"), console=console) as live:
         for comparison in comparisons:
-            live.update(_render_comparison(comparison), refresh=True)
+            live.update(_render_comparison(comparison))
             if not console.is_terminal:
                 console.print(f"Round {len(comparison.results)}: {describe_pathology(comparison)}")
     return comparison

@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Awaitable, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -109,4 +109,6 @@ class SiteHost:
 
     def _run_all(self, operations: Iterable[Awaitable[None]]) -> None:
         future = asyncio.run_coroutine_threadsafe(run_all(operations), self._loop)
-        future.result(ROUND_TIMEOUT_SECONDS)
+        if wait([future], ROUND_TIMEOUT_SECONDS).not_done:
+            raise TimeoutError(f"the sites waited {ROUND_TIMEOUT_SECONDS} s for the local cluster")
+        future.result()
