@@ -57,9 +57,14 @@ base is one round old. Waiting also means that a restart only has to wait for th
 counted update is always in a version above its base.
 
 Leaving the loop with `break` does not wait. Python cannot tell `break` from an exception or Ctrl-C
-there, and the wait can be a whole round. The update is accepted by then, which survives the loss of
-a worker machine, and it stays in the outbox for the next start. `round_count` is the way to stop
-that does wait.
+there, and the wait can be a whole round. But `accepted` is not final, so closing the client at once
+would lose the update if the round were voided. A daemon thread keeps the client open until the
+outcome is final, and if the process exits first, the outbox has the update for the next start.
+`round_count` is the way to stop that does wait.
+
+A second `submit` in one round first went through to the client, on the guess that it would be
+refused as a duplicate. It blocked instead, until the round closed, because a site's second update
+waits for its first. It now raises.
 
 ## Loading
 
@@ -73,3 +78,77 @@ values would upload the rounding error of the load as if it were training (for 1
 The published all-MiniLM-L6-v2 file has 104 tensors and its module saves 103: `position_ids` is no
 longer persistent. The first version reported it as missing. Constants are never uploaded, so a
 module may now lack them.
+
+## Site memory
+
+The limit is one copy of the site's blocks plus 256 MiB. Peak resident memory beyond the model and
+its gradients, over three rounds through a real cluster, eight 4096 x 4096 layers, one run each:
+
+| Blocks | Base mapped twice | Base read by chunk |
+|---|---|---|
+| float32, 512 MiB | 1,037 MiB | 589 MiB |
+| bfloat16, 256 MiB | 781 MiB | 302 MiB |
+
+The client first mapped a version's file once for the user's tensors and once, read-only, for the
+deltas. Both mappings share the page cache, but each counts as resident. For bfloat16, rounding the
+float32 masters through the mapping made twice the model's size resident as well. The delta encoder
+and the rounding now read one chunk at a time with `pread`.
+
+## The base of `blockfed submit`
+
+A delta needs the base's values, hours later and perhaps after a newer fetch replaced the cache.
+
+| Option | Verdict |
+|---|---|
+| Subtract the values in the `--base` file | Always needs the file, and a modified one gives a wrong delta without an error |
+| Keep each fetched base in the site directory | Up to S+1 copies of the model, and a pruning rule, although a site does not know S |
+| **Use the cache, or download the base again** | No extra disk; verified by digest; by default a base that is no longer retained is stale anyway |
+
+So `--base` only supplies the version's identity. These options were reasoned about, not measured.
+
+## Evaluation reports
+
+A version's ledger is immutable, and its evaluations arrive later. Keeping them in etcd would grow
+without bound, and scanning every later ledger on each query would be slow. A report is written to
+etcd, filed in the next ledger like an audit entry, and added to running means that the ledgers carry
+for 33 versions. One ledger then answers any query. A set of reporting sites per version would have
+repeated every site's name up to 33 times in each ledger; requiring that a site's evaluated versions
+increase needs one number per site, like the rule for counted bases.
+
+## Checks against a real cluster
+
+**all-MiniLM-L6-v2**, in four blocks, three sites with weights 1:2:3, embeddings frozen, one round.
+Every site declared the two encoder blocks, and neither the frozen embeddings nor the unused pooler.
+
+| Initial model | Tensors | Unchanged | Largest error against float64 | `load_state_dict(strict=True)` |
+|---|---|---|---|---|
+| From `write_initial_model` | 103 | 7 | 2.4e-7 | passes |
+| The published file | 104 | 8 | 7.9e-8 | rejects `position_ids`, as it does for the published file itself |
+
+Both exports load in `AutoModel.from_pretrained` with no missing, unexpected or mismatched key, and
+encode text in `SentenceTransformer` (transformers 5.27.1, sentence-transformers 6.3.0).
+
+**ResNet-18** (`benchmarks/finetune_resnet.py`; timm/resnet18.a1_in1k, digits at 64 x 64, six sites
+with label skew and staleness 0, 0, 0, 1, 2 and 3; 17 stale updates per seed). Test accuracy:
+
+| Seed | Version 0 | 2 | 4 | 8 | 12 | 16 |
+|---|---|---|---|---|---|---|
+| 0 | 0.147 | 0.149 | 0.253 | 0.758 | 0.942 | 0.978 |
+| 1 | 0.111 | 0.133 | 0.338 | 0.736 | 0.969 | 0.980 |
+| 2 | 0.104 | 0.158 | 0.153 | 0.762 | 0.856 | 0.909 |
+
+Every version was finite and no running variance was negative (the smallest was 5.6e-45). The first
+run had 8 rounds and was still climbing, so the default became 16; its values for versions 0-8
+repeated exactly. The slow start may be the running statistics catching up with the new data at about
+seven steps per round; that was not isolated.
+
+**The examples**, one run each: plain PyTorch went from 0.64-0.69 to 0.91-0.93 at the sites with both
+modalities, MONAI from a Dice score of 0.20-0.24 to 0.94-0.95, and Hugging Face from 0.44-0.52 to
+1.00 on generated sentences. Two rounds each also ran with a traced TorchScript module, float64 and
+float16 modules, `torch.compile` with Inductor, and two-rank `DistributedDataParallel` over Gloo.
+Nothing ran on an accelerator.
+
+**Outgoing bytes.** A test records everything that a site hands to TLS during a round. It finds the
+shared head's delta and the metrics, and no pair of adjacent values of a private tensor, its delta or
+the training inputs. The search for the shared delta has already mattered: when the transport
+replaced aiohttp's client, the capture was empty, and only that assertion failed.

@@ -231,7 +231,7 @@ blocks = [
 
 def compute_counts(example_counts, config=COUNT_CONFIG):
     state = nn.Sequential(*(nn.Linear(1, 1) for _ in range(3))).state_dict()
-    return compute_block_counts(make_version(state, config)[0], MODALITIES, example_counts)
+    return compute_block_counts(make_version(state, config)[0], example_counts)
 
 
 @pytest.mark.parametrize(

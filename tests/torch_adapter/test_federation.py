@@ -3,11 +3,11 @@ import os
 import signal
 import subprocess
 import sys
+import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 import torch
-from aiohttp.http_writer import StreamWriter
 from torch import nn
 from torch.testing import assert_close
 
@@ -15,7 +15,9 @@ from blockfed import Client
 from blockfed.errors import BlockfedError
 from blockfed.torch import ModelMismatchError, join_federation
 from blockfed.torch.arrays import convert_to_tensor
+from blockfed.transport.session import TlsSession
 from tests.torch_adapter.models import (
+    MODALITIES,
     SHARED_BLOCKS,
     XRAY_BLOCKS,
     MultimodalModel,
@@ -158,13 +160,28 @@ def make_stale(model, cluster):
         cluster.close_round(timeout=TIMEOUT)
 
 
+def make_outlier(model, cluster):
+    for _ in range(3):  # the guard needs a median
+        other_model = MultimodalModel()
+        site_directory = cluster.enroll_site(uuid.uuid4().hex, MODALITIES)
+        for training_round in join_federation(other_model, site_directory, timeout=TIMEOUT):
+            train(other_model)
+            training_round.submit(COUNTS)
+            break
+    model.fusion[0].bias.data += 1e4
+
+
 def make_non_finite(model, cluster):
     model.fusion[0].bias.data.fill_(torch.inf)
 
 
 @pytest.mark.parametrize(
     ("inject_fault", "expected_reason"),
-    [(make_stale, "stale_base_version"), (make_non_finite, "non_finite_value")],
+    [
+        (make_stale, "stale_base_version"),
+        (make_outlier, "norm_outlier"),
+        (make_non_finite, "non_finite_value"),
+    ],
 )
 def test_loop_logs_a_refusal_and_continues(
     cluster, enroll_site, caplog, inject_fault, expected_reason
@@ -287,25 +304,18 @@ def test_outgoing_bytes_hold_no_private_tensor_and_no_training_data(
 ):
     model, inputs, site_directory = MultimodalModel(), make_inputs(), enroll_site()
     plaintext = bytearray()
-    write, write_lines = StreamWriter._write, StreamWriter._writelines
+    encrypt = TlsSession.encrypt
 
-    # aiohttp passes every header and body byte to the TLS transport through these two methods.
-    def record_write(writer, chunk):
-        plaintext.extend(chunk)
-        write(writer, chunk)
-
-    def record_write_lines(writer, chunks):
-        chunks = list(chunks)
-        plaintext.extend(b"".join(chunks))
-        write_lines(writer, chunks)
+    def record_and_encrypt(session, pieces):
+        plaintext.extend(b"".join(pieces))
+        return encrypt(session, pieces)
 
     def count_captured_pairs(tensor):
         """Count the pairs of adjacent values that were sent, so that a partial leak is found."""
         pairs = tensor.flatten().unfold(0, 2, 1)
         return sum(pair.numpy().tobytes() in plaintext for pair in pairs)
 
-    monkeypatch.setattr(StreamWriter, "_write", record_write)
-    monkeypatch.setattr(StreamWriter, "_writelines", record_write_lines)
+    monkeypatch.setattr(TlsSession, "encrypt", record_and_encrypt)
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     training_round = next(loop)
     before = copy_state(model)

@@ -76,7 +76,7 @@ def submit_update(
     with Client(site_directory) as client, show_transfer("Submitting") as on_progress:
         schema = client.get_schema(timeout)
         tensors = TrainedFile(trained_file, schema)
-        block_counts = compute_block_counts(schema, client.get_modalities(timeout), example_counts)
+        block_counts = compute_block_counts(schema, example_counts)
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
         declared_counts = {
             block: example_count

@@ -1,7 +1,7 @@
 """Example counts per block, from the counts per modality that a site knows."""
 
 import operator
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 from blockfed.errors import BlockfedError
 from blockfed.model.config import BlockConfig
@@ -12,9 +12,7 @@ class ExampleCountError(BlockfedError, ValueError):
     """A key or a value of `example_counts` is invalid."""
 
 
-def compute_block_counts(
-    schema: Schema, site_modalities: Collection[str], example_counts: Mapping[str, int]
-) -> dict[str, int]:
+def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> dict[str, int]:
     """Return each shared block's example count, from counts by modality or by block name."""
     counts = {
         key: validate_count(f"example_counts[{key!r}]", count)
@@ -27,7 +25,7 @@ def compute_block_counts(
     block_names = {block.name for block in schema.blocks}
     modalities = {name for block in schema.blocks for name in block.modalities}
     # A federation without modalities has no names to check against.
-    modalities = modalities | set(site_modalities) if modalities else counts.keys() - block_names
+    modalities = modalities or counts.keys() - block_names
     if unknown_keys := counts.keys() - modalities - block_names:
         raise ExampleCountError(
             f"example_counts has the unknown keys {format_names(unknown_keys)}; the modalities are "

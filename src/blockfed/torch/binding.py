@@ -49,12 +49,11 @@ class ModelBinding:
     The model may omit, as a whole, any block that needs a modality outside `site_modalities`.
     """
 
-    def __init__(self, model: nn.Module, schema: Schema, site_modalities: Iterable[str]) -> None:
+    def __init__(self, model: nn.Module, schema: Schema, site_modalities: Collection[str]) -> None:
         self.model = model
         self.schema = schema
-        self.site_modalities = frozenset(site_modalities)
         self.permitted_blocks = {
-            block.name for block in schema.blocks if self.site_modalities >= set(block.modalities)
+            block.name for block in schema.blocks if set(block.modalities) <= set(site_modalities)
         }
         state = get_state_tensors(model)
         model_names = match_names(schema.tensors, state)

@@ -87,7 +87,7 @@ class TrainingRound:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         site.save_private_blocks()
         binding = site.binding
-        block_counts = compute_block_counts(binding.schema, binding.site_modalities, example_counts)
+        block_counts = compute_block_counts(binding.schema, example_counts)
         self.declared_counts = site.observer.select_blocks(binding, base.tensors, block_counts)
         if not self.declared_counts:
             logger.warning(
