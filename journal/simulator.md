@@ -76,3 +76,12 @@ pauses the transport after that delivery, the rest stays in the TLS buffer, and 
 is decrypted only when the socket has more. At the end of a body it never has. Servers receive
 uploads through the same code. `transport/runtime.py` shrinks the read by one TLS record, so that
 one delivery always empties the buffer; `tests/transport/test_flow_control.py` fails without that.
+
+## 4,000 sites: unresolved
+
+`tuvara --sites 4000 --scale 0.0002` with 3 workers and 3 site processes, on a 32-core machine at a
+load average of 55-70, did not finish its first round in three attempts (the longest ran for 240 s,
+set-up included). A profile early in the round had TLS handshakes at the top in every worker and
+site process. In that run, the leader also lost its lease twice while all sites connected at once
+during the set-up, so each process now connects 16 sites at a time. That did not make the round
+finish within 85 s. Whether handshakes time out and repeat, or are only slow, is not yet measured.

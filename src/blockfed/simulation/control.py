@@ -84,7 +84,7 @@ class Channel:
         """Raises `ConnectionError` once the peer has closed the channel."""
         line = await self._reader.readline()
         if not line.endswith(b"\n"):
-            raise ConnectionError(f"{self.peer_name} closed the connection")
+            raise ConnectionError("the peer closed the connection")
         try:
             return message_type.decode(line)
         except ValidationError as error:

@@ -33,6 +33,7 @@ from blockfed.simulation.values import ValueTable
 from blockfed.simulation.versions import fetch_manifest
 from blockfed.transport.runtime import run_event_loop, tune_process
 
+CONNECT_BATCH_SIZE = 16
 PROGRESS_INTERVAL_SECONDS = 0.5
 RESULT_DELAY_SECONDS = 0.05  # results that arrive within this time share one report
 
@@ -66,7 +67,10 @@ class SiteGroup:
 
     async def _run_sites(self, clock: DriverClock, starts: asyncio.Queue[RoundStart]) -> None:
         profile = await fetch_profile(self._connections[0].leader)
-        await run_all(site.leader.call(GET_PROFILE, Empty()) for site in self._connections)
+        # Thousands of simultaneous handshakes would overload the leader before the first round.
+        for start_index in range(0, len(self._connections), CONNECT_BATCH_SIZE):
+            batch = self._connections[start_index : start_index + CONNECT_BATCH_SIZE]
+            await run_all(connection.leader.call(GET_PROFILE, Empty()) for connection in batch)
         table = ValueTable(self._workload)
         sites = [
             SimulatedSite(plan, connection, profile, table, clock, self._add_result)
