@@ -74,8 +74,9 @@ with an empty socket queue. The fault had only changed the placement, and so the
 aiofastnet 1.2 reads up to 263,168 bytes from a socket but delivers 262,144 at a time. If aiohttp
 pauses the transport after that delivery, the rest stays in the TLS buffer, and after the resume it
 is decrypted only when the socket has more. At the end of a body it never has. Servers receive
-uploads through the same code. `transport/runtime.py` shrinks the read by one TLS record, so that
-one delivery always empties the buffer; `tests/transport/test_flow_control.py` fails without that.
+uploads through the same code. Commit f70ac68 shrank the read by one TLS record, so that one
+delivery always emptied the buffer: no stall in 8 runs. The transport has since dropped aiofastnet;
+`tests/transport/test_flow_control.py` keeps the case.
 
 ## 4,000 sites: unresolved
 
