@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 
+from blockfed.aggregation.kernels import IS_NATIVE
 from blockfed.cluster.process import NodeProcess, supervise_processes
 from blockfed.cluster.shutdown import wait_for_shutdown
 from blockfed.concurrency import run_until_first
@@ -112,4 +113,6 @@ async def _serve(
         port = config.listen_port or config.address.port
         async with serve_router(worker.router, credentials, config.listen_host, port):
             logger.info("serving as %s", config.address)
+            if not IS_NATIVE:
+                logger.warning("folding with NumPy, which is slower; reinstall with a C compiler")
             await run_until_first(drain_at_shutdown(), worker.run(), renewer.run())

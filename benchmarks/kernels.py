@@ -1,0 +1,77 @@
+"""Times the aggregation kernels on out-of-cache chunks, in GB of float32 values per CPU second.
+
+    python benchmarks/kernels.py
+
+The implementations take turns, and each figure is the median of the repetitions.
+"""
+
+import random
+import statistics
+import time
+from collections import defaultdict
+from functools import partial
+
+import numpy as np
+
+from blockfed.aggregation import _native, kernels, numpy_kernels
+from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.model.codec import Encoding
+from blockfed.model.config import BlockConfig
+from blockfed.model.layout import Chunk
+from blockfed.model.record import compute_digest
+from blockfed.model.schema import TensorKind
+from blockfed.transport.runtime import tune_process
+
+CHUNK_BYTES = 1 << 20
+POOL_CHUNK_COUNT = 500
+REPETITION_COUNT = 7
+BACKENDS = {"NumPy": numpy_kernels, "C": _native}
+
+
+def generate_pool(encoding):
+    """Return separately allocated payloads, in an order unrelated to their addresses."""
+    values = np.random.default_rng(0).standard_normal(CHUNK_BYTES // 4, np.float32)
+    payload = kernels.encode_values(values, encoding)
+    pool = [np.array(payload).data for _ in range(POOL_CHUNK_COUNT)]
+    random.Random(0).shuffle(pool)
+    return pool
+
+
+def list_cases():
+    """Yield (name, function, argument lists). Each case reads one whole pool."""
+    pools = {encoding: generate_pool(encoding) for encoding in Encoding}
+    arrays = [kernels.view_values(payload) for payload in generate_pool(Encoding.FLOAT32)]
+    for encoding, pool in pools.items():
+        norm = partial(kernels.compute_payload_squared_norm, encoding=encoding)
+        yield f"norm, {encoding}", norm, [(payload,) for payload in pool]
+        for size in (1, 5, 25):
+            starts = range(0, POOL_CHUNK_COUNT, size)
+            batches = [(arrays[i], pool[i : i + size], [1.5] * size, encoding) for i in starts]
+            yield f"fold of {size}, {encoding}", kernels.fold_chunks, batches
+    yield "encode, int8", kernels.encode_values, [(values, Encoding.INT8) for values in arrays]
+    config = BlockConfig(name="block", tensors=("*",))
+    chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, CHUNK_BYTES, ())
+    old_arrays = map(kernels.view_values, pools[Encoding.FLOAT32])
+    steps = [(config, chunk, old, (), new, 3) for old, new in zip(old_arrays, arrays, strict=True)]
+    yield "advance", advance_chunk, steps
+    yield "BLAKE3", compute_digest, [(payload,) for payload in pools[Encoding.FLOAT32]]
+
+
+def main():
+    tune_process()
+    cases, rates = list(list_cases()), defaultdict(list)
+    for _ in range(REPETITION_COUNT):
+        for backend_name, kernels._backend in BACKENDS.items():
+            for name, function, argument_lists in cases:
+                started_at = time.process_time()
+                for arguments in argument_lists:
+                    function(*arguments)
+                seconds = time.process_time() - started_at
+                rates[name, backend_name].append(POOL_CHUNK_COUNT * CHUNK_BYTES / seconds / 1e9)
+    print(f"{'':22}", *(f"{name:>7}" for name in BACKENDS))
+    for name, _, _ in cases:
+        print(f"{name:22}", *(f"{statistics.median(rates[name, b]):7.1f}" for b in BACKENDS))
+
+
+if __name__ == "__main__":
+    main()

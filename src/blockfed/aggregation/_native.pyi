@@ -1,0 +1,14 @@
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.model.codec import Encoding
+
+def fold(
+    output: NDArray[np.float32],
+    parent: NDArray[np.float32] | None,
+    terms: tuple[tuple[memoryview, float], ...],
+    encoding: Encoding,
+    /,
+) -> None: ...
+def compute_squared_norm(payload: memoryview, value_count: int, encoding: Encoding, /) -> float: ...
+def quantize(output: NDArray[np.uint8], values: NDArray[np.float32], /) -> None: ...

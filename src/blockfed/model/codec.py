@@ -1,0 +1,23 @@
+"""The formats in which float32 values travel. `docs/encodings.md` specifies them."""
+
+from enum import StrEnum
+
+GROUP_SIZE = 128  # the int8 values that share one scale
+
+
+class Encoding(StrEnum):
+    FLOAT32 = "float32"
+    BFLOAT16 = "bfloat16"
+    INT8 = "int8"  # every group's float32 scale, then every value
+
+    def get_payload_size(self, value_count: int) -> int:
+        """Return the size in bytes of `value_count` encoded values."""
+        if self is Encoding.INT8:
+            return value_count + 4 * -(-value_count // GROUP_SIZE)
+        return value_count * (4 if self is Encoding.FLOAT32 else 2)
+
+    def count_values(self, payload_size: int) -> int:
+        """The inverse of `get_payload_size`."""
+        if self is Encoding.INT8:
+            return payload_size - 4 * -(-payload_size // (GROUP_SIZE + 4))
+        return payload_size // self.get_payload_size(1)

@@ -1,0 +1,151 @@
+import math
+
+import numpy as np
+import pytest
+
+from blockfed.aggregation import kernels, numpy_kernels
+from blockfed.aggregation.kernels import (
+    compute_payload_squared_norm,
+    decode_values,
+    encode_values,
+    fold_chunks,
+)
+from blockfed.model.codec import Encoding
+
+SIZES = [1, 127, 128, 129, 1000, 70_001]
+FLOAT32 = np.finfo(np.float32)
+
+
+@pytest.fixture
+def native():
+    if not kernels.IS_NATIVE:
+        pytest.skip("the C extension is not built")
+    return kernels._backend
+
+
+@pytest.fixture(params=["numpy", "native"])
+def backend(request, monkeypatch):
+    module = numpy_kernels if request.param == "numpy" else request.getfixturevalue("native")
+    monkeypatch.setattr(kernels, "_backend", module)
+
+
+def generate_values(size, seed=0):
+    """Return groups whose magnitudes range from subnormal to 1e30, with some zeros."""
+    generator = np.random.default_rng([size, seed])
+    magnitudes = (10 ** generator.uniform(-44, 30, size // 128 + 1)).repeat(128)[:size]
+    return np.float32(generator.normal(size=size) * magnitudes * (generator.random(size) > 0.1))
+
+
+def misalign(payload):
+    return memoryview(b"\0" + bytes(payload))[1:]
+
+
+@pytest.mark.parametrize("encoding", Encoding)
+def test_count_values_inverts_payload_size(encoding):
+    sizes = map(encoding.get_payload_size, range(1000))
+
+    assert [encoding.count_values(size) for size in sizes] == list(range(1000))
+
+
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("encoding", Encoding)
+def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, size):
+    def compute_results():
+        parent, *inputs = (generate_values(size, seed) for seed in range(8))
+        payloads = [misalign(encode_values(values, encoding)) for values in inputs]
+        total = fold_chunks(parent, payloads, np.linspace(0.3, 900, 7), encoding)
+        return [
+            *map(bytes, payloads),
+            total.tobytes(),
+            decode_values(payloads[0], encoding).tobytes(),
+        ]
+
+    actual = compute_results()
+    monkeypatch.setattr(kernels, "_backend", numpy_kernels)
+
+    assert actual == compute_results()
+
+
+def test_int8_payload_has_the_documented_format(backend):
+    values = np.float32([254, -3, 5, *[0] * 125, -63.5])
+
+    payload = encode_values(values, Encoding.INT8)
+
+    expected_elements = np.int8([127, -2, 2, *[0] * 125, -127])  # ties round to even
+    assert bytes(payload) == np.float32([2, 0.5]).tobytes() + expected_elements.tobytes()
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_int8_error_is_at_most_half_a_scale(backend, size):
+    values = generate_values(size)
+
+    errors = np.abs(
+        np.float64(decode_values(encode_values(values, Encoding.INT8), Encoding.INT8)) - values
+    )
+
+    for start in range(0, size, 128):
+        scale = max(np.abs(values[start : start + 128]).max() / 127, FLOAT32.smallest_normal)
+        assert errors[start : start + 128].max() <= 0.5001 * scale
+    assert not errors[values == 0].any()
+
+
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("magnitude", [0, 1e-3, 1e30])
+def test_norm_is_that_of_the_decoded_values(backend, encoding, size, magnitude):
+    values = np.float32(np.random.default_rng(size).normal(size=size) * magnitude)
+    payload = misalign(encode_values(values, encoding))
+
+    expected = np.square(np.float64(decode_values(payload, encoding))).sum()
+
+    assert compute_payload_squared_norm(payload, encoding) == pytest.approx(expected, rel=1e-4)
+
+
+@pytest.mark.parametrize("index", [0, 200, 299])
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+@pytest.mark.parametrize("encoding", Encoding)
+def test_non_finite_value_survives_encoding(backend, encoding, value, index):
+    values = np.ones(300, np.float32)
+    values[index] = value
+
+    assert not math.isfinite(
+        compute_payload_squared_norm(encode_values(values, encoding), encoding)
+    )
+
+
+@pytest.mark.parametrize("encoding", [Encoding.BFLOAT16, Encoding.INT8])
+def test_value_that_overflows_its_encoding_has_no_finite_norm(backend, encoding):
+    payload = encode_values(np.float32([FLOAT32.max]), encoding)
+
+    assert not math.isfinite(compute_payload_squared_norm(payload, encoding))
+
+
+@pytest.mark.parametrize("scale", [np.nan, np.inf, -1, 3e36])
+def test_malformed_scale_has_no_finite_norm_even_with_zero_elements(backend, scale):
+    payload = memoryview(np.float32([1, scale]).tobytes() + bytes(130))
+
+    assert math.isnan(compute_payload_squared_norm(payload, Encoding.INT8))
+
+
+@pytest.mark.parametrize("encoding", Encoding)
+def test_fold_refuses_buffers_of_different_sizes(backend, encoding):
+    long, short = (encode_values(np.ones(size, np.float32), encoding) for size in (300, 200))
+
+    for parent, payloads in ((None, [long, short]), (np.ones(200, np.float32), [long, long])):
+        with pytest.raises(ValueError, match=r"does not hold|shape"):
+            fold_chunks(parent, payloads, [1, 1], encoding)
+
+
+def test_native_functions_validate_their_arguments(native):
+    values = np.ones(4, np.float32)
+    for function, arguments in [
+        (native.quantize, (np.empty(7, np.uint8), values)),
+        (native.compute_squared_norm, (values, 5, "float32")),
+        (native.compute_squared_norm, (values, 2**62 + 4, "float32")),
+        (native.compute_squared_norm, (values, 4, "float64")),
+        (native.fold, (bytes(16), None, (), "float32")),
+        (native.fold, (values, None, ((values,),), "float32")),
+        (native.fold, (values, np.ones(8, np.float32)[::2], (), "float32")),
+    ]:
+        with pytest.raises((TypeError, ValueError)):
+            function(*arguments)
