@@ -131,5 +131,5 @@ def _check_exits(experiment: Experiment) -> None:
 
 def _check_logs(experiment: Experiment) -> None:
     for node in experiment.cluster.nodes:
-        for trace in re.findall(r"^Traceback .*\n(?: .*\n)+.*", node.read_log(), re.MULTILINE):
+        for trace in re.findall(r"Traceback \(most recent.*(?:\n .*)*", node.read_log()):
             experiment.record_failure(f"{node.name} logged an unhandled exception:\n{trace}")

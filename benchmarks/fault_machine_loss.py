@@ -1,0 +1,122 @@
+"""Measures the time that the loss of one machine at peak adds to a round.
+
+    python benchmarks/fault_machine_loss.py --repeats 10
+
+All sites upload at once. When a random 20-70% of them are accepted, those go offline and one node
+fails until the round has committed. Healthy rounds alternate with the faults. The history checker
+then confirms from the values that every site was counted.
+"""
+
+import argparse
+import random
+import statistics
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+from blockfed.testing import LocalCluster
+from blockfed.testing.faults.plan import Plan, RunDirectory
+from blockfed.testing.faults.site import RecordingSite
+from blockfed.testing.history import Probe
+from blockfed.testing.history.events import Outcome
+from blockfed.testing.record import read_events
+
+# "kill" closes the node's sockets. "pause" is silent, like a machine that loses power.
+FAULTS = [
+    (action, role) for role in ("worker", "leader") for action in ("kill", "pause", "partition")
+]
+
+
+def run_round(cluster, sites, generator, action=None, role=None):
+    """Return the seconds until every site that stays online holds the next version."""
+
+    def prepare_update(site, example_count):
+        base, blocks = site.fetch_version(), site.plan.probe.get_permitted_blocks(site.name)
+        return site.create_update(base, dict.fromkeys(blocks, example_count)), base
+
+    def map_sites(function, *arguments):
+        with ThreadPoolExecutor(len(sites)) as executor:
+            return list(executor.map(function, sites, *arguments))
+
+    counts = [generator.randint(20, 500) for _ in sites]
+    updates, bases = zip(*map_sites(prepare_update, counts), strict=True)
+    node = cluster.get_leader() if role == "leader" else generator.choice(cluster.workers)
+    offline_count = int(generator.uniform(0.2, 0.7) * len(sites))
+    offline_sites, lock = [], threading.Lock()
+
+    def run_site(site, update, base):
+        submission = site.submit_update(update, base)
+        with lock:
+            is_offline = len(offline_sites) < offline_count
+            offline_sites.extend([site] * is_offline)
+            if action and is_offline and len(offline_sites) == offline_count:
+                cluster.partition([node]) if action == "partition" else getattr(node, action)()
+        if is_offline:
+            site.client.close()
+        else:
+            site.wait_for_outcome(update, submission)
+            site.fetch_version(after=base.number, site_blocks_only=True)
+
+    started_at = time.monotonic()
+    map_sites(run_site, updates, bases)
+    seconds = time.monotonic() - started_at
+
+    cluster.heal()
+    if action:
+        node.kill()  # a new process is not suspended
+        node.start()
+        cluster.wait_until_ready()
+        while not all(
+            r and r.is_caught_up for r in cluster.operator.get_status().replicas.values()
+        ):
+            time.sleep(0.1)
+    map_sites(lambda site, update: site in offline_sites and site.resume_update(update), updates)
+    return seconds
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--repeats", type=int, default=10)
+    parser.add_argument("--sites", type=int, default=24)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    probe = Probe(site_count=arguments.sites, chunk_bytes=1 << 19, chunk_count=2)
+    generator, durations = random.Random(arguments.seed), defaultdict(list)
+    with ExitStack() as stack:
+        run = RunDirectory(Path(stack.enter_context(tempfile.TemporaryDirectory())))
+        plan = Plan(probe=probe, round_seconds=600, retained_version_count=4)
+        # The budget admits about eight updates at a time, so uploads are in flight at the fault.
+        run.write_plan(plan, rounds={"close_when_complete": True})
+        cluster = stack.enter_context(
+            LocalCluster(run.config_path, run.model_path, run.path, staging_memory_bytes=8 << 20)
+        )
+        sites = []
+        for name in probe.site_names:
+            cluster.enroll_site(name, probe.get_modalities(name))
+            sites.append(stack.enter_context(RecordingSite(run, name, is_observer=not sites)))
+        for _ in range(arguments.repeats):
+            for fault in [(), *FAULTS]:
+                durations[fault].append(run_round(cluster, sites, generator, *fault))
+                print(f"{' '.join(fault) or 'healthy'}: {durations[fault][-1]:.1f} s", flush=True)
+        last_number = sites[0].fetch_version().number
+        outcomes = [e for e in read_events(run.record_directory) if isinstance(e, Outcome)]
+        violations = run.check_record()
+
+    healthy_seconds = statistics.median(durations[()])
+    print(f"\nhealthy round: median {healthy_seconds:.1f} s; added seconds, in ascending order:")
+    for fault, values in durations.items():
+        added = " ".join(f"{value - healthy_seconds:.1f}" for value in sorted(values))
+        print(f"{' '.join(fault) or 'healthy':18}{added}")
+    counted_count = sum(bool(outcome.counted_blocks) for outcome in outcomes)
+    print(
+        f"{counted_count} of {last_number * len(sites)} updates counted; violations: {violations}"
+    )
+    raise SystemExit(bool(violations) or counted_count != last_number * len(sites))
+
+
+if __name__ == "__main__":
+    main()
