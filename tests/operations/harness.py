@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import secrets
 import subprocess
 import sys
 import time
@@ -10,8 +11,10 @@ from contextlib import contextmanager
 import numpy as np
 from safetensors.numpy import save_file
 
-from blockfed.deployment.connection import open_network
+from blockfed.deployment.connection import open_network, read_record
+from blockfed.deployment.federation import Federation
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.sites import SUBMIT_UPDATE, Declaration, SubmitRequest, UpdateState
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
 
@@ -24,6 +27,7 @@ close_when_complete = {close_when_complete}
 [cluster]
 chunk_bytes = {chunk_bytes}
 batch_delay_seconds = 0.05
+upload_stall_seconds = 3
 [[blocks]]
 name = "trunk"
 tensors = ["trunk"]
@@ -82,6 +86,21 @@ def run_as(directory, function):
             return await function(LeaderClient(network, connection.replicas))
 
     return asyncio.run(run())
+
+
+def get_layout(cluster):
+    return read_record(cluster.federation_directory / "federation.json", Federation).layout
+
+
+def build_declaration(base, block="trunk"):
+    return Declaration(update_id=secrets.token_hex(16), base=base, example_counts={block: 1})
+
+
+async def request_plan(leader, declaration, **fields):
+    request = SubmitRequest(declaration=declaration, wait_while=(UpdateState.WAITING,), **fields)
+    while (plan := (await leader.call(SUBMIT_UPDATE, request)).plan) is None:
+        pass
+    return plan
 
 
 async def capture_error(awaitable):

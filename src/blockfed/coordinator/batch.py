@@ -73,6 +73,7 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
         if await recorder.record_batch(batch, refusals, is_still_valid):
             for upload in whole_uploads:
                 term.uploads.remove(upload)
+                term.completion_limiter.refill(upload.site)
     finally:
         term.open_batch_id = None
     term.publish_changes(update_ids)

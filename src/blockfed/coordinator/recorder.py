@@ -22,10 +22,15 @@ from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 
 MAX_PRUNED_REFUSALS_PER_COMMIT = 100
+# For each site, because a refusal is stored for MAX_STALENESS_LIMIT rounds.
+MAX_REFUSALS_PER_ROUND = 256
+STORED_REFUSAL_THRESHOLD = 1024
+MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD = 2
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -69,6 +74,7 @@ class Recorder:
         self.placement: Placement | None = None
         self.refusals: dict[tuple[str, str], RefusalRecord] = {}  # by site and update ID
         self.round_refusal_counts: Counter[str] = Counter()  # by site
+        self._stored_refusal_counts: Counter[str] = Counter()
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
         self._leadership = leadership
@@ -116,6 +122,15 @@ class Recorder:
             return UpdateStatus(state=UpdateState.ACCEPTED)
         return None
 
+    def check_refusal_limit(self, site: str) -> None:
+        count = self.round_refusal_counts[site]
+        if count >= MAX_REFUSALS_PER_ROUND or (
+            count >= MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD
+            and self._stored_refusal_counts[site] >= STORED_REFUSAL_THRESHOLD
+        ):
+            detail = f"site {site!r} had {count} refusals in this round"
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+
     def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
         base_digest = self.history.get_digest(declaration.base.number)
         return self.round.check_declaration(self.state, site, declaration, base_digest)
@@ -128,6 +143,7 @@ class Recorder:
         if await self.look_up_update(site.name, declaration) is None and (
             refusal := select_refusal([fault, self.check_declaration(site, declaration)])
         ):
+            self.check_refusal_limit(site.name)
             records = self._build_refusals({(site.name, declaration.update_id): refusal})
             await self._leadership.write(Transaction(puts=_encode_refusals(records)))
             self._note_refusals(records)
@@ -201,6 +217,7 @@ class Recorder:
         self.round_refusal_counts.clear()
         for refusal in expired_refusals:
             del self.refusals[refusal.site, refusal.update_id]
+            self._stored_refusal_counts[refusal.site] -= 1
         return True
 
     @serialized
@@ -273,6 +290,7 @@ class Recorder:
     def _note_refusals(self, records: Sequence[RefusalRecord]) -> None:
         for record in records:
             self.refusals[record.site, record.update_id] = record
+            self._stored_refusal_counts[record.site] += 1
             self.round_refusal_counts[record.site] += record.round_number == self.round.number
 
 

@@ -20,8 +20,6 @@ from blockfed.protocol.sites import (
     VersionRequest,
 )
 
-MAX_REFUSALS_PER_ROUND = 256  # for each site, because each one is stored
-
 
 async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
     modalities = (await get_enrolled_site(term, peer)).modalities if peer.role is Role.SITE else ()
@@ -86,9 +84,7 @@ async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> Updat
 async def _advance_update(term: Term, site: SiteRecord, request: SubmitRequest) -> UpdateStatus:
     recorder, declaration = term.recorder, request.declaration
     while (status := await recorder.look_up_update(site.name, declaration)) is None:
-        if recorder.round_refusal_counts[site.name] >= MAX_REFUSALS_PER_ROUND:
-            detail = f"site {site.name!r} had {MAX_REFUSALS_PER_ROUND} refusals in this round"
-            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+        recorder.check_refusal_limit(site.name)
         if not (request.fault or recorder.check_declaration(site, declaration)):
             return _advance_upload(term, site.name, request)
         await recorder.refuse_declaration(site, declaration, request.fault)
@@ -117,6 +113,7 @@ def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStat
         return UpdateStatus(state=UpdateState.WAITING)
     completion = request.completion
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
+        term.completion_limiter.acquire(site)
         upload.completion, upload.completed_at = completion, now
         term.driver_signal.notify()
     if upload.completion:

@@ -17,6 +17,7 @@ from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Leadership
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.sites import Stamp
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
@@ -25,6 +26,9 @@ CONFIRMATION_TIMEOUT_SECONDS = 2
 # A command's timeout catches only a worker that is slow but still answers reconciles.
 COMMAND_TIMEOUT_SECONDS = 20
 MIN_COMMAND_BYTES_PER_SECOND = 20e6
+# Each completion costs a command to every worker. An acceptance restores the site's burst.
+COMPLETION_BURST = 16
+COMPLETIONS_PER_SECOND = 0.5
 
 
 @dataclass(frozen=True)
@@ -59,6 +63,9 @@ class Term:
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
         self.uploads = UploadTable()
+        self.completion_limiter = RateLimiter(
+            "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
+        )
         self.contact_times: dict[str, float] = {}  # by site: its last request
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None

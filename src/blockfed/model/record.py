@@ -6,6 +6,7 @@ from blake3 import blake3
 from pydantic import BaseModel, ConfigDict, Field, StringConstraints, ValidationError
 
 FORMAT_VERSION = 1
+MAX_DESCRIBED_ERROR_COUNT = 1000
 
 Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
 # Safe as a file name, an etcd key segment and a certificate's common name.
@@ -41,6 +42,8 @@ def compute_digest(content: bytes | memoryview) -> Digest:
 
 def describe_validation_error(error: ValidationError) -> str:
     """Return one line that names the first few invalid keys and their faults."""
+    if error.error_count() > MAX_DESCRIBED_ERROR_COUNT:  # listing them all would take too long
+        return f"{error.error_count()} values are missing, unknown or invalid"
     descriptions = []
     for details in error.errors()[:5]:
         is_unknown_key = details["type"] == "extra_forbidden"

@@ -11,6 +11,10 @@ REQUESTS_PER_SECOND = 200
 # A JSON message counts as one more request for each of these sizes. Chunks are not counted.
 REQUEST_UNIT_BYTES = 4 << 10
 REPLY_UNIT_BYTES = 64 << 10
+# Validation costs microseconds for each invalid value, and blocks the event loop meanwhile.
+MAX_MESSAGE_VALUES = 10_000
+WASTED_REQUEST_UNITS = 100  # for an invalid message, or a read of chunks that do not exist
+MAX_PARALLEL_READS = 8
 
 
 class RateLimiter:
@@ -22,16 +26,16 @@ class RateLimiter:
         self._rate = rate
         self._refilled_at: dict[Hashable, float] = {}  # when each bucket will be full again
 
-    def acquire(self, caller: Hashable) -> None:
-        """Take one unit, or raise `rate_limited` and take nothing."""
+    def acquire(self, caller: Hashable, unit_count: float = 1) -> None:
+        """Take `unit_count` units. If the bucket is negative, raise and take nothing."""
         now = get_monotonic_time()
-        if (self._refilled_at.get(caller, now) - now) * self._rate + 1 > self._burst:
+        if (self._refilled_at.get(caller, now) - now) * self._rate > self._burst:
             detail = (
                 f"above the limit of {self._rate:g} {self._description} per second, after a "
                 f"burst of {self._burst:g}"
             )
             raise RequestError(ErrorCode.RATE_LIMITED, detail)
-        self.charge(caller, 1)
+        self.charge(caller, unit_count)
 
     def charge(self, caller: Hashable, unit_count: float) -> None:
         """Take the cost of work that is already done, even if the bucket becomes negative."""

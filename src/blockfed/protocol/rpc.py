@@ -15,7 +15,13 @@ from pydantic import Field, StringConstraints
 
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.limits import REQUEST_BURST, REQUESTS_PER_SECOND, RateLimiter
+from blockfed.protocol.limits import (
+    MAX_MESSAGE_VALUES,
+    REQUEST_BURST,
+    REQUEST_UNIT_BYTES,
+    REQUESTS_PER_SECOND,
+    RateLimiter,
+)
 
 Request = TypeVar("Request", bound=Record)
 Reply = TypeVar("Reply", bound=Record)
@@ -169,7 +175,15 @@ class Router:
         if peer.is_external:
             self._limiter.acquire(peer)
 
+    def admit_message(self, peer: Peer, content: bytes) -> None:
+        """Raise unless `content` may be parsed now. Many requests may have passed `authorize`."""
+        if peer.is_external:
+            self._limiter.acquire(peer, len(content) / REQUEST_UNIT_BYTES)
+            if content.count(b",") >= MAX_MESSAGE_VALUES:
+                detail = f"a message may have at most {MAX_MESSAGE_VALUES} values"
+                raise RequestError(ErrorCode.TOO_LARGE, detail)
+
     def charge(self, peer: Peer, unit_count: float) -> None:
-        """Count a large message as `unit_count` more requests."""
+        """Count expensive work as `unit_count` more requests."""
         if peer.is_external:
             self._limiter.charge(peer, unit_count)

@@ -20,12 +20,13 @@ from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import ReplicaStatus, Vote, VoteRequest
 from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
-from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest, Stamp
+from blockfed.protocol.sites import ChunkRequest, Stamp
 from blockfed.replica.archive import Archive
 from blockfed.replica.chunk_store import ChunkStore
 from blockfed.replica.history import History
 from blockfed.replica.maintenance_api import add_maintenance_routes
 from blockfed.replica.record_store import RecordStore
+from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
 from blockfed.transport.download import ChunkDownloader
 
@@ -84,7 +85,7 @@ class Replica:
         router.add_call(endpoints.VOTE, self._vote)
         router.add_call(endpoints.READ_RECORD, self._read_record)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
-        router.add_download(READ_CHUNKS, self._read_chunks)
+        add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
         add_maintenance_routes(router, data_directory, self.history, self._read_chunk)
 

@@ -1,5 +1,6 @@
 """HTTP/1.1 messages on a `TlsStream`. h11 parses the heads; it would copy the bodies."""
 
+import asyncio
 import re
 from collections.abc import Callable
 
@@ -10,6 +11,7 @@ from blockfed.transport.stream import TlsStream
 
 Head = h11.Request | h11.InformationalResponse | h11.Response
 
+CHUNKS_PER_TURN = 16  # a body of tiny chunks must not hold the event loop
 LAST_CHUNK = b"0\r\n\r\n"
 CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]{1,16})(;.*)?\r\n")
 
@@ -52,7 +54,7 @@ class BodyReader:
         self.is_finished = False
         self._on_end = on_end
         self._is_chunked = b"transfer-encoding" in headers  # h11 refuses every other encoding
-        self._is_first_chunk = True
+        self._chunk_count = 0
         self._segment_size = 0 if self._is_chunked else int(headers.get(b"content-length", 0))
 
     async def read_segment_size(self) -> int:
@@ -77,9 +79,11 @@ class BodyReader:
             offset += size
 
     async def _read_chunk_size(self) -> int:
-        if not self._is_first_chunk:
+        if self._chunk_count:
             await self._read_empty_line()
-        self._is_first_chunk = False
+        self._chunk_count += 1
+        if self._chunk_count % CHUNKS_PER_TURN == 0:
+            await asyncio.sleep(0)
         line = await self.stream.read_until(b"\r\n", "an HTTP chunk size")
         if not (match := CHUNK_SIZE_LINE.fullmatch(line)):
             raise RequestError(ErrorCode.BAD_REQUEST, f"invalid HTTP chunk size {line!r:.80}")

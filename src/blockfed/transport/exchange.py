@@ -7,7 +7,7 @@ from http import HTTPStatus
 import h11
 
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.limits import REPLY_UNIT_BYTES, REQUEST_UNIT_BYTES
+from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
 from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, read_head
@@ -59,6 +59,8 @@ class Exchange:
             status, content = 200, await self._dispatch_request()
         except Exception as exception:
             error = _convert_handler_error(self._path, exception)
+            if error.code is ErrorCode.BAD_REQUEST:
+                self._router.charge(self._peer, WASTED_REQUEST_UNITS)
             status, content = HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
         self._stream.stop_watching()
         self._stream.is_low_priority = False
@@ -94,7 +96,7 @@ class Exchange:
         read_message = framing.read_prefixed_message if is_upload else framing.read_whole_body
         description = f"the message for {self._path}"
         content = await read_message(body, description, endpoint.max_request_bytes)
-        self._router.charge(self._peer, len(content) / REQUEST_UNIT_BYTES)
+        self._router.admit_message(self._peer, content)
         request = framing.decode_message(endpoint.request_type, content)
         is_site = self._peer.role == Role.SITE
         self._stream.is_low_priority = is_site and not isinstance(endpoint, Call)

@@ -26,6 +26,7 @@ from blockfed.protocol.rpc import (
 )
 from blockfed.protocol.sites import ChunkIndexes, ChunkRequest, Grant, Stamp
 from blockfed.protocol.workers import Command, Reconcile, ShardCommand, StagedSummary, WorkerInfo
+from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.grants import is_grant_authentic
 from blockfed.security.revocation import check_revocation
 from blockfed.transport.download import ChunkDownloader
@@ -72,7 +73,7 @@ class Worker:
         self.router = router = Router(self._check_peer)
         router.add_upload(sites.STAGE_CHUNKS, self._stage_chunks)
         router.add_call(sites.LIST_STAGED_CHUNKS, self._list_staged_chunks)
-        router.add_download(sites.READ_CHUNKS, self._read_chunks)
+        add_chunk_route(router, self._read_chunks)
         router.add_call(workers.RECONCILE, self._apply_reconcile)
         router.add_call(workers.LIST_ACCUMULATORS, self._list_accumulators)
         router.add_call(workers.ASSIGN, self._assign)
@@ -130,11 +131,13 @@ class Worker:
             raise RequestError(ErrorCode.RATE_LIMITED, detail)
         upload.stream_count += 1
         try:
-            while header := await frames.read_header():
+            for _ in range(len(self._layout.chunks) + 1):
+                if not (header := await frames.read_header()):
+                    return Empty()
                 await self._stage_chunk(upload, header, frames)
         finally:
             upload.stream_count -= 1
-        return Empty()
+        raise RequestError(ErrorCode.TOO_LARGE, "the request has more chunks than the model")
 
     async def _stage_chunk(
         self, upload: StagedUpload, header: FrameHeader, frames: FrameReader

@@ -1,0 +1,41 @@
+"""Bounds the work that one site can cause by reading chunks from a worker or a replica."""
+
+from collections import Counter
+from collections.abc import AsyncIterator, Callable
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.limits import MAX_PARALLEL_READS, WASTED_REQUEST_UNITS
+from blockfed.protocol.rpc import Frame, Peer, Router
+from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest
+
+DIGESTS_PER_STEP = 64
+
+ReadChunks = Callable[[Peer, ChunkRequest], AsyncIterator[Frame]]
+
+
+def add_chunk_route(router: Router, read_chunks: ReadChunks) -> None:
+    """Serve `read_chunks`. A site's read ends early once one of its digests is unknown."""
+    read_counts: Counter[Peer] = Counter()
+
+    async def read_for_site(peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
+        if read_counts[peer] >= MAX_PARALLEL_READS:
+            detail = f"a site may run {MAX_PARALLEL_READS} downloads from each process"
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+        read_counts[peer] += 1
+        try:
+            for start in range(0, len(request.digests), DIGESTS_PER_STEP):
+                digests = request.digests[start : start + DIGESTS_PER_STEP]
+                missing_count = len(digests)
+                async for frame in read_chunks(peer, request.replace(digests=digests)):
+                    missing_count -= 1
+                    yield Frame(start + frame.index, frame.payload)
+                if missing_count:
+                    router.charge(peer, WASTED_REQUEST_UNITS)
+                    return
+        finally:
+            read_counts[peer] -= 1
+
+    def dispatch_read(peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
+        return (read_for_site if peer.is_external else read_chunks)(peer, request)
+
+    router.add_download(READ_CHUNKS, dispatch_read)
