@@ -111,7 +111,7 @@ class FederationConfig(Settings):
 def parse_config(text: str) -> FederationConfig:
     try:
         return FederationConfig.model_validate(tomllib.loads(text))
-    except tomllib.TOMLDecodeError as error:
-        raise ConfigurationError(f"invalid TOML: {error}") from None
     except ValidationError as error:
         raise ConfigurationError(describe_validation_error(error)) from None
+    except (ValueError, RecursionError) as error:  # also a huge integer, or very deep nesting
+        raise ConfigurationError(f"invalid TOML: {error}") from None
