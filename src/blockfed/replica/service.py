@@ -145,6 +145,8 @@ class Replica:
             copying_number = ballot.number if ballot and not ballot.task.done() else None
             if numbers := await self._archive.synchronize(state, copying_number):
                 self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
+            if ballot and ballot.number <= (self._archive.stored_version or -1):
+                self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
         self._changed.notify()
 
