@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 import math
+from typing import NamedTuple
 
+from blockfed.aggregation.kernels import view_bytes, view_values
+from blockfed.concurrency import run_all
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Role
+from blockfed.protocol.rpc import Frame, Role
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 from tests.deterministic.cluster import SYNC_STEP
@@ -31,6 +34,7 @@ NODE_FAULTS = (
     "add_worker",
     "drain_worker",
     "delay_message",
+    "blend_uploads",
 )
 MESSAGE_FAULTS = ("loss", "reset", "delay", "duplication", "corruption")
 FEATURES = (
@@ -39,6 +43,8 @@ FEATURES = (
     "store_delay",
     "full_replica",  # one replica cannot vote, so that every other vote matters
     "twin_site",
+    "shared_site_directory",
+    "unchecked_client",
     "rollback",
     "lasting_fault",
 )
@@ -64,8 +70,18 @@ RECOVERY_STEPS = (
     replicas.READ_RECORD.path,
 )
 SINGLE_NODE_FAULTS = ("crash_node", "cut_power", "pause_node", "isolate_node", "drain_worker")
+# Of the message at which a fault is aimed, so that the fault takes effect before it arrives.
+DELAY_PROBABILITIES = {"delay_message": 1, "replace_disk": 0.7, "blend_uploads": 0.7}
 STEP_TIMEOUT_SECONDS = 4
+MAX_FAULT_SEQUENCE_COUNT = 4  # that run concurrently
 MAX_WORKER_COUNT = 5
+
+
+class _Trigger(NamedTuple):
+    step: str
+    is_reply: bool
+    fault: str
+    fired: asyncio.Future
 
 
 class Injector:
@@ -83,7 +99,7 @@ class Injector:
             *self._random.sample(ROUND_STEPS, self._random.randint(1, 6)),
             *self._random.sample(RECOVERY_STEPS, self._random.randint(0, 2)),
         ]
-        self._trigger = None  # (step, is_reply, fault name, future)
+        self._triggers = []
         self._old_images = {}  # by replica
         self._fabric.step_observers.append(self._observe_step)
 
@@ -98,8 +114,9 @@ class Injector:
             self.fill_disk(self._cluster.replicas[-1], seconds)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                await self._inject_node_faults()
-        self._trigger = None
+                sequence_count = self._random.randint(1, MAX_FAULT_SEQUENCE_COUNT)
+                await run_all(self._inject_node_faults() for _ in range(sequence_count))
+        self._triggers.clear()
         self._fabric.faults = MessageFaults()
         self._cluster.consensus.delay_probability = 0
         while self._scheduler.now < self.healed_at:
@@ -134,31 +151,33 @@ class Injector:
         max_gap_seconds = self._random.choice([1, 4, 10])
         await asyncio.sleep(self._random.choice([0, 1, 1, 2]) if names else math.inf)
         while True:
-            name, fired = self._random.choice(names), asyncio.get_running_loop().create_future()
+            name = self._random.choice(names)
             if self._scheduler.draw_chance(0.2):
                 self._inject(name, [])
             else:
-                is_reply = self._scheduler.draw_chance(0.5)
-                self._trigger = (self._random.choice(self._steps), is_reply, name, fired)
-                await asyncio.wait([fired], timeout=STEP_TIMEOUT_SECONDS)
-                self._trigger = None
+                step = self._random.choice(self._steps)
+                is_reply = step != SYNC_STEP and self._scheduler.draw_chance(0.5)
+                trigger = _Trigger(step, is_reply, name, asyncio.get_running_loop().create_future())
+                self._triggers.append(trigger)
+                await asyncio.wait([trigger.fired], timeout=STEP_TIMEOUT_SECONDS)
+                self._triggers.remove(trigger)
             await asyncio.sleep(self._scheduler.draw_seconds(0.01, max_gap_seconds))
 
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == STATE_STEP and is_reply and self._scheduler.draw_chance(0.3):
             node = self._random.choice(self._cluster.replicas)
             self._old_images[node] = node.disk.read_durable_image()
-        if not self._trigger or self._trigger[0] != step or isinstance(message, RequestError):
-            return None
-        _, expects_reply, name, fired = self._trigger
-        if (is_reply != expects_reply and step != SYNC_STEP) or self._scheduler.draw_chance(0.4):
-            return None
-        self._trigger = None
-        fired.set_result(None)
-        self._inject(name, [caller, callee])
-        if name == "delay_message" or (name == "replace_disk" and self._scheduler.draw_chance(0.5)):
-            return self._scheduler.draw_seconds(0.3, 10)
-        return None
+        delay = 0
+        for trigger in self._triggers:
+            is_match = (step, is_reply) == (trigger.step, trigger.is_reply)
+            if not is_match or trigger.fired.done() or isinstance(message, RequestError):
+                continue
+            if self._scheduler.draw_chance(0.6):
+                trigger.fired.set_result(None)
+                self._inject(trigger.fault, [caller, callee])
+                if self._scheduler.draw_chance(DELAY_PROBABILITIES.get(trigger.fault, 0.1)):
+                    delay = self._scheduler.draw_seconds(0.3, 10)
+        return delay
 
     def _inject(self, name, participants):
         cluster = self._cluster
@@ -188,7 +207,10 @@ class Injector:
         self._scheduler.call_later(seconds, node.start)
 
     def cut_power(self, node, seconds):
-        self.crash_node(node, seconds, node.disk.draw_power_loss_image())
+        image = node.disk.draw_power_loss_image()
+        for other in self._fabric.nodes.values():
+            if other.disk is node.disk and other.is_running:
+                self.crash_node(other, seconds, image)
 
     def cut_all_power(self, _, seconds):
         for node in [*self._cluster.replicas, *self._cluster.workers]:
@@ -265,6 +287,12 @@ class Injector:
     def delay_message(self, *_):
         """`_observe_step` delays the message of the step."""
 
+    def blend_uploads(self, *_):
+        """Repeat the latest uploads with other values, as a site's faulty second process would."""
+        for node, *upload in list(self._fabric.recent_uploads):
+            if node.is_running:
+                node.loop.create_task(_upload_negated_frames(node.network, *upload))
+
     def _may_damage(self, node):
         """Return whether the replicas that have lost data would still be a minority."""
         if not self._auditor.state:
@@ -277,3 +305,12 @@ class Injector:
         blocked_until, end = self._fabric.blocked_until, self._scheduler.now + seconds
         for link in ((node, other)[::direction] for other in others for direction in directions):
             blocked_until[link] = max(blocked_until.get(link, 0), end)
+
+
+async def _upload_negated_frames(network, address, grant, frames):
+    async def generate_frames():
+        for index, payload in frames:
+            yield Frame(index, view_bytes(-view_values(payload)))
+
+    with contextlib.suppress(RequestError):
+        await network.upload(address, sites.STAGE_CHUNKS, grant, generate_frames(), timeout=10)

@@ -15,7 +15,7 @@ import numpy as np
 
 from blockfed.metadata.leadership import LEADER_KEY
 from blockfed.metadata.store import StoreUnavailableError, TransactionResult
-from blockfed.protocol import replicas, workers
+from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.sites import Stamp
 from tests.deterministic.store import BATCH_STEP, STATE_STEP
@@ -107,6 +107,11 @@ async def _never_resend_after_acceptance(original, sender):
     sender._upload = lambda *_: asyncio.Event().wait()
 
 
+async def _overwrite_staged_chunk(original, staging, upload, chunk, *arguments):
+    staging._remove_chunks(upload, lambda index: index == chunk.index)
+    await original(staging, upload, chunk, *arguments)
+
+
 def _forget_rollback_when_checking(original, open_round, state, *arguments):
     return original(open_round, state.replace(min_base_version=0), *arguments)
 
@@ -174,7 +179,14 @@ MUTATIONS = {
     "7_identity_ignores_content": Mutation(
         {"blockfed.model.checksum.xxh3_64_intdigest": _return_constant(0)},
         "P[36]",
-        ("twin_site", "reset"),
+        ("blend_uploads", "reset"),
+        (sites.STAGE_CHUNKS.path,),
+    ),
+    "7_staged_chunks_are_mutable": Mutation(
+        {"blockfed.worker.staging.Staging.add_chunk": _overwrite_staged_chunk},
+        "P[36]",
+        ("blend_uploads",),
+        (workers.FOLD.path,),
     ),
     "8_rollback_allows_earlier_bases": Mutation(
         {CHECK_DECLARATION: _forget_rollback_when_checking}, "P2", ("rollback",)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
+from blockfed.protocol.sites import STAGE_CHUNKS
 from blockfed.testing.history.probe import PRIVATE_MARKER
 from blockfed.transport.server import STALL_TIMEOUT_SECONDS
 
@@ -37,6 +38,7 @@ class Fabric:
         self.cancellation_probability = scheduler.random.choice([0, 0.5, 1])
         self.blocked_until = {}  # by source and target node
         self.connections = {}  # the open ones, as keys
+        self.recent_uploads = deque(maxlen=8)  # of sites: (node, address, grant, frames)
         # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
         self.step_observers = []
 
@@ -146,7 +148,10 @@ class _Connection:
             stream.send(content, delay)
 
     async def send_frames(self, stream, frames):
+        """Return the frames that were sent."""
+        sent_frames = []
         async for frame in frames:
+            sent_frames.append(Frame(frame.index, bytes(frame.payload)))
             payload = bytearray(frame.payload)
             self._check_privacy(payload)
             is_checksummed = "accumulators" not in self._endpoint.path
@@ -154,6 +159,7 @@ class _Connection:
                 payload[0] ^= 1
             if not (self._is_reset or self._draw_reset()):
                 stream.send(Frame(frame.index, memoryview(payload)))
+        return sent_frames
 
     def end_frames(self):
         if not self._is_reset:
@@ -242,7 +248,9 @@ class SimulatedNetwork:
         try:
             if frames is not None:
                 await connection.replies.receive(self._loop, timeout)  # CONTINUE
-                await connection.send_frames(connection.requests, frames)
+                sent_frames = await connection.send_frames(connection.requests, frames)
+                if endpoint is STAGE_CHUNKS:
+                    self._fabric.recent_uploads.append((self._node, address, request, sent_frames))
                 connection.end_frames()
             content = await connection.replies.receive(self._loop, timeout)
         finally:

@@ -1,10 +1,13 @@
 """One schedule: start a cluster, inject faults, heal, wait for progress, and check the history."""
 
 import asyncio
+import contextlib
 import gc
 from dataclasses import dataclass
 from functools import partial
+from unittest import mock
 
+from blockfed.client.delta import DeltaEncoder
 from blockfed.protocol.rpc import Role
 from blockfed.testing.history import check_history, events
 from blockfed.testing.history.events import OPERATOR
@@ -81,7 +84,7 @@ class Simulation:
 
         def count_sites():
             updates = (update for site in self.workload.sites for update in site.updates)
-            committed = (u.event for u in updates if u.outcome and u.outcome.version_number)
+            committed = (u.event for u in updates if u.is_committed)
             return len({event.actor for event in committed if event.started_at >= started_at})
 
         await self.wait_until(
@@ -132,7 +135,9 @@ def run_schedule(seed, features=None, steps=None, *, config=None, scenario=_inje
         features = [name for name in FEATURES if scheduler.draw_chance(probability)]
     scheduler.log("schedule", config, features)
     create_federation(config.probe.chunk_count)  # on the real disk and clock
-    with simulate_environment(scheduler) as directory:
+    with simulate_environment(scheduler) as directory, contextlib.ExitStack() as stack:
+        if "unchecked_client" in features:  # the server must find non-finite values by itself
+            stack.enter_context(mock.patch.object(DeltaEncoder, "_check_finite", lambda *_: None))
         simulation = Simulation(scheduler, directory, config, features, steps)
         simulation.run(scenario)
         return Result(seed, scheduler.failures, scheduler.trace, simulation.get_counts())

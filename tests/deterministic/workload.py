@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import itertools
 from dataclasses import dataclass
+from functools import partial
 
+from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.site import Site
 from blockfed.client.version_cache import Version
 from blockfed.protocol import operators
+from blockfed.protocol.control import SET_PINNED, PinRequest
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.membership import ADD_SITES, SiteBatch, SiteRecord
 from blockfed.protocol.operators import RollbackRequest, VersionNumber
@@ -34,6 +37,10 @@ class Update:
     declaration: Declaration | None = None  # known once the update is in the outbox
     outcome: events.Outcome | None = None
 
+    @property
+    def is_committed(self):
+        return bool(self.outcome and self.outcome.version_number)
+
 
 class Workload:
     def __init__(self, cluster, features):
@@ -48,6 +55,8 @@ class Workload:
         self.sites = [SiteProgram(self, name, name) for name in names]
         if "twin_site" in features:  # a second process, on a copy of the site's credentials
             self.sites.append(SiteProgram(self, "twin-0", names[0]))
+            if "shared_site_directory" in features:
+                self.sites[-1].node.disk = self.sites[0].node.disk
         self.operator = OperatorProgram(self, "rollback" in features)
 
     def record(self, event_type, actor, started_at=None, **fields):
@@ -102,7 +111,11 @@ class SiteProgram:
         # The checker orders one actor's fetches, and the twin's are not ordered with the site's.
         actor = self.name if self.node.name == self.name else OPERATOR
         site_blocks_only = actor == self.name and self._scheduler.draw_chance(0.5)
-        version = await site.fetch_version(after=after, site_blocks_only=site_blocks_only)
+        fetch, version = partial(site.fetch_version, site_blocks_only=site_blocks_only), None
+        if after is not None and self._draw_anomaly(0.15):
+            with contextlib.suppress(VersionUnavailableError):
+                version = await fetch(number=after + 1)
+        is_latest, version = version is None, version or await fetch(after=after)
         # The checker assumes that a read of the latest version starts after earlier refusals.
         overlaps_refusal = any(
             event.actor == actor and getattr(event, "refusal_reason", None)
@@ -114,7 +127,7 @@ class SiteProgram:
             started_at,
             number=version.number,
             blocks=self._probe.observe_version(version.tensors, version.block_revisions, False),
-            is_latest=not overlaps_refusal,
+            is_latest=is_latest and not overlaps_refusal,
             site_blocks_only=site_blocks_only,
         )
         return version
@@ -130,13 +143,26 @@ class SiteProgram:
             sequence=next(self._workload.sequence_numbers),
             base_version=base.number,
             example_counts=dict.fromkeys(blocks, example_count),
-            defect=self._scheduler.random.choice(DEFECTS) if self._draw_anomaly(0.03) else None,
+            defect=self._draw_defect(blocks),
         )
         self.updates.append(Update(event, base))
         return self.updates[-1]
 
+    def _draw_defect(self, blocks):
+        *other_sites, last_site = self._workload.sites[: self._probe.site_count]
+        # The norm guard needs a median, which one outlying site cannot move.
+        has_median = all(
+            any(u.is_committed and "trunk" in u.event.example_counts for u in site.updates)
+            for site in other_sites
+        )
+        if self is last_site and has_median and "trunk" in blocks and self._draw_anomaly(0.3):
+            return RefusalReason.NORM_OUTLIER
+        return self._scheduler.random.choice(DEFECTS) if self._draw_anomaly(0.05) else None
+
     async def _submit_update(self, site, update):
         tensors = self._probe.create_trained_tensors(update.base.tensors, update.event)
+        if update.event.defect is RefusalReason.NORM_OUTLIER:
+            tensors["trunk.weight"] += 1000
         with self._record_refusal(update):
             pending = await site.submit_update(update.base, tensors, update.event.example_counts)
             update.declaration = pending.declaration
@@ -221,6 +247,8 @@ class OperatorProgram:
                     await self.roll_back(leader, target, latest.number)
                 elif self._scheduler.draw_chance(0.05):
                     tasks.create_task(self._close_round(leader))
+                elif self._scheduler.draw_chance(0.1):
+                    tasks.create_task(self._toggle_pin(leader))
                 elif self._scheduler.draw_chance(0.05):
                     tasks.create_task(leader.call(operators.GET_STATUS, Empty()))
         self.is_busy = False
@@ -238,6 +266,11 @@ class OperatorProgram:
         request = VersionNumber(number=latest.number + 1)
         while (await leader.call(operators.CLOSE_ROUND, request)).number is None:
             pass
+
+    async def _toggle_pin(self, leader):
+        number, is_pinned = self._scheduler.random.randrange(3), self._scheduler.draw_chance(0.7)
+        with contextlib.suppress(RequestError):  # the version is not retained
+            await leader.call(SET_PINNED, PinRequest(number=number, is_pinned=is_pinned))
 
     async def roll_back(self, leader, target, after):
         """Return the new version's number, or None if `target` is not retained."""
