@@ -25,7 +25,10 @@ async def run_all(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
     """Return the results in order. The first exception cancels the rest and is raised as is."""
     tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
     try:
-        return await asyncio.gather(*tasks)
+        # `gather` would raise a task's exception in place of a simultaneous cancellation.
+        if tasks:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        return [task.result() for task in tasks if task.done()]
     except BaseException:
         await cancel_tasks(tasks)
         raise

@@ -100,5 +100,6 @@ class Archive:
         try:
             await self._downloader.download({d: sources.get(d) for d in missing_digests}, store)
         finally:
-            await asyncio.gather(*writes)
+            await asyncio.gather(*writes, return_exceptions=True)  # must not mask a cancellation
+        await asyncio.gather(*writes)
         await asyncio.to_thread(self._chunks.sync)
