@@ -112,9 +112,13 @@ class Cluster:
 
         node.loop.create_task(drain())
 
+    def list_leaders(self):
+        """Return the replicas that are in a term, deposed ones included."""
+        replicas = (node for node in self.replicas if node.is_running and node.service)
+        return [node for node in replicas if node.service.coordinator.term]
+
     def find_leader(self):
-        leaders = (n for n in self.replicas if n.is_running and n.service)
-        return next((node for node in leaders if node.service.coordinator.term), None)
+        return next(iter(self.list_leaders()), None)
 
     async def _run_replica(self, node):
         store = SimulatedStore(self.consensus, node)

@@ -113,6 +113,7 @@ class Simulation:
         await wait_until(lambda: all(query.done() for query in queries), "outcomes are repeated")
         for query in queries:
             query.result()
+        await wait_until(lambda: len(self.cluster.list_leaders()) == 1, "deposed leaders stop")
         await wait_until(lambda: not auditor.count_soft_state(), "the workers are empty")
         for node in self.cluster.replicas:
             await wait_until(partial(auditor.is_disk_complete, node), f"{node.name} has caught up")
