@@ -17,10 +17,13 @@ from blockfed.client.operator import Operator
 from blockfed.cluster.process import NodeProcess
 from blockfed.deployment.connection import read_record
 from blockfed.deployment.nodes import ReplicaConfig
+from blockfed.protocol.errors import RequestError
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
-from blockfed.security.renewal import RENEWAL_MARGIN, get_seconds_to_renewal
+from blockfed.security.renewal import RENEWAL_MARGIN, get_seconds_to_renewal, request_certificate
 from blockfed.testing.ports import PortReservations
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import run_command, start_cluster, submit_delta, wait_until
 
@@ -133,3 +136,29 @@ def test_added_worker_and_moved_replica_serve_rounds(tmp_path):
             submit_delta(client, 1)
             assert operator.close_round(60) == 2
             np.testing.assert_array_equal(client.fetch_version(timeout=30).tensors["trunk"], 2)
+
+
+def test_revoked_worker_loses_its_chunks_and_can_neither_return_nor_renew(tmp_path):
+    with start_cluster(tmp_path, replica_count=1) as cluster:
+        revoked, remaining = cluster.workers
+
+        def list_workers():
+            return [worker.address for worker in cluster.operator.get_status(60).workers]
+
+        with Client(cluster.enroll_site("a")) as client:
+            submission = submit_delta(client, 1)
+            run_command(cluster, "node", "revoke", revoked.directory)
+            wait_until(lambda: list_workers() == [remaining.address])
+            cluster.replicas[0].kill()
+            cluster.replicas[0].start()
+
+            assert cluster.close_round() == submission.wait(30).version_number
+        assert list_workers() == [remaining.address]
+
+        async def renew():
+            async with HttpNetwork(Credentials(revoked.directory)) as network:
+                leader = LeaderClient(network, [cluster.replicas[0].address])
+                await request_certificate(leader, revoked.directory)
+
+        with pytest.raises(RequestError, match="revoked"):
+            asyncio.run(renew())

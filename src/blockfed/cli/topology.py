@@ -5,8 +5,15 @@ from typing import Annotated
 
 import typer
 
-from blockfed.cli.common import DEFAULT_DIRECTORY, DirectoryOption, parse_host_and_port
+from blockfed.cli.common import (
+    DEFAULT_DIRECTORY,
+    DEFAULT_TIMEOUT_SECONDS,
+    DirectoryOption,
+    TimeoutOption,
+    parse_host_and_port,
+)
 from blockfed.cli.nodes import WORKER_PORT
+from blockfed.client.operator import Operator
 from blockfed.cluster import expansion
 from blockfed.deployment import nodes
 from blockfed.deployment.connection import (
@@ -16,12 +23,16 @@ from blockfed.deployment.connection import (
     write_record,
 )
 from blockfed.deployment.gateway import render_haproxy_config
+from blockfed.errors import ConfigurationError
 from blockfed.files import write_file_durably
+from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
+from blockfed.protocol.rpc import Role
+from blockfed.transport.tls import Credentials
 
 GATEWAY_PORT = 443
 GATEWAY_CONFIG_FILE_NAME = "haproxy.cfg"
 
-app = typer.Typer(help="Add or replace a machine.", no_args_is_help=True)
+app = typer.Typer(help="Add, replace or revoke a machine.", no_args_is_help=True)
 
 
 @app.command("add-worker")
@@ -54,6 +65,25 @@ def reissue_node(
         print("Sites that use no gateway need the new connection.json.")
     if address:
         _print_gateway_reminder(directory)
+
+
+@app.command("revoke")
+def revoke_node(
+    node_directory: Annotated[Path, typer.Argument(help="Such as federation/nodes/worker-1.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Refuse the certificate in a worker's or Prometheus's directory, and its renewals."""
+    peer = Credentials(node_directory).peer
+    if peer.role not in (Role.WORKER, Role.MONITOR):
+        raise ConfigurationError(
+            f"{node_directory} belongs to {peer.role} {peer.name!r}. Use `blockfed site revoke` "
+            "for a site; replicas and the operator hold the signing key and cannot be revoked"
+        )
+    revocation = Revocation(name=peer.name, credential_id=peer.credential_id)
+    with Operator(directory) as operator:
+        operator.call(REVOKE_CREDENTIAL, revocation, timeout)
+    print(f"Revoked {peer.name!r}.")
 
 
 def configure_gateway(

@@ -10,12 +10,14 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from blockfed.coordinator.audit import build_action
 from blockfed.coordinator.site_api import get_enrolled_site
+from blockfed.coordinator.state import ClusterState
 from blockfed.coordinator.term import Term
 from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
     Certificate,
     Registry,
+    Revocation,
     RoundRequirements,
     SigningRequest,
     SiteBatch,
@@ -89,6 +91,20 @@ async def revoke_site(term: Term, peer: Peer, request: SiteName) -> Empty:
             return Empty()
         await term.site_signals[name].wait(REVOCATION_POLL_SECONDS)
     raise RequestError(ErrorCode.UNAVAILABLE, f"the open round still holds an update of {name!r}")
+
+
+async def revoke_credential(term: Term, peer: Peer, request: Revocation) -> Empty:
+    """Revoke a worker's or a monitor's credential. A revoked worker counts as lost."""
+
+    def add_credential(state: ClusterState) -> ClusterState:
+        credential_ids = dict.fromkeys([*state.revoked_credentials, request.credential_id])
+        return state.replace(revoked_credentials=tuple(credential_ids))
+
+    await term.confirm_leadership()
+    action = build_action(peer, "node revoke", **request.model_dump())
+    await term.recorder.change_state(add_credential, action)
+    term.pool.request_reconcile()
+    return Empty()
 
 
 async def join_site(

@@ -32,6 +32,7 @@ from blockfed.protocol.membership import (
     ADD_SITES,
     GET_REQUIREMENTS,
     LIST_SITES,
+    REVOKE_CREDENTIAL,
     REVOKE_SITE,
     UPDATE_SITE,
 )
@@ -89,6 +90,7 @@ class Coordinator:
         self.add_route(router, LIST_SITES, membership.list_sites)
         self.add_route(router, UPDATE_SITE, membership.update_site)
         self.add_route(router, REVOKE_SITE, membership.revoke_site)
+        self.add_route(router, REVOKE_CREDENTIAL, membership.revoke_credential)
         self.add_route(router, GET_REQUIREMENTS, membership.get_requirements)
 
     def add_route(
@@ -177,5 +179,5 @@ class Coordinator:
 async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:
     if worker.address.node != peer.name:
         raise RequestError(ErrorCode.FORBIDDEN, f"{peer.name} cannot register {worker.address}")
-    term.pool.register([worker])
+    term.pool.register([worker.replace(credential_id=peer.credential_id)])
     return Empty()

@@ -111,6 +111,9 @@ class WorkerPool:
         while True:
             generation = self._generation
             command = self._build_reconcile(member.info)
+            if member.info.credential_id in command.revoked_credentials:
+                self._remove(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
+                return
             try:
                 report = await self._network.call(
                     member.info.address, RECONCILE, command, self._timeout

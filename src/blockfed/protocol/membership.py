@@ -51,6 +51,11 @@ class SiteChange(SiteName):
     weight_multiplier: WeightMultiplier | None = None
 
 
+class Revocation(Record):
+    name: str
+    credential_id: str
+
+
 class SigningRequest(Record):
     public_key_pem: Annotated[str, StringConstraints(max_length=1000)]
 
@@ -80,6 +85,7 @@ ADD_SITES = Call("/v1/operator/sites/add", _OPERATORS, SiteBatch, Empty)
 LIST_SITES = Call("/v1/operator/sites/list", _OPERATORS, Empty, Registry)
 UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteRecord)
 REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, Empty)
+REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
 JOIN = Call("/v1/join", {Role.INVITEE}, SigningRequest, Certificate, max_request_bytes=2000)
 RENEW_CERTIFICATE = Call(
     "/v1/renew",

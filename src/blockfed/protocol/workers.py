@@ -17,6 +17,7 @@ class WorkerInfo(Record):
     machine: str  # workers that can fail together
     memory_bytes: int  # staging budgets
     disk_bytes: int
+    credential_id: str = ""  # set by the coordinator, from the certificate that registered it
 
 
 class Command(Record):
