@@ -25,6 +25,9 @@ class ChunkFile:
     def read(self, chunk: Chunk) -> memoryview:
         return memoryview(os.pread(self.descriptor, chunk.size, chunk.offset))
 
+    def read_upload(self, chunk: Chunk) -> memoryview:
+        return memoryview(os.pread(self.descriptor, chunk.upload_size, chunk.offset))
+
     def write(self, chunk: Chunk, payload: memoryview) -> None:
         written = 0
         while written < len(payload):

@@ -7,7 +7,9 @@ import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.aggregation.kernels import Values, compute_squared_norm
+from blockfed.aggregation.kernels import Values, compute_squared_norm, decode_values, encode_values
+from blockfed.aggregation.steps import apply_step
+from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import DTYPES, TensorKind
@@ -17,6 +19,7 @@ class ChunkStep(NamedTuple):
     values: Values
     optimizer_state: Sequence[Values]
     squared_step_norm: float
+    encoded_step: memoryview | None = None  # if the chunk has int8 steps
 
 
 def advance_chunk(
@@ -37,11 +40,22 @@ def advance_chunk(
             result = ChunkStep(mean, (), 0)
         else:
             step, new_state = _compute_step(config, mean, optimizer_state)
-            result = ChunkStep(old_values + step, new_state, compute_squared_norm(step))
+            result = _take_step(chunk, old_values, step, new_state)
     is_finite = _is_finite_as(result.values, chunk.dtype) and all(
         _is_finite_as(values, "F32") for values in result.optimizer_state
     )
     return result if is_finite else None
+
+
+def _take_step(
+    chunk: Chunk, old_values: Values, step: Values, state: Sequence[Values]
+) -> ChunkStep:
+    if not chunk.has_steps:
+        return ChunkStep(old_values + step, state, compute_squared_norm(step))
+    # The quantized step is the committed one, so that a site can rebuild the result exactly.
+    payload = encode_values(step, Encoding.INT8)
+    squared_norm = compute_squared_norm(decode_values(payload, Encoding.INT8))
+    return ChunkStep(apply_step(old_values, payload), state, squared_norm, payload)
 
 
 def _compute_step(

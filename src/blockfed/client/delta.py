@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.aggregation.kernels import Values, compute_squared_norm, view_bytes
+from blockfed.aggregation.kernels import Values, compute_payload_squared_norm, encode_values
 from blockfed.client.version_cache import Version
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import DTYPES, TensorKind, format_names
@@ -55,8 +55,10 @@ class DeltaEncoder:
                     # Relative to what the site loaded, which is rounded for a 16-bit tensor.
                     master = np.frombuffer(self._base.file.read(chunk), np.float32)
                     values -= master.astype(DTYPES[chunk.dtype], copy=False)
-            self._check_finite(chunk, values)
-            yield chunk, view_bytes(values)
+            payload = encode_values(values, chunk.upload_encoding)
+            if not math.isfinite(compute_payload_squared_norm(payload, chunk.upload_encoding)):
+                self._add_fault(RefusalReason.NON_FINITE_VALUE, _describe_values(chunk, values))
+            yield chunk, payload
 
     def _convert_count(self, block_name: str, count: Any) -> int:
         if hasattr(count, "__index__") and not isinstance(count, bool):
@@ -95,11 +97,13 @@ class DeltaEncoder:
         self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
         return None
 
-    def _check_finite(self, chunk: Chunk, values: Values) -> None:
-        if not math.isfinite(compute_squared_norm(values)):
-            names = [p.name for p in chunk.slices if not np.isfinite(values[p.chunk_range]).all()]
-            detail = f"tensor {format_names(names)} has a NaN or an infinity"
-            self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
-
     def _add_fault(self, reason: RefusalReason, detail: str) -> None:
         self.faults.append(build_refusal(reason, detail))
+
+
+def _describe_values(chunk: Chunk, values: Values) -> str:
+    """Name the tensors that make the payload of `values` non-finite."""
+    if names := [p.name for p in chunk.slices if not np.isfinite(values[p.chunk_range]).all()]:
+        return f"tensor {format_names(names)} has a NaN or an infinity"
+    name = max(chunk.slices, key=lambda piece: np.abs(values[piece.chunk_range]).max()).name
+    return f"the delta of tensor {name!r} overflows the upload encoding {chunk.upload_encoding}"

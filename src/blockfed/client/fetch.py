@@ -53,6 +53,14 @@ class ChunkSink(Protocol):
     async def store(self, chunk: Chunk, payload: memoryview) -> None:
         """Keep a chunk whose digest has been verified."""
 
+    def has_step_base(self, chunk: Chunk) -> bool:
+        """Return whether the sink expects to hold the chunk that the step of `chunk` applies to."""
+        return False
+
+    async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
+        """Rebuild, verify and keep `chunk`. Returns False if the base is missing or corrupt."""
+        return False
+
 
 @dataclass(frozen=True)
 class _Offer:
@@ -94,7 +102,7 @@ class VersionFetcher:
         """Put `block_names` of version `number`, or of the latest above `after`, into `sink`."""
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
-        backoff, failure_count = Backoff(), 0
+        backoff, failure_count, use_steps = Backoff(), 0, True
         offer: _Offer | None = None
         stalled_routing: Routing | None = None
         while True:
@@ -109,10 +117,13 @@ class VersionFetcher:
             )
             try:
                 if missing_chunks:
-                    await self._download(offer, missing_chunks, use_replicas, sink, progress)
+                    await self._download(
+                        offer, missing_chunks, use_replicas, use_steps, sink, progress
+                    )
             except RequestError as error:
                 self.last_error = error
                 failure_count += 1
+                use_steps &= error.code is not ErrorCode.NOT_FOUND  # every replica lost a step
                 has_timed_out = get_monotonic_time() - started_at >= TRANSFER_TIMEOUT_SECONDS
                 stalled_routing = offer.routing if has_timed_out and offer.is_committed else None
                 await backoff.sleep()
@@ -167,17 +178,29 @@ class VersionFetcher:
         offer: _Offer,
         chunks: Sequence[Chunk],
         use_replicas: bool,
+        use_steps: bool,
         sink: ChunkSink,
         progress: "_Progress",
     ) -> None:
         stored_chunks, routing = offer.manifest.index_chunks(self._profile.layout), offer.routing
         chunks_by_digest: dict[Digest, list[Chunk]] = defaultdict(list)
+        step_indexes: set[int] = set()
         for chunk in chunks:
-            chunks_by_digest[stored_chunks[chunk.index].digest].append(chunk)
+            stored = stored_chunks[chunk.index]
+            if use_steps and stored.step and sink.has_step_base(chunk):
+                step_indexes.add(chunk.index)
+                chunks_by_digest[stored.step.digest].append(chunk)
+            else:
+                chunks_by_digest[stored.digest].append(chunk)
+        failed_chunks: list[Chunk] = []
 
         async def store(digest: Digest, payload: memoryview) -> None:
             for chunk in chunks_by_digest[digest]:
-                await sink.store(chunk, payload)
+                if chunk.index not in step_indexes:
+                    await sink.store(chunk, payload)
+                elif not await sink.store_step(chunk, payload):
+                    failed_chunks.append(chunk)
+                    continue
                 progress.add(chunk.size)
 
         sources = {
@@ -185,6 +208,8 @@ class VersionFetcher:
             for digest, equal_chunks in chunks_by_digest.items()
         }
         await self._downloader.download(sources, store, use_replicas=use_replicas)
+        if failed_chunks:
+            await self._download(offer, failed_chunks, use_replicas, False, sink, progress)
 
 
 class _Progress:

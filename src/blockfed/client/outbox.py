@@ -43,7 +43,7 @@ class OutboxEntry:
         self._file = file
 
     async def read_chunk(self, chunk: Chunk) -> memoryview:
-        payload = self._file.read(chunk)
+        payload = self._file.read_upload(chunk)
         if compute_chunk_checksum(chunk.index, payload) != self._checksums[chunk.index]:
             detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
             raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")

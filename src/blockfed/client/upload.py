@@ -60,7 +60,7 @@ class UpdateSender:
         self._source = source
         self._on_progress = on_progress
         self._chunks = layout.get_trainable_chunks(source.declaration.example_counts)
-        self._total_bytes = sum(chunk.size for chunk in self._chunks)
+        self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
         self._sent_bytes = 0
         self._checksums: dict[int, int] = {}
         self._outcome: Outcome | None = None
@@ -161,6 +161,6 @@ class UpdateSender:
         return payload
 
     def _report_progress(self, chunk: Chunk) -> None:
-        self._sent_bytes += chunk.size
+        self._sent_bytes += chunk.upload_size
         if self._on_progress:
             self._on_progress(self._sent_bytes, self._total_bytes)

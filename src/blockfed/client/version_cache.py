@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.chunk_file import ChunkFile
 from blockfed.files import create_directory
 from blockfed.model.layout import Block, Chunk, Layout
@@ -54,8 +55,18 @@ class VersionCache:
         return self._missing.values()
 
     async def store(self, chunk: Chunk, payload: memoryview) -> None:
-        self._file.write(chunk, payload)
-        self._missing.pop(chunk.index, None)
+        self._write(chunk, payload)
+
+    def has_step_base(self, chunk: Chunk) -> bool:
+        return chunk.index in self._step_bases
+
+    async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
+        digest = self._expected[chunk.index].digest
+        for file in self._step_bases.pop(chunk.index):
+            if payload := rebuild_chunk(file.read(chunk), step, digest):
+                self._write(chunk, payload)
+                return True
+        return False
 
     def open_version(
         self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
@@ -81,6 +92,10 @@ class VersionCache:
                 return Manifest.decode(content)
         return None
 
+    def _write(self, chunk: Chunk, payload: memoryview) -> None:
+        self._file.write(chunk, payload)
+        self._missing.pop(chunk.index, None)
+
     def _read_16_bit_tensors(self, block: Block) -> dict[str, NDArray[Any]]:
         """Round the float32 master values, without making them all resident."""
         tensors = {
@@ -101,7 +116,8 @@ class VersionCache:
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> list[Chunk]:
         """Fill the version's file from the local ones, and return the chunks that remain."""
-        expected = manifest.index_chunks(self._layout)
+        self._expected = expected = manifest.index_chunks(self._layout)
+        self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
         missing = list(chunks)
         path = self._directory / f"{version.digest}.chunks"
         is_new = not path.exists()
@@ -112,24 +128,23 @@ class VersionCache:
         for other_path in self._directory.glob("*.manifest"):
             if missing and other_path.stem != version.digest:
                 with contextlib.suppress(FileNotFoundError, ValueError, KeyError):
-                    missing = self._copy_equal_chunks(other_path, missing, expected)
+                    missing = self._reuse_chunks(other_path, missing)
         path.with_suffix(".manifest").write_bytes(manifest.encode())
         return missing
 
-    def _copy_equal_chunks(
-        self, manifest_path: Path, chunks: list[Chunk], expected: dict[int, StoredChunk]
-    ) -> list[Chunk]:
+    def _reuse_chunks(self, manifest_path: Path, chunks: list[Chunk]) -> list[Chunk]:
+        """Copy another version's equal chunks, note its bases of steps, and return the rest."""
         available = Manifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
         file = ChunkFile(os.open(manifest_path.with_suffix(".chunks"), os.O_RDONLY))
         missing = []
         for chunk in chunks:
-            stored = expected[chunk.index]
-            if available[chunk.index].digest == stored.digest and _is_intact(
-                payload := file.read(chunk), stored
-            ):
+            stored, digest = self._expected[chunk.index], available[chunk.index].digest
+            if digest == stored.digest and _is_intact(payload := file.read(chunk), stored):
                 self._file.write(chunk, payload)
-            else:
-                missing.append(chunk)
+                continue
+            if stored.step and stored.step.base_digest == digest:
+                self._step_bases.setdefault(chunk.index, []).append(file)
+            missing.append(chunk)
         return missing
 
 

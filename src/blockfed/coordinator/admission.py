@@ -32,7 +32,7 @@ class Admission:
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
         self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
         for chunk in layout.get_trainable_chunks(layout.blocks):
-            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.size
+            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.upload_size
         self._sizes: dict[PendingUpload, NDArray[np.int64]] = {}
 
     def select_uploads(

@@ -149,8 +149,10 @@ async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirement
     block_names = layout.get_permitted_blocks((await get_enrolled_site(term, peer)).modalities)
     return RoundRequirements(
         workers=tuple(member.info.address for member in term.pool.list_responsive()),
-        upload_bytes=sum(chunk.size for chunk in layout.get_trainable_chunks(block_names)),
-        download_bytes=sum(c.size for name in block_names for c in layout.blocks[name].chunks),
+        upload_bytes=sum(c.upload_size for c in layout.get_trainable_chunks(block_names)),
+        download_bytes=sum(
+            c.download_size for name in block_names for c in layout.blocks[name].chunks
+        ),
         duration_seconds=term.recorder.state.settings.rounds.duration_seconds,
     )
 

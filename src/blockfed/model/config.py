@@ -7,6 +7,7 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, ValidationError, model_validator
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.codec import Encoding
 from blockfed.model.record import (
     Count,
     Name,
@@ -73,6 +74,13 @@ class ModelConfig(Record):
     constants: tuple[str, ...] = ()
 
 
+class EncodingConfig(Record):
+    """How parameters travel. Buffers and constants are always lossless."""
+
+    upload: Encoding = Encoding.FLOAT32
+    download: Literal["float32", "int8"] = "float32"
+
+
 class ClusterConfig(Record):
     chunk_bytes: Annotated[Count, Field(ge=512, le=MAX_CHUNK_BYTES, multiple_of=512)] = 1 << 20
     batch_size: PositiveCount = 25
@@ -86,6 +94,7 @@ class FederationConfig(Settings):
     name: Annotated[str, Field(min_length=1, max_length=64)]
     blocks: Annotated[tuple[BlockConfig, ...], Field(min_length=1, max_length=MAX_BLOCK_COUNT)]
     model: ModelConfig = ModelConfig()
+    encodings: EncodingConfig = EncodingConfig()
     cluster: ClusterConfig = ClusterConfig()
 
     @property

@@ -13,7 +13,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.model.config import BlockConfig
+from blockfed.model.codec import Encoding
+from blockfed.model.config import BlockConfig, EncodingConfig
 from blockfed.model.schema import DTYPES, Schema, TensorKind, TensorSchema
 
 SECTION_ALIGNMENT_BYTES = 64
@@ -42,6 +43,17 @@ class Chunk:
     offset: int  # bytes from the start of the version's content
     size: int  # stored bytes
     slices: tuple[TensorSlice, ...]
+    upload_encoding: Encoding = Encoding.FLOAT32
+    has_steps: bool = False  # it advances by int8 steps, which sites download in its place
+
+    @property
+    def upload_size(self) -> int:
+        return self.upload_encoding.get_payload_size(self.size // 4)
+
+    @property
+    def download_size(self) -> int:
+        """The bytes that a site downloads if it holds the previous revision."""
+        return Encoding.INT8.get_payload_size(self.size // 4) if self.has_steps else self.size
 
     @property
     def byte_range(self) -> slice:
@@ -124,9 +136,12 @@ class Layout:
                 slices_by_chunk[chunk_number].append(TensorSlice(name, start, stop, chunk_start))
                 position += stop - start
                 start = stop
+        encodings = self.schema.encodings if kind is TensorKind.PARAMETER else EncodingConfig()
+        transfer = encodings.upload, encodings.download == "int8"
         for slices in slices_by_chunk.values():
             size = slices[-1].chunk_range.stop * item_size
-            chunk = Chunk(len(self.chunks), block, kind, dtype, self.size, size, tuple(slices))
-            self.chunks.append(chunk)
+            self.chunks.append(
+                Chunk(len(self.chunks), block, kind, dtype, self.size, size, (*slices,), *transfer)
+            )
             self.size += size
         self.size += -self.size % SECTION_ALIGNMENT_BYTES

@@ -1,7 +1,10 @@
 """The manifest: the immutable description of one version, which sites can read."""
 
+import operator
 from collections.abc import Iterable
 from typing import Literal
+
+from pydantic import Field
 
 from blockfed.model.layout import Layout
 from blockfed.model.record import Count, Digest, Record
@@ -12,13 +15,28 @@ class VersionId(Record):
     digest: Digest  # of the encoded manifest
 
 
+class StoredStep(Record):
+    """An int8 step that turns the chunk `base_digest` into the chunk that names this step."""
+
+    digest: Digest
+    base_digest: Digest
+
+
 class StoredChunk(Record):
     digest: Digest
-    optimizer_digests: tuple[Digest, ...] = ()  # the server optimizer's state for this chunk
+    # The server optimizer's state for this chunk.
+    optimizer_digests: tuple[Digest, ...] = Field(default=(), exclude_if=operator.not_)
+    step: StoredStep | None = Field(default=None, exclude_if=operator.not_)
+
+    @property
+    def state_digests(self) -> tuple[Digest, ...]:
+        """What the next revision is computed from."""
+        return (self.digest, *self.optimizer_digests)
 
     @property
     def digests(self) -> tuple[Digest, ...]:
-        return (self.digest, *self.optimizer_digests)
+        """What the replicas store."""
+        return (*self.state_digests, self.step.digest) if self.step else self.state_digests
 
 
 class BlockEntry(Record):

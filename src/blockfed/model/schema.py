@@ -10,7 +10,7 @@ import ml_dtypes
 import numpy as np
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.config import BlockConfig, FederationConfig
+from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
 from blockfed.model.record import Record
 
 # Keys are the dtype names of the safetensors format.
@@ -54,6 +54,7 @@ class Schema(Record):
     chunk_bytes: int
     blocks: tuple[BlockConfig, ...]
     tensors: dict[str, TensorSchema]
+    encodings: EncodingConfig = EncodingConfig()
     # The model file's metadata, which an export repeats.
     file_metadata: dict[str, str] = {}
 
@@ -108,6 +109,7 @@ def build_schema(
         chunk_bytes=config.cluster.chunk_bytes,
         blocks=config.blocks,
         tensors=tensors,
+        encodings=config.encodings,
         file_metadata=metadata,
     )
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-from blockfed.client.fetch import Profile, VersionFetcher
+from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
 from blockfed.client.upload import UpdateSender
 from blockfed.concurrency import run_all
 from blockfed.deployment.connection import open_network
@@ -51,7 +51,7 @@ class GeneratedUpdate:
         return self._table.view_delta(self._site_index, base_version, chunk).data.cast("B")
 
 
-class DigestSink:
+class DigestSink(ChunkSink):
     """A `ChunkSink` that keeps each chunk's digest in place of its payload."""
 
     def __init__(self, layout: Layout, held: dict[int, StoredChunk]) -> None:

@@ -5,14 +5,14 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.client.fetch import Profile, VersionFetcher
+from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.simulation.reference import Reference, Samples
 from blockfed.transport.leader import LeaderClient
 
 
-class _SampleSink:
+class _SampleSink(ChunkSink):
     def __init__(self, reference: Reference | None) -> None:
         self.samples: dict[int, NDArray[np.float32]] = {}
         self._reference = reference

@@ -155,7 +155,7 @@ class Worker:
         payload = await frames.read_payload()
         if chunk.index not in upload.chunks:
             self._active_upload_ids.add(upload_id)
-            self._ingested_bytes += chunk.size
+            self._ingested_bytes += chunk.upload_size
         await self._staging.add_chunk(upload, chunk, payload, check_ownership)
 
     def _get_declared_chunk(self, grant: Grant, header: FrameHeader) -> Chunk:
@@ -166,8 +166,8 @@ class Worker:
             detail = f"chunk {chunk.index} belongs to the undeclared block {chunk.block!r}"
         elif chunk.kind is TensorKind.CONSTANT:
             detail = f"chunk {chunk.index} holds constants, which are never uploaded"
-        elif header.size != chunk.size:
-            detail = f"chunk {chunk.index} has {header.size} bytes; expected {chunk.size}"
+        elif header.size != chunk.upload_size:
+            detail = f"chunk {chunk.index} has {header.size} bytes; expected {chunk.upload_size}"
         else:
             return chunk
         raise RequestError(ErrorCode.BAD_REQUEST, detail)

@@ -6,10 +6,10 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
 
 from blockfed.aggregation.kernels import fold_chunks, view_bytes, view_values
-from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
 from blockfed.concurrency import run_all
 from blockfed.model.layout import Layout
-from blockfed.model.manifest import StoredChunk
+from blockfed.model.manifest import StoredChunk, StoredStep
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame, Network
@@ -72,7 +72,7 @@ class Shard:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
         cache.pin(list_digests(command.owned_chunks))
         chunks = [chunk for chunk in self.chunks.values() if chunk.block in command.total_weights]
-        digests = list_digests({c.index: command.owned_chunks[c.index] for c in chunks})
+        digests = [d for chunk in chunks for d in command.owned_chunks[chunk.index].state_digests]
         payloads = await cache.load(digests)
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
@@ -92,13 +92,7 @@ class Shard:
             if step is None:
                 non_finite_blocks.add(chunk.block)
                 continue
-            digest, *optimizer_digests = (
-                cache.add_pinned(view_bytes(values))
-                for values in (step.values, *step.optimizer_state)
-            )
-            new_chunks[chunk.index] = StoredChunk(
-                digest=digest, optimizer_digests=tuple(optimizer_digests)
-            )
+            new_chunks[chunk.index] = _pin_result(cache, old, step)
             squared_step_norms[chunk.block] += step.squared_step_norm
             await asyncio.sleep(0)
         return FinalizeReply(
@@ -117,6 +111,7 @@ class Shard:
                 self._accumulators.get(chunk, parent_id) if parent_id else None,
                 [await staging.read_payload(member.upload_id, chunk) for member in members],
                 [member.weights[chunk.block] for member in members],
+                chunk.upload_encoding,
             )
             self._accumulators.put(chunk.index, command.stamp, values)
             yield Frame(chunk.index, view_bytes(values))
@@ -138,6 +133,16 @@ class Shard:
                     batch_id = heads[self._layout.chunks[header.index].block]
                     values = view_values(await frames.read_payload())
                     self._accumulators.put(header.index, batch_id, values)
+
+
+def _pin_result(cache: ChunkCache, old: StoredChunk, step: ChunkStep) -> StoredChunk:
+    digest, *optimizer_digests = (
+        cache.add_pinned(view_bytes(values)) for values in (step.values, *step.optimizer_state)
+    )
+    stored_step = None
+    if step.encoded_step is not None:
+        stored_step = StoredStep(digest=cache.add_pinned(step.encoded_step), base_digest=old.digest)
+    return StoredChunk(digest=digest, optimizer_digests=tuple(optimizer_digests), step=stored_step)
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from blockfed.aggregation.kernels import compute_squared_norm, view_values
+from blockfed.aggregation.kernels import compute_payload_squared_norm
 from blockfed.chunk_file import ChunkFile
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.layout import Chunk
@@ -72,8 +72,8 @@ class Staging:
         if chunk.index in upload.chunks or chunk.index in upload.spilling_indexes:
             return
         checksum = compute_chunk_checksum(chunk.index, payload)
-        squared_norm = compute_squared_norm(view_values(payload))
-        is_spilled = self.memory_bytes + chunk.size > self._memory_budget
+        squared_norm = compute_payload_squared_norm(payload, chunk.upload_encoding)
+        is_spilled = self.memory_bytes + chunk.upload_size > self._memory_budget
         if is_spilled:
             await self._spill(upload, chunk, payload)
         check()
@@ -87,7 +87,7 @@ class Staging:
             if staged.payload is not None:
                 return staged.payload
             if upload.spill_file:
-                payload = await asyncio.to_thread(upload.spill_file.read, chunk)
+                payload = await asyncio.to_thread(upload.spill_file.read_upload, chunk)
                 if compute_chunk_checksum(chunk.index, payload) == staged.checksum:
                     return payload
             self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt
@@ -108,14 +108,14 @@ class Staging:
 
     def _account(self, staged: StagedChunk, sign: int) -> None:
         if staged.payload is None:
-            self.disk_bytes += sign * staged.chunk.size
+            self.disk_bytes += sign * staged.chunk.upload_size
         else:
-            self.memory_bytes += sign * staged.chunk.size
+            self.memory_bytes += sign * staged.chunk.upload_size
 
     async def _spill(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
-        if self.disk_bytes + chunk.size > self._disk_budget:
+        if self.disk_bytes + chunk.upload_size > self._disk_budget:
             raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are used up")
-        self.disk_bytes += chunk.size
+        self.disk_bytes += chunk.upload_size
         upload.spilling_indexes.add(chunk.index)
         try:
             upload.spill_file = upload.spill_file or ChunkFile.create_anonymous(
@@ -125,5 +125,5 @@ class Staging:
         except OSError as error:
             raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
         finally:
-            self.disk_bytes -= chunk.size
+            self.disk_bytes -= chunk.upload_size
             upload.spilling_indexes.remove(chunk.index)
