@@ -130,13 +130,19 @@ class LocalCluster:
         name = self.operator.get_status(timeout).leader
         return next(node for node in self.replicas if node.name == name)
 
-    def partition(self, nodes: Collection[LocalNode], *, one_way: bool = False) -> None:
-        """Cut `nodes` off from the other servers, in addition to any earlier partition.
+    def partition(
+        self,
+        nodes: Collection[LocalNode],
+        *,
+        one_way: bool = False,
+        others: Collection[LocalNode] | None = None,
+    ) -> None:
+        """Cut `nodes` off from `others`, by default all other servers. Partitions add up.
 
         Sites reach both sides. With `one_way`, only what `nodes` send is lost.
         """
         names = {node.name for node in nodes}
-        self._block_links(names, {node.name for node in self.nodes} - names, one_way)
+        self._block_links(names, {node.name for node in others or self.nodes} - names, one_way)
 
     def partition_from_sites(self, nodes: Collection[LocalNode]) -> None:
         """Make `nodes` unreachable for sites and operators, but not for the other servers."""
@@ -145,7 +151,8 @@ class LocalCluster:
     def heal(self) -> None:
         """End every partition."""
         self._blocked_links.clear()
-        self._block_links((), (), one_way=False)
+        if self._relay:
+            self._relay.set_blocked_links([])
 
     def add_worker(self) -> LocalNode:
         address = self._reserve_address(f"worker-{len(self.workers)}")

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from blockfed.client.operator import Operator
-from blockfed.testing.faults.injectors import FAULT_TYPES
+from blockfed.testing.faults.catalog import FAULT_TYPES
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.runner import draw_schedule, run_faults

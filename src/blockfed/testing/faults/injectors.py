@@ -3,22 +3,18 @@
 import contextlib
 import resource
 import shutil
+import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
-from typing import NamedTuple
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import psutil
 
 from blockfed.model.record import compute_digest
-from blockfed.testing.faults import disks, targets
+from blockfed.testing.faults import disks
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.targets import Nodes
 from blockfed.testing.history.events import OPERATOR, Isolation, Rollback
-
-
-class FaultType(NamedTuple):
-    inject: Callable[[Experiment, Nodes], AbstractContextManager[None]]
-    select: Callable[[Experiment], Nodes]
-    is_tolerated: bool = True  # rounds must commit while it lasts
 
 
 @contextmanager
@@ -29,6 +25,41 @@ def pause_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     yield
     for node in nodes:
         node.resume()
+
+
+@contextmanager
+def slow_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Let `nodes` run for a tenth of the time, in pauses that are shorter than any timeout."""
+    stop_requested, pause_seconds = threading.Event(), experiment.random.uniform(0.2, 1)
+
+    def throttle() -> None:
+        while not stop_requested.wait(pause_seconds / 9):
+            for node in nodes:
+                node.pause()
+            time.sleep(pause_seconds)
+            for node in nodes:
+                node.resume()
+
+    thread = threading.Thread(target=throttle)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_requested.set()
+        thread.join()
+
+
+@contextmanager
+def signal_etcd(experiment: Experiment, nodes: Nodes, signal_number: int) -> Iterator[None]:
+    """Signal only the etcd members of `nodes`. Each replica restarts a killed one itself."""
+    members = [child for node in nodes for child in psutil.Process(node.pid).children()]
+    experiment.wait_for_step()
+    for member in members:
+        member.send_signal(signal_number)
+    yield
+    for member in members:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            member.resume()
 
 
 @contextmanager
@@ -63,10 +94,6 @@ def partition_nodes(experiment: Experiment, nodes: Nodes, one_way: bool = False)
     cluster.heal()
 
 
-def partition_one_way(experiment: Experiment, nodes: Nodes) -> AbstractContextManager[None]:
-    return partition_nodes(experiment, nodes, one_way=True)
-
-
 @contextmanager
 def partition_each(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     experiment.wait_for_step()
@@ -74,6 +101,16 @@ def partition_each(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
         experiment.cluster.partition([node])
     with _record_isolation(experiment, nodes):
         yield
+    experiment.cluster.heal()
+
+
+@contextmanager
+def cut_links(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Separate the first of `nodes` from the rest. Every other node reaches both sides."""
+    experiment.wait_for_step()
+    if len(nodes) > 1:
+        experiment.cluster.partition(nodes[:1], others=nodes[1:])
+    yield
     experiment.cluster.heal()
 
 
@@ -133,6 +170,8 @@ def corrupt_chunks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     record = experiment.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS)
     digests, offset = sorted(record.chunk_digests), experiment.random.getrandbits(30)
     for node in nodes:
+        for path in node.data_directory.glob(f"versions/{number:08d}-*"):
+            disks.corrupt_file(path, offset)  # only the scrub finds this one
         for digest in digests:
             disks.corrupt_file(node.data_directory / "chunks" / digest, offset)
     yield
@@ -204,42 +243,3 @@ def roll_back(experiment: Experiment, _: Nodes) -> Iterator[None]:
     finally:
         experiment.recorder.append(event, started_at)
     yield
-
-
-FAULT_TYPES = {
-    "kill_worker": FaultType(kill_nodes, targets.select_worker),
-    "kill_owner_and_backup": FaultType(kill_nodes, targets.select_owner_and_backup),
-    "kill_workers": FaultType(kill_nodes, targets.select_workers, is_tolerated=False),
-    "kill_leader": FaultType(kill_nodes, targets.select_leader),
-    "kill_leader_and_worker": FaultType(kill_nodes, targets.select_leader_and_worker),
-    "kill_minority": FaultType(kill_nodes, targets.select_minority),
-    "kill_majority": FaultType(kill_nodes, targets.select_majority, is_tolerated=False),
-    "kill_all": FaultType(kill_and_audit, targets.select_all, is_tolerated=False),
-    "kill_sites": FaultType(kill_sites, targets.select_nothing),
-    "pause_worker": FaultType(pause_nodes, targets.select_worker),
-    "pause_leader": FaultType(pause_nodes, targets.select_leader),
-    "pause_minority": FaultType(pause_nodes, targets.select_minority),
-    "pause_all": FaultType(pause_nodes, targets.select_all, is_tolerated=False),
-    "partition_worker": FaultType(partition_nodes, targets.select_worker),
-    "partition_leader": FaultType(partition_nodes, targets.select_leader),
-    "partition_leader_and_worker": FaultType(partition_nodes, targets.select_leader_and_worker),
-    "partition_minority": FaultType(partition_nodes, targets.select_minority),
-    "partition_replicas": FaultType(partition_each, targets.select_replicas, is_tolerated=False),
-    "partition_worker_one_way": FaultType(partition_one_way, targets.select_worker),
-    "partition_leader_one_way": FaultType(partition_one_way, targets.select_leader),
-    "partition_minority_one_way": FaultType(partition_one_way, targets.select_minority),
-    "partition_worker_from_sites": FaultType(partition_from_sites, targets.select_worker),
-    "erase_disks": FaultType(erase_disks, targets.select_minority),
-    "restore_old_disks": FaultType(restore_old_disks, targets.select_minority),
-    "corrupt_chunks": FaultType(corrupt_chunks, targets.select_minority),
-    "fill_minority_disks": FaultType(fill_disks, targets.select_minority),
-    "fill_majority_disks": FaultType(fill_disks, targets.select_majority, is_tolerated=False),
-    "drain_worker": FaultType(drain_workers, targets.select_worker),
-    "add_worker": FaultType(add_worker, targets.select_nothing),
-    "roll_back": FaultType(roll_back, targets.select_nothing),
-}
-# One of these may strike any running node while another fault lasts.
-NESTED_FAULT_TYPES = {
-    "nested_kill": FaultType(kill_nodes, targets.select_any, is_tolerated=False),
-    "nested_pause": FaultType(pause_nodes, targets.select_any, is_tolerated=False),
-}

@@ -16,8 +16,8 @@ from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
 from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
+from blockfed.testing.faults.catalog import FAULT_TYPES, NESTED_FAULT_TYPES
 from blockfed.testing.faults.experiment import Experiment
-from blockfed.testing.faults.injectors import FAULT_TYPES, NESTED_FAULT_TYPES
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite

@@ -49,6 +49,16 @@ def select_leader_and_worker(experiment: Experiment) -> Nodes:
     return [*select_leader(experiment), *select_worker(experiment)]
 
 
+def select_leader_and_workers(experiment: Experiment) -> Nodes:
+    return [*select_leader(experiment), *experiment.cluster.workers]
+
+
+def select_leader_and_follower(experiment: Experiment) -> Nodes:
+    [leader] = select_leader(experiment)
+    followers = [node for node in experiment.cluster.replicas if node is not leader]
+    return [leader, experiment.random.choice(followers)]
+
+
 def select_all(experiment: Experiment) -> Nodes:
     return [node for node in experiment.cluster.nodes if node.is_running]
 

@@ -1,0 +1,74 @@
+"""The types of fault: what is done, and to which nodes."""
+
+import signal
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from functools import partial
+from typing import NamedTuple
+
+from blockfed.testing.faults import injectors, targets
+from blockfed.testing.faults.experiment import Experiment
+from blockfed.testing.faults.targets import Nodes
+
+
+class FaultType(NamedTuple):
+    inject: Callable[[Experiment, Nodes], AbstractContextManager[None]]
+    select: Callable[[Experiment], Nodes]
+    is_tolerated: bool = True  # rounds must commit while it lasts
+
+
+_partition_one_way = partial(injectors.partition_nodes, one_way=True)
+_kill_etcd = partial(injectors.signal_etcd, signal_number=signal.SIGKILL)
+_pause_etcd = partial(injectors.signal_etcd, signal_number=signal.SIGSTOP)
+
+FAULT_TYPES = {
+    "kill_worker": FaultType(injectors.kill_nodes, targets.select_worker),
+    "kill_owner_and_backup": FaultType(injectors.kill_nodes, targets.select_owner_and_backup),
+    "kill_workers": FaultType(injectors.kill_nodes, targets.select_workers, is_tolerated=False),
+    "kill_leader": FaultType(injectors.kill_nodes, targets.select_leader),
+    "kill_leader_and_worker": FaultType(injectors.kill_nodes, targets.select_leader_and_worker),
+    "kill_minority": FaultType(injectors.kill_nodes, targets.select_minority),
+    "kill_majority": FaultType(injectors.kill_nodes, targets.select_majority, is_tolerated=False),
+    "kill_all": FaultType(injectors.kill_and_audit, targets.select_all, is_tolerated=False),
+    "kill_sites": FaultType(injectors.kill_sites, targets.select_nothing),
+    "pause_worker": FaultType(injectors.pause_nodes, targets.select_worker),
+    "pause_leader": FaultType(injectors.pause_nodes, targets.select_leader),
+    "pause_minority": FaultType(injectors.pause_nodes, targets.select_minority),
+    "pause_all": FaultType(injectors.pause_nodes, targets.select_all, is_tolerated=False),
+    "partition_worker": FaultType(injectors.partition_nodes, targets.select_worker),
+    "partition_leader": FaultType(injectors.partition_nodes, targets.select_leader),
+    "partition_leader_and_worker": FaultType(
+        injectors.partition_nodes, targets.select_leader_and_worker
+    ),
+    "partition_minority": FaultType(injectors.partition_nodes, targets.select_minority),
+    "partition_replicas": FaultType(
+        injectors.partition_each, targets.select_replicas, is_tolerated=False
+    ),
+    "partition_worker_one_way": FaultType(_partition_one_way, targets.select_worker),
+    "partition_leader_one_way": FaultType(_partition_one_way, targets.select_leader),
+    "partition_minority_one_way": FaultType(_partition_one_way, targets.select_minority),
+    "partition_worker_from_sites": FaultType(injectors.partition_from_sites, targets.select_worker),
+    "cut_owner_from_backup": FaultType(injectors.cut_links, targets.select_owner_and_backup),
+    "cut_leader_from_worker": FaultType(injectors.cut_links, targets.select_leader_and_worker),
+    "cut_leader_from_workers": FaultType(injectors.cut_links, targets.select_leader_and_workers),
+    "cut_leader_from_follower": FaultType(injectors.cut_links, targets.select_leader_and_follower),
+    "slow_worker": FaultType(injectors.slow_nodes, targets.select_worker),
+    "slow_leader": FaultType(injectors.slow_nodes, targets.select_leader),
+    "kill_etcd": FaultType(_kill_etcd, targets.select_leader),
+    "pause_etcd": FaultType(_pause_etcd, targets.select_leader),
+    "erase_disks": FaultType(injectors.erase_disks, targets.select_minority),
+    "restore_old_disks": FaultType(injectors.restore_old_disks, targets.select_minority),
+    "corrupt_chunks": FaultType(injectors.corrupt_chunks, targets.select_minority),
+    "fill_minority_disks": FaultType(injectors.fill_disks, targets.select_minority),
+    "fill_majority_disks": FaultType(
+        injectors.fill_disks, targets.select_majority, is_tolerated=False
+    ),
+    "drain_worker": FaultType(injectors.drain_workers, targets.select_worker),
+    "add_worker": FaultType(injectors.add_worker, targets.select_nothing),
+    "roll_back": FaultType(injectors.roll_back, targets.select_nothing),
+}
+# One of these may strike any running node while another fault lasts.
+NESTED_FAULT_TYPES = {
+    "nested_kill": FaultType(injectors.kill_nodes, targets.select_any, is_tolerated=False),
+    "nested_pause": FaultType(injectors.pause_nodes, targets.select_any, is_tolerated=False),
+}
