@@ -41,10 +41,11 @@ class Auditor:
 
     def is_disk_complete(self, node):
         """Return whether `node` durably holds every record, and every retained version's chunks."""
-        required_digests = {record.digest for record in self.versions}.union(
-            *(self.versions[number].chunk_digests for number in self.state.retained_versions)
-        )
-        return required_digests <= self.read_intact_files(node).keys()
+        return self._list_required_digests() <= self.read_intact_files(node).keys()
+
+    def is_disk_minimal(self, node):
+        names = " ".join(path.name for path in node.disk.directory.rglob("*"))
+        return self._list_required_digests().issuperset(DIGEST_PATTERN.findall(names))
 
     def read_intact_files(self, node):
         """Return the content of the durable chunks and records on the disk of `node`, by digest."""
@@ -77,6 +78,11 @@ class Auditor:
         committed = {m.number: m.rollback_of for m in manifests if m.rollback_of is not None}
         if committed != requested:
             self._fail("store", f"the rollbacks are {committed}; the operator was told {requested}")
+
+    def _list_required_digests(self):
+        return {record.digest for record in self.versions}.union(
+            *(self.versions[number].chunk_digests for number in self.state.retained_versions)
+        )
 
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == VOTE.path and not is_reply:

@@ -89,6 +89,10 @@ class _Handle:
     def cancel(self):
         self.callback = self.arguments = None
 
+    def run(self):
+        if self.callback is not None:
+            self.context.run(self.callback, *self.arguments)
+
 
 class ProcessLoop(asyncio.AbstractEventLoop):
     def __init__(self, scheduler, node, clock_rate=1.0):
@@ -98,7 +102,9 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         self.paused_until = 0.0
         self._clock_rate = clock_rate
         self._clock_offset = scheduler.random.uniform(0, 1e4)
-        self._iteration_seconds = scheduler.draw_seconds(1e-5, 1e-3)
+        # In a busy process, more timers, replies and cancellations meet in one iteration.
+        is_busy = scheduler.draw_chance(0.15)
+        self._iteration_seconds = scheduler.draw_seconds(1e-5, 1e-3) * (10 if is_busy else 1)
         self._ready = []
         self._tasks = {}  # strong references to the unfinished ones
         scheduler.loops.append(self)
@@ -158,13 +164,17 @@ class ProcessLoop(asyncio.AbstractEventLoop):
                 self.node.name, f"{context['message']}: {context.get('exception')!r}"
             )
 
+    def list_cancelled_tasks(self):
+        """Return the tasks that were cancelled and are still running."""
+        return [task for task in self._tasks if task.cancelling()]
+
     def unwind_tasks(self):
         self._activate()
         while self._tasks:
             for task in list(self._tasks):
                 task.cancel()
             while self._ready:
-                self._run_ready()
+                self._ready.pop(0).run()
 
     def _enqueue(self, handle):
         if handle.callback is not None:
@@ -182,16 +192,10 @@ class ProcessLoop(asyncio.AbstractEventLoop):
             self._activate()
         handles, self._ready = self._ready, []
         for handle in handles:
-            if self.is_dead:
+            if self.is_dead:  # a fault at a protocol step ended the process during this iteration
                 self._ready.append(handle)
-            elif handle.callback is not None:
-                handle.context.run(handle.callback, *handle.arguments)
-
-    def _run_ready(self):
-        handles, self._ready = self._ready, []
-        for handle in handles:
-            if handle.callback is not None:
-                handle.context.run(handle.callback, *handle.arguments)
+            else:
+                handle.run()
 
     def _activate(self):
         self.scheduler.running_loop = self

@@ -218,8 +218,10 @@ class _Connection:
     async def _run_handler(self, loop):
         router, peer = self.callee.service.router, self.caller.peer
         endpoint, handler = router.routes[self._endpoint.path]
-        request = endpoint.request_type.decode(await self.requests.receive(loop, 0))
+        content = await self.requests.receive(loop, 0)
         router.authorize(peer, endpoint)
+        router.admit_message(peer, content)
+        request = endpoint.request_type.decode(content)
         if isinstance(endpoint, Upload):
             if not self._is_reset:
                 self.replies.send(CONTINUE)

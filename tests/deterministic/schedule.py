@@ -114,9 +114,13 @@ class Simulation:
         for query in queries:
             query.result()
         await wait_until(lambda: len(self.cluster.list_leaders()) == 1, "deposed leaders stop")
+        for node in self.cluster.fabric.nodes.values():
+            description = f"the cancelled tasks of {node.name} end"
+            await wait_until(lambda loop=node.loop: not loop.list_cancelled_tasks(), description)
         await wait_until(lambda: not auditor.count_soft_state(), "the workers are empty")
         for node in self.cluster.replicas:
             await wait_until(partial(auditor.is_disk_complete, node), f"{node.name} has caught up")
+            await wait_until(partial(auditor.is_disk_minimal, node), f"{node.name} has no garbage")
         number = auditor.state.latest.number
         workload.record(events.LatestRead, OPERATOR, number=number, is_final=True)
 
@@ -138,7 +142,7 @@ def run_schedule(seed, features=None, steps=None, *, config=None, scenario=_inje
     create_federation(config.probe.chunk_count)  # on the real disk and clock
     with simulate_environment(scheduler) as directory, contextlib.ExitStack() as stack:
         if "unchecked_client" in features:  # the server must find non-finite values by itself
-            stack.enter_context(mock.patch.object(DeltaEncoder, "_check_finite", lambda *_: None))
+            stack.enter_context(mock.patch.object(DeltaEncoder, "_check_finite"))
         simulation = Simulation(scheduler, directory, config, features, steps)
         simulation.run(scenario)
         return Result(seed, scheduler.failures, scheduler.trace, simulation.get_counts())
