@@ -94,8 +94,9 @@ def test_restore_refuses_bad_input_and_a_too_low_number_is_detected(tmp_path):
     backup_directory = tmp_path / "backup"
     with create_cluster(tmp_path, replica_count=1) as cluster:
         site, replica = cluster.enroll_site("a"), cluster.replicas[0]
+        (tmp_path / "unrelated" / "chunks").mkdir(parents=True)
         with pytest.raises(ConfigurationError, match="is not a backup"):
-            write_backup(cluster.operator, replica.data_directory, 60)
+            write_backup(cluster.operator, tmp_path / "unrelated", 60)
         write_backup(cluster.operator, backup_directory, 60)
         cluster.close_round()
         fetch_trunk_value(site)

@@ -125,7 +125,11 @@ def _print_rows(
         writer.writerow(headers)
         writer.writerows(map(format_csv_cell, row) for row in rows)
     else:
-        print_table(headers, ([_format_cell(cell) for cell in row] for row in rows))
+        columns = [index for index, header in enumerate(headers) if header != "update_id"]
+        print_table(
+            [headers[index] for index in columns],
+            ([_format_cell(row[index]) for index in columns] for row in rows),
+        )
 
 
 def _format_cell(value: object) -> object:

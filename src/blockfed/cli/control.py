@@ -1,5 +1,6 @@
 """Commands that steer a running cluster, check its health, and back it up."""
 
+import contextlib
 import math
 import sys
 import time
@@ -139,11 +140,12 @@ def _parse_assignment(text: str) -> tuple[str, Any]:
     key, _, value_text = (part.strip() for part in text.partition("="))
     if value_text == "default":
         return key, None
-    try:
+    value = None
+    with contextlib.suppress(tomllib.TOMLDecodeError):
         value = tomllib.loads(f"value = {value_text.lower()}")["value"]
-    except tomllib.TOMLDecodeError:
+    if not isinstance(value, int | float):
         detail = "expected KEY=VALUE with a number, true, false or default"
-        raise ConfigurationError(f"invalid assignment {text!r}: {detail}") from None
+        raise ConfigurationError(f"invalid assignment {text!r}: {detail}")
     return key, "Infinity" if value == math.inf else value
 
 

@@ -29,6 +29,7 @@ from blockfed.replica.record_store import RecordStore
 from blockfed.security.grants import generate_grant_key
 
 SNAPSHOT_FILE_NAME = "snapshot.json"
+MARKER_FILE_NAME = "blockfed-backup"  # without it, no file in the directory is ever deleted
 MAX_LOST_VERSION_COUNT = 10_000
 
 
@@ -55,8 +56,10 @@ class VersionDirectory:
 
 def write_backup(operator: Operator, directory: Path, timeout: float | None = None) -> VersionId:
     """Create or update a backup. Until this returns, the previous one stays complete."""
-    if directory.exists() and any(directory.iterdir()) and not _is_backup(directory):
+    marker_path = create_directory(directory) / MARKER_FILE_NAME
+    if any(directory.iterdir()) and not marker_path.exists():
         raise ConfigurationError(f"{directory} is not empty and is not a backup")
+    marker_path.touch()
     snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
     if newest := backup.versions.get(max(backup.versions, default=0)):
@@ -139,11 +142,6 @@ def restore_backup(
         draft.path.replace(data_directory)
     sync_directory(data_directory.parent)
     return latest.number, record.manifest.number
-
-
-def _is_backup(directory: Path) -> bool:
-    names = {path.name for path in directory.iterdir() if not path.name.endswith(".tmp")}
-    return names <= {SNAPSHOT_FILE_NAME, "versions", "candidates", "chunks"}
 
 
 def _open_source(
