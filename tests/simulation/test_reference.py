@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from blockfed.aggregation.kernels import fold_chunks, view_bytes
+from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.model.config import EncodingConfig
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference
@@ -33,7 +35,7 @@ def aggregate_in_float32(updates):
     for chunk in LAYOUT.chunks:
         members = [update for update in updates if chunk.block in update[0].example_counts]
         weights = [site.example_counts[chunk.block] * factor for site, _, factor in members]
-        deltas = [view_bytes(TABLE.view_delta(s.index, base, chunk)) for s, base, _ in members]
+        deltas = [TABLE.generate_payload(s.index, base, chunk) for s, base, _ in members]
         step = fold_chunks(None, deltas, weights) / np.float32(sum(weights))
         chunks.append(generate_initial_chunk(chunk) + step)
     return chunks
@@ -112,9 +114,29 @@ def test_initial_version_must_equal_the_workloads_model(reference):
     assert len(list(reference.check_initial_version(sample_chunks(reference, chunks)))) == 1
 
 
+@pytest.mark.parametrize("round_bytes", [0, 10**12], ids=["every_element", "sampled"])
+@pytest.mark.parametrize(("upload", "download"), [("bfloat16", "float32"), ("int8", "int8")])
+def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, download, round_bytes):
+    workload = WORKLOAD.replace(encodings=EncodingConfig(upload=upload, download=download))
+    layout, table = build_layout(workload), ValueTable(workload)
+    reference = Reference(workload, layout, round_bytes)
+
+    def aggregate_chunk(chunk, sites):
+        members = [site for site in sites if chunk.block in site.example_counts]
+        weights = [site.example_counts[chunk.block] for site in members]
+        payloads = [table.generate_payload(site.index, 3, chunk) for site in members]
+        total = fold_chunks(None, payloads, weights, chunk.upload_encoding)
+        config, old_values = layout.blocks[chunk.block].config, generate_initial_chunk(chunk)
+        return advance_chunk(config, chunk, old_values, (), total, sum(weights)).values
+
+    other_sites = [site for site in SITES if site is not LIGHTEST_SITE]
+    assert check_chunks(reference, [aggregate_chunk(c, SITES) for c in layout.chunks]) == []
+    assert check_chunks(reference, [aggregate_chunk(c, other_sites) for c in layout.chunks])
+
+
 def test_deltas_differ_by_site_base_version_and_chunk():
     windows = [
-        TABLE.view_delta(site_index, base_version, chunk)[:4].tobytes()
+        TABLE.generate_payload(site_index, base_version, chunk)[:16].tobytes()
         for site_index in range(8)
         for base_version in range(3)
         for chunk in LAYOUT.chunks

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from blockfed.simulation.population import build_sites
+from blockfed.simulation.workload import load_workload, resize_sites, scale_workload
 from blockfed.testing import LocalCluster
 from blockfed.testing.ports import HOST, PortReservations
 
@@ -129,7 +131,7 @@ def test_shards_merge_into_one_report_and_a_later_run_reuses_their_sites(start_s
     assert report["verified"]
     assert (report["counted_site_count"], report["site_process_count"]) == (12, 2)
     assert read_report(start_simulation(*arguments))["rounds"][0]["version_number"] == 2
-    assert "blocks or tensors differ" in read_error(start_simulation(*arguments, "--scale", 0.002))
+    assert "tensors or encodings differ" in read_error(start_simulation(*arguments, "--scale", 0.002))
 
 
 def test_wrong_weight_on_the_server_fails_the_run(start_simulation, cluster):
@@ -168,3 +170,16 @@ def test_documented_workload_file_is_valid(start_simulation, tmp_path):
     read_output(start_simulation(path, "--write-federation", tmp_path))
 
     assert (tmp_path / "model.safetensors").stat().st_size > 4 * 2_500_000
+
+
+def test_int8_moves_a_quarter_of_the_bytes_in_every_round(start_simulation):
+    options = ("--rounds", 4, "--encoding", "int8", "--site-processes", 2)
+    workload = scale_workload(resize_sites(load_workload("tuvara"), 12), 0.001, None)
+    float32_bytes = sum(site.update_bytes for site in build_sites(workload))
+
+    report = read_report(start_simulation(*SMALL_TUVARA, *options))
+
+    assert report["verified_every_element"]
+    for figures in report["rounds"]:
+        assert 3.8 < float32_bytes / figures["uploaded_bytes"] < 3.9
+        assert 3.8 < float32_bytes / figures["downloaded_bytes"] < 3.9

@@ -8,12 +8,14 @@ import signal
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import typer
 
 from blockfed.cli.common import JsonOption, parse_size
 from blockfed.errors import ConfigurationError
+from blockfed.model.codec import Encoding
+from blockfed.model.config import EncodingConfig
 from blockfed.simulation.control import SimulationError
 from blockfed.simulation.display import print_report
 from blockfed.simulation.federation import write_federation
@@ -76,6 +78,9 @@ def simulate(
     round_seconds: Annotated[
         float | None, _option(WORKLOAD_PANEL, "Round duration; link rates follow it.", **_NUMBER)
     ] = None,
+    encoding: Annotated[
+        Encoding | None, _option(WORKLOAD_PANEL, "Of uploads; int8 also applies to downloads.")
+    ] = None,
     as_json: JsonOption = False,
     site_processes: Annotated[int | None, _option(SITE_PANEL, "Process count.", min=1)] = None,
     site_cores: Annotated[
@@ -108,6 +113,9 @@ def simulate(
 ) -> None:
     """Run rounds with synthetic sites, time them, and verify every committed version."""
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
+    if encoding:
+        download: Literal["int8", "float32"] = "int8" if encoding is Encoding.INT8 else "float32"
+        workload = workload.replace(encodings=EncodingConfig(upload=encoding, download=download))
     all_sites = build_sites(workload)
     if output_directory:
         typer.echo("\n".join(map(str, write_federation(workload, output_directory))))

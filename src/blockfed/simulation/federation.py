@@ -64,6 +64,7 @@ def _format_config(workload: Workload) -> str:
             min_contributors=rounds.min_contributors,
             max_staleness=rounds.max_staleness,
         ),
+        _format_table("[encodings]", **workload.encodings.model_dump()),
         _format_table("[cluster]", **workload.cluster.model_dump(exclude_defaults=True)),
     ]
     for name in workload.modalities:

@@ -24,6 +24,7 @@ class Assignment(Record):
 
     workload: Workload
     site_directories: dict[int, Path]  # by site index
+    shared_directory: Path  # of all site processes on this machine
     driver_address: tuple[str, int] | None  # None: standard input is a socket to the driver
 
 
@@ -58,6 +59,7 @@ async def start_site_processes(
                 assignment = Assignment(
                     workload=shard.workload,
                     site_directories={s.index: shard.site_directories[s.name] for s in sites},
+                    shared_directory=Path(directory),
                     driver_address=driver_address,
                 )
                 path = Path(directory, f"{index}.json")

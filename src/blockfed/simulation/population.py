@@ -6,12 +6,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.codec import Encoding
 from blockfed.simulation.links import Link
 from blockfed.simulation.workload import CrashFault, Fault, LinkSpec, SlowFault, Workload
 
 SITE_NAME_PREFIX = "simulated-"
 MEDIAN_EXAMPLE_COUNT = 1000
-BYTES_PER_PARAMETER = 4
 # A site is on time if its own link lets it finish uploading within this fraction of the round.
 ON_TIME_FRACTION = 0.9
 
@@ -22,6 +22,7 @@ class SitePlan:
     modalities: tuple[str, ...]
     example_counts: dict[str, int]  # by block; the site uploads and downloads these blocks
     update_bytes: int
+    download_bytes: int  # of one version, given the previous one
     arrival_seconds: float  # from the start of a round to the end of training
     link: Link | None
     crash_fraction: float | None = None  # of each upload
@@ -35,8 +36,12 @@ class SitePlan:
 
     @property
     def transfer_seconds(self) -> float:
-        """The time that the site's link needs for one upload, or for one download."""
+        """The time that the site's link needs for one upload."""
         return self.update_bytes / self.link.bytes_per_second if self.link else 0
+
+    @property
+    def download_seconds(self) -> float:
+        return self.download_bytes / self.link.bytes_per_second if self.link else 0
 
 
 def build_sites(workload: Workload) -> list[SitePlan]:
@@ -88,6 +93,7 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
     if not blocks:
         raise ConfigurationError(f"site {index} with modalities {modalities} can train no block")
     generator = random.Random(f"{workload.seed}/site/{index}")
+    parameter_count = sum(block.parameter_count for block in blocks)
     sigma = workload.example_count_sigma
     return SitePlan(
         index=index,
@@ -96,7 +102,8 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
             block.name: max(1, round(MEDIAN_EXAMPLE_COUNT * generator.lognormvariate(0, sigma)))
             for block in blocks
         },
-        update_bytes=sum(block.parameter_count for block in blocks) * BYTES_PER_PARAMETER,
+        update_bytes=workload.encodings.upload.get_payload_size(parameter_count),
+        download_bytes=Encoding(workload.encodings.download).get_payload_size(parameter_count),
         arrival_seconds=generator.uniform(*workload.rounds.arrival)
         * workload.rounds.duration_seconds,
         link=_draw_link(workload.links, generator) if workload.links else None,
@@ -128,7 +135,7 @@ def _is_on_time(workload: Workload, site: SitePlan) -> bool:
     """Decide from the plan alone, so that a slow server cannot make a site count as late."""
     if not workload.has_deadline:
         return True
-    upload_start = max(site.arrival_seconds, site.transfer_seconds)
+    upload_start = max(site.arrival_seconds, site.download_seconds)
     upload_end = upload_start + site.restart_seconds + site.transfer_seconds
     is_fast_enough = upload_end <= ON_TIME_FRACTION * workload.rounds.duration_seconds
     return is_fast_enough and not site.offline_rounds

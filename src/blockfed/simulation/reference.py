@@ -9,9 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.model.codec import GROUP_SIZE
 from blockfed.model.layout import Chunk, Layout
 from blockfed.simulation.population import SitePlan
-from blockfed.simulation.values import ValueTable
+from blockfed.simulation.values import Indexes, ValueTable
 from blockfed.simulation.workload import Workload
 
 MAX_EXHAUSTIVE_ROUND_BYTES = 5 * 10**9
@@ -32,8 +33,10 @@ class Contribution:
 
 class Reference:
     def __init__(self, workload: Workload, layout: Layout, round_bytes: int) -> None:
+        float32_bytes = 4 * workload.encodings.upload.count_values(round_bytes)
         self.is_exhaustive = (
-            round_bytes <= MAX_EXHAUSTIVE_ROUND_BYTES and layout.size <= MAX_EXHAUSTIVE_MODEL_BYTES
+            float32_bytes <= MAX_EXHAUSTIVE_ROUND_BYTES
+            and layout.size <= MAX_EXHAUSTIVE_MODEL_BYTES
         )
         self._workload = workload
         self._layout = layout
@@ -92,18 +95,30 @@ class Reference:
             return expected, 0
         indexes, term = self._indexes[chunk.index], np.empty_like(expected)
         for member, share in zip(members, shares, strict=True):
-            delta = self._table.view_delta(member.site.index, member.base_version, chunk)
-            expected += np.multiply(delta[indexes], share, out=term, dtype=np.float64)
+            delta = self._table.decode_delta(member.site.index, member.base_version, chunk, indexes)
+            expected += np.multiply(delta, share, out=term, dtype=np.float64)
         mean_absolute_delta = 0.5
         roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * mean_absolute_delta
-        return expected, FLOAT32_ROUNDOFF * roundoffs
+        tolerance = FLOAT32_ROUNDOFF * roundoffs
+        if chunk.has_steps:
+            tolerance += _compute_step_tolerance(expected - parent[chunk.index])
+        return expected, tolerance
 
-    def _choose_indexes(
-        self, chunk: Chunk, generator: np.random.Generator
-    ) -> slice | NDArray[np.int64]:
+    def _choose_indexes(self, chunk: Chunk, generator: np.random.Generator) -> Indexes:
         """Return every index, or the first, the last and a random one from each equal range."""
         size = chunk.size // 4
         if self.is_exhaustive or size <= SAMPLES_PER_CHUNK:
             return slice(None)
+        if chunk.has_steps:  # whole groups, because a step's error depends on its group's maximum
+            last_group = (size - 1) // GROUP_SIZE
+            groups = np.unique([0, last_group, *generator.integers(last_group + 1, size=2)])
+            indexes = (groups[:, None] * GROUP_SIZE + np.arange(GROUP_SIZE)).ravel()
+            return np.array(indexes[indexes < size], np.int64)
         bounds = np.linspace(0, size, SAMPLES_PER_CHUNK + 1).astype(np.int64)
         return np.concatenate([[0, size - 1], generator.integers(bounds[:-1], bounds[1:])])
+
+
+def _compute_step_tolerance(step: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return half of each group's int8 scale, plus 0.2% for the scale's own float32 error."""
+    largest = np.maximum.reduceat(np.abs(step), np.arange(0, len(step), GROUP_SIZE))
+    return (0.501 * largest / 127).repeat(GROUP_SIZE)[: len(step)]

@@ -73,7 +73,7 @@ def compute_timings(
         "commit_seconds": committed_at - accepted_at,
         "download_seconds": fetched[-1] - committed_at,
     }
-    if link_seconds := max(2 * plan.transfer_seconds for plan in plans):
+    if link_seconds := max(plan.transfer_seconds + plan.download_seconds for plan in plans):
         timings["slowest_link_seconds"] = link_seconds
     return timings
 

@@ -120,7 +120,7 @@ def _check_cluster(workload: Workload, operator: Operator) -> None:
     if (actual.rounds, actual.modalities) != (expected.rounds, expected.modalities):
         subject = "[rounds] or [modalities] settings"
     elif Schema.decode(profile.encoded_schema) != build_layout(workload).schema:
-        subject = "blocks or tensors"
+        subject = "blocks, tensors or encodings"
     else:
         return
     raise ConfigurationError(

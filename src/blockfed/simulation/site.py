@@ -1,22 +1,23 @@
 """One simulated site: the real client's transfer code between generated chunks and no storage."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
+from blockfed.client.fetch import Profile, VersionFetcher
 from blockfed.client.upload import UpdateSender
 from blockfed.concurrency import run_all
 from blockfed.deployment.connection import open_network
-from blockfed.model.layout import Chunk, Layout
-from blockfed.model.manifest import Manifest, StoredChunk, VersionId
+from blockfed.model.layout import Chunk
+from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.sites import Declaration
 from blockfed.simulation.control import DriverClock, RoundStart, SiteResult
 from blockfed.simulation.links import LinkNetwork
 from blockfed.simulation.population import SitePlan
+from blockfed.simulation.sinks import DigestSink, StepBases
 from blockfed.simulation.values import ValueTable
 from blockfed.transport.leader import LeaderClient
 
@@ -28,6 +29,7 @@ class SiteConnection:
         self._http, connection = open_network(directory)
         self.network = LinkNetwork(self._http, plan.link, min(chunk_bytes, plan.update_bytes))
         self.leader = LeaderClient(self.network, connection.replicas)
+        self.direct_leader = LeaderClient(self._http, connection.replicas)  # for the set-up
 
     async def close(self) -> None:
         """Close every connection. The next request opens a new one."""
@@ -48,29 +50,7 @@ class GeneratedUpdate:
 
     async def read_chunk(self, chunk: Chunk) -> memoryview:
         base_version = self.declaration.base.number
-        return self._table.view_delta(self._site_index, base_version, chunk).data.cast("B")
-
-
-class DigestSink(ChunkSink):
-    """A `ChunkSink` that keeps each chunk's digest in place of its payload."""
-
-    def __init__(self, layout: Layout, held: dict[int, StoredChunk]) -> None:
-        self._layout = layout
-        self._digests = {index: stored.digest for index, stored in held.items()}
-        self._offered: dict[int, StoredChunk] = {}
-
-    async def begin(
-        self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
-    ) -> Iterable[Chunk]:
-        self._offered = manifest.index_chunks(self._layout, {chunk.block for chunk in chunks})
-        return [
-            chunk
-            for chunk in chunks
-            if self._digests[chunk.index] != self._offered[chunk.index].digest
-        ]
-
-    async def store(self, chunk: Chunk, payload: memoryview) -> None:
-        self._digests[chunk.index] = self._offered.pop(chunk.index).digest
+        return self._table.generate_payload(self._site_index, base_version, chunk)
 
 
 class _InjectedCrashError(Exception):
@@ -98,12 +78,14 @@ class SimulatedSite:
         self._rounds: asyncio.Queue[RoundStart] = asyncio.Queue()
         self._bytes_per_second = plan.link.bytes_per_second if plan.link else None
 
-    def assume_version(self, version: VersionId, manifest: Manifest) -> None:
+    def assume_version(
+        self, version: VersionId, manifest: Manifest, bases: StepBases | None
+    ) -> None:
         """Start out holding `version`, without downloading it."""
         layout = self._profile.layout
         held_chunks = manifest.index_chunks(layout, self._plan.example_counts)
         self._version = version
-        self._sink = DigestSink(layout, held_chunks)
+        self._sink = DigestSink(layout, held_chunks, bases)
         self._fetcher = VersionFetcher(self._connection.leader, self._profile, version)
 
     def announce_round(self, start: RoundStart) -> None:

@@ -28,6 +28,7 @@ from blockfed.simulation.control import (
 from blockfed.simulation.launcher import Assignment
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.remote import connect_to_driver
+from blockfed.simulation.sinks import StepBases
 from blockfed.simulation.site import SimulatedSite, SiteConnection
 from blockfed.simulation.values import ValueTable
 from blockfed.simulation.versions import fetch_manifest
@@ -41,6 +42,7 @@ RESULT_DELAY_SECONDS = 0.05  # results that arrive within this time share one re
 class SiteGroup:
     def __init__(self, assignment: Assignment, channel: Channel) -> None:
         self._workload = assignment.workload
+        self._shared_directory = assignment.shared_directory
         self._channel = channel
         plans = build_sites(self._workload)
         self._plans = [plans[index] for index in assignment.site_directories]
@@ -94,9 +96,13 @@ class SiteGroup:
     async def _assume_version(
         self, sites: list[SimulatedSite], profile: Profile, number: int | None
     ) -> int:
-        version, manifest = await fetch_manifest(self._connections[0].leader, profile, number)
+        connection, bases = self._connections[0], None
+        version, manifest = await fetch_manifest(connection.leader, profile, number)
+        if self._workload.encodings.download == "int8":
+            bases = StepBases(self._shared_directory, profile.layout)
+            await bases.fetch_version(connection.direct_leader, profile, version.number)
         for site in sites:
-            site.assume_version(version, manifest)
+            site.assume_version(version, manifest, bases)
         return version.number
 
     def _build_hello(self) -> Hello:

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal, Self
 from pydantic import AfterValidator, Field, ValidationError, model_validator
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.config import ClusterConfig
+from blockfed.model.config import ClusterConfig, EncodingConfig
 from blockfed.model.record import (
     Count,
     Name,
@@ -102,6 +102,7 @@ class Workload(Record):
     links: LinkSpec | None = None
     faults: tuple[Fault, ...] = ()
     example_count_sigma: Annotated[float, Field(ge=0, le=3)] = 1
+    encodings: EncodingConfig = EncodingConfig()
     cluster: ClusterConfig = ClusterConfig()
     seed: Count = 0
 
