@@ -1,0 +1,107 @@
+"""Many rounds: garbage collection during a fetch, and resources that must stay flat."""
+
+import os
+
+import psutil
+import pytest
+
+from blockfed.client.fetch import VersionUnavailableError
+from blockfed.deployment.connection import read_record, write_record
+from blockfed.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
+from blockfed.testing.faults.experiment import wait_until
+from blockfed.testing.faults.plan import Plan
+from blockfed.testing.history import Probe
+from tests.faults.harness import start_scenario
+
+CHUNK_BYTES = 256 << 10
+PLAN = Plan(probe=Probe(chunk_bytes=CHUNK_BYTES, chunk_count=1), retained_version_count=2)
+
+
+@pytest.fixture(scope="module")
+def scenario(tmp_path_factory):
+    options = {"worker_count": 2, "partitionable": False}
+    sections = {"retention": {"daily_versions": 0}, "cluster": {"batch_delay_seconds": 0.02}}
+    directory = tmp_path_factory.mktemp("endurance")
+    with start_scenario(directory, PLAN, options, **sections) as scenario:
+        # One worker stages in memory, and the other in spill files.
+        worker = scenario.cluster.workers[0]
+        path = worker.directory / WORKER_FILE_NAME
+        write_record(path, read_record(path, WorkerConfig).replace(staging_memory_bytes=0))
+        scenario.restart_nodes([worker])
+        yield scenario
+
+
+def list_chunk_digests(scenario):
+    return {
+        path.name for r in scenario.cluster.replicas for path in r.data_directory.glob("chunks/*")
+    }
+
+
+@pytest.mark.parametrize("is_numbered", [False, True], ids=["latest", "numbered"])
+@pytest.mark.parametrize("received_chunk_count", [0, 3])
+def test_fetch_across_garbage_collection_gives_a_whole_version_or_a_typed_error(
+    scenario, is_numbered, received_chunk_count
+):
+    def run_round():
+        scenario.submit_updates(scenario.sites[:3])
+        scenario.close_round()
+
+    def collect_version(completed_bytes, _total_bytes):
+        if scenario.number == number and completed_bytes >= received_chunk_count * CHUNK_BYTES:
+            for _ in range(3):
+                run_round()
+            wait_until(lambda: digests.isdisjoint(list_chunk_digests(scenario)), "the collection")
+
+    run_round()
+    number, site = scenario.number, scenario.sites[3]
+    digests = scenario.cluster.operator.get_record(number).chunk_digests
+
+    try:
+        version = site.fetch_version(number if is_numbered else None, on_progress=collect_version)
+    except VersionUnavailableError:
+        assert is_numbered
+    else:
+        assert version.number in ([number] if is_numbered else [number, number + 3])
+
+    assert scenario.number == number + 3
+    assert scenario.run_directory.check_record() == []  # compares it with the observer's copy
+
+
+def measure_resources(scenario):
+    """Return each node's resident bytes, open files, and bytes on disk outside its history."""
+    scenario.wait_for_replicas()
+    usage = {}
+    for node in scenario.cluster.nodes:
+        process = psutil.Process(node.pid)
+        files = [
+            path
+            for name in ("chunks", "candidates")
+            for path in node.data_directory.glob(f"{name}/*")
+        ]
+        files += [p for p in node.data_directory.iterdir() if p.is_file()]
+        disk_bytes = sum(os.path.getsize(path) for path in files)
+        usage[node.name] = process.memory_info().rss, process.num_fds(), disk_bytes
+    return usage
+
+
+@pytest.mark.timeout(600)
+def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_uploads(scenario):
+    aborted_updates, usage = {}, {}
+    for round_index in range(1, 201):
+        site = scenario.sites[3 + round_index % 5]
+        if site in aborted_updates:
+            site.resume_update(aborted_updates[site])  # refused as stale
+        aborted_updates[site] = scenario.abort_upload(site, 0.9)
+        updates = scenario.submit_updates(scenario.sites[:3])
+        scenario.close_round()
+        if round_index % 50 == 0:
+            usage[round_index] = measure_resources(scenario)
+            print(round_index, usage[round_index])
+
+    scenario.assert_counted(updates)
+    for name, (memory_bytes, file_count, disk_bytes) in usage[200].items():
+        early_memory_bytes, early_file_count, early_disk_bytes = usage[50][name]
+        # Leaking one chunk of each aborted upload would add 39 MB, or 150 files.
+        assert memory_bytes < early_memory_bytes + 10e6, name
+        assert file_count <= early_file_count + 10, name
+        assert disk_bytes <= early_disk_bytes, name

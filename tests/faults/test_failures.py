@@ -1,0 +1,198 @@
+"""Each failure that the architecture lists, in the middle of a round, on real processes."""
+
+import resource
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from blockfed.testing.faults import disks
+from blockfed.testing.faults.experiment import wait_until
+from tests.faults.harness import start_scenario
+
+
+@pytest.fixture(scope="module")
+def shared_scenario(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("failures")
+    settings = {"worker_timeout_seconds": 3, "batch_delay_seconds": 0.05}
+    with start_scenario(directory, cluster=settings) as scenario:
+        yield scenario
+
+
+@pytest.fixture
+def scenario(shared_scenario):
+    shared_scenario.cluster.wait_until_ready()
+    shared_scenario.wait_for_replicas()
+    return shared_scenario
+
+
+def submit_and_go_offline(scenario):
+    updates = scenario.submit_updates(scenario.sites[:2])
+    for site in updates:
+        site.client.close()
+    return updates
+
+
+def finish_round(scenario, earlier_updates):
+    with ThreadPoolExecutor() as executor:  # every client's timeout on a lost node runs at once
+        executor.submit(scenario.get_status)
+        executor.submit(scenario.observer.fetch_version, scenario.number)
+        updates = earlier_updates | scenario.submit_updates(scenario.sites[2:4])
+    scenario.close_round()
+    return updates
+
+
+def test_site_that_dies_mid_upload_is_not_counted_until_it_resumes(scenario):
+    site = scenario.sites[4]
+    aborted_update = scenario.abort_upload(site, 0.5)
+    scenario.assert_counted(finish_round(scenario, submit_and_go_offline(scenario)))
+
+    updates = submit_and_go_offline(scenario)
+    site.reopen_client()  # sends the rest from the outbox
+    wait_until(lambda: scenario.get_status().update_counts["accepted"] == 3, "the resumed update")
+
+    scenario.assert_counted(finish_round(scenario, updates | {site: aborted_update}))
+
+
+FAULTS = {
+    "kill": lambda cluster, node: node.kill(),
+    "pause": lambda cluster, node: node.pause(),
+    "drain": lambda cluster, node: node.stop(),
+    "one_way": lambda cluster, node: cluster.partition([node], one_way=True),
+    "from_sites": lambda cluster, node: cluster.partition_from_sites([node]),
+}
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "drain", "from_sites"])
+def test_worker_loss_keeps_the_updates_of_offline_sites(scenario, fault):
+    updates, worker = submit_and_go_offline(scenario), scenario.cluster.workers[1]
+
+    FAULTS[fault](scenario.cluster, worker)
+    updates = finish_round(scenario, updates)
+
+    scenario.restart_nodes([worker])
+    scenario.assert_counted(updates)
+
+
+def test_loss_of_owner_and_backup_voids_the_round_and_sites_resend(scenario):
+    updates, workers = scenario.submit_updates(scenario.sites[:2]), scenario.cluster.workers[:2]
+
+    for action in ("pause", "kill"):
+        for worker in workers:
+            getattr(worker, action)()
+    updates = finish_round(scenario, updates)
+
+    assert f"voiding round {scenario.number}" in scenario.cluster.get_leader().read_log()
+    scenario.restart_nodes(workers)
+    scenario.assert_counted(updates)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "one_way"])
+def test_leader_loss_keeps_the_updates_of_offline_sites(scenario, fault):
+    updates, leader = submit_and_go_offline(scenario), scenario.cluster.get_leader()
+
+    FAULTS[fault](scenario.cluster, leader)
+    updates = finish_round(scenario, updates)
+
+    scenario.cluster.heal()
+    leader.resume()  # it must not act on its old epoch
+    leader.start()
+    scenario.assert_counted(updates)
+
+
+def test_isolated_leader_stores_nothing_while_the_majority_commits_every_round(scenario):
+    leader, first_number = scenario.cluster.get_leader(), scenario.number + 1
+
+    scenario.cluster.partition([leader])
+    for _ in range(3):
+        scenario.assert_counted(finish_round(scenario, scenario.submit_updates(scenario.sites[:2])))
+
+    assert not list(leader.data_directory.glob(f"versions/{first_number:08d}-*"))
+    scenario.cluster.heal()
+    scenario.wait_for_replicas()
+    assert disks.list_stored_digests(leader.data_directory, scenario.number)
+
+
+def test_nothing_commits_without_a_majority_and_the_round_resumes_after_healing(scenario):
+    updates, cluster = submit_and_go_offline(scenario), scenario.cluster
+
+    for replica in cluster.replicas:
+        cluster.partition([replica])
+    with pytest.raises(TimeoutError, match="no_quorum"):
+        cluster.close_round(timeout=4)
+    with pytest.raises(TimeoutError, match="no_quorum"):
+        scenario.sites[2].client.fetch_version(timeout=4)
+    cluster.heal()
+
+    assert scenario.get_status().latest.number == scenario.number
+    scenario.assert_counted(finish_round(scenario, updates))
+
+
+def test_cluster_restarts_unattended_after_every_node_is_killed(scenario):
+    updates = scenario.submit_updates(scenario.sites[:2])
+
+    for node in scenario.cluster.nodes:
+        node.pause()
+    scenario.restart_nodes(scenario.cluster.nodes)
+
+    scenario.assert_counted(finish_round(scenario, updates))
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_replica_with_a_lost_disk_catches_up_and_then_forms_a_majority(scenario, disk):
+    leader = scenario.cluster.get_leader()
+    replica, other = (node for node in scenario.cluster.replicas if node is not leader)
+    snapshot = replica.directory / "snapshot"
+    replica.kill()
+    shutil.copytree(replica.data_directory, snapshot) if disk == "old" else snapshot.mkdir()
+    scenario.restart_nodes([replica])
+    scenario.assert_counted(finish_round(scenario, submit_and_go_offline(scenario)))
+    updates = submit_and_go_offline(scenario)
+
+    replica.kill()
+    shutil.rmtree(replica.data_directory)
+    snapshot.rename(replica.data_directory)
+    scenario.restart_nodes([replica])
+    other.kill()
+    updates = finish_round(scenario, updates)
+
+    for number in range(scenario.number + 1):
+        assert disks.list_stored_digests(replica.data_directory, number)
+    other.start()
+    scenario.assert_counted(updates)
+
+
+def test_replica_with_a_full_disk_declines_to_vote_and_raises_an_alert(scenario):
+    replica, limits = scenario.cluster.get_leader(), resource.getrlimit(resource.RLIMIT_FSIZE)
+
+    resource.prlimit(replica.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    scenario.assert_counted(finish_round(scenario, submit_and_go_offline(scenario)))
+
+    wait_until(lambda: scenario.get_status().replicas[replica.name].alerts, "an alert")
+    assert not disks.list_stored_digests(replica.data_directory, scenario.number)
+    assert disks.list_stored_digests(replica.data_directory, scenario.number - 1)
+    resource.prlimit(replica.pid, resource.RLIMIT_FSIZE, limits)
+    scenario.wait_for_replicas()  # the alert must end without another round
+    assert disks.list_stored_digests(replica.data_directory, scenario.number)
+
+
+def test_corrupt_chunks_are_never_served_and_are_repaired_from_a_peer(scenario):
+    cluster = scenario.cluster
+    digests = sorted(cluster.operator.get_record(scenario.number).chunk_digests)
+    paths = [  # each chunk stays intact on one replica only
+        replica.data_directory / "chunks" / digest
+        for index, digest in enumerate(digests)
+        for replica in cluster.replicas
+        if replica is not cluster.replicas[index % 3]
+    ]
+
+    [record_path] = cluster.replicas[0].data_directory.glob(f"versions/{scenario.number:08d}-*")
+    record_content = record_path.read_bytes()
+
+    for path in [*paths, record_path]:
+        disks.corrupt_file(path, offset=100)
+    scenario.restart_nodes(cluster.workers)  # they must read the version from the replicas
+
+    scenario.assert_counted(finish_round(scenario, submit_and_go_offline(scenario)))
+    wait_until(lambda: all(map(disks.is_chunk_intact, paths)), "the scrub to repair every chunk")
+    wait_until(lambda: record_path.read_bytes() == record_content, "the repair of the record")
