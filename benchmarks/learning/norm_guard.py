@@ -1,7 +1,8 @@
 """How close honest sites of very different sizes come to the norm guard's limit, on a cluster.
 
 Every site trains one epoch. The worst case for a median is a small majority, so nine in ten sites
-take 1 step on 16 examples and the others take 100 steps on 1,600.
+take 1 step on 16 examples and the others take 100 steps on 1,600. In one experiment, every
+site is ten times larger.
 """
 
 import statistics
@@ -31,10 +32,10 @@ OPTIMIZERS = {
 }
 
 
-def create_uneven_federation(create_optimizer, seed, round_count):
+def create_uneven_federation(create_optimizer, min_step_count, seed, round_count):
     sites = []
     for index in range(SITE_COUNT):
-        step_count = 100 if index % 10 == 0 else 1
+        step_count = min_step_count * (100 if index % 10 == 0 else 1)
         site = generate_site(
             seed, index, MODALITIES, is_test_site=False, example_count=step_count * BATCH_SIZE
         )
@@ -43,9 +44,9 @@ def create_uneven_federation(create_optimizer, seed, round_count):
     return replace(federation, sites=sites, create_optimizer=create_optimizer)
 
 
-def measure_norms(create_optimizer, seed, round_count):
+def measure_norms(create_optimizer, min_step_count, seed, round_count):
     """Return, for each round, the refusals and the largest ratio of norm to median so far."""
-    federation = create_uneven_federation(create_optimizer, seed, round_count)
+    federation = create_uneven_federation(create_optimizer, min_step_count, seed, round_count)
     refusal_count, max_ratio, curve = 0, 0, []
     with closing(train_on_cluster(federation, process_count=1)) as results:
         for result in results:
@@ -56,7 +57,8 @@ def measure_norms(create_optimizer, seed, round_count):
     return curve
 
 
-EXPERIMENTS = {name: partial(measure_norms, create) for name, create in OPTIMIZERS.items()}
+EXPERIMENTS = {name: partial(measure_norms, create, 1) for name, create in OPTIMIZERS.items()}
+EXPERIMENTS["momentum-0.0001-10-steps"] = partial(measure_norms, OPTIMIZERS["momentum-0.0001"], 10)
 
 if __name__ == "__main__":
     columns = {name: itemgetter(name) for name in ("Refusals", "Largest norm / median")}

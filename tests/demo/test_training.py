@@ -11,10 +11,9 @@ from blockfed.demo.schedule import Schedule
 from blockfed.demo.training import SiteTrainer, sample_batches
 
 
-def train_with_plain_loop(federation, site):
-    model = copy.deepcopy(federation.model)
+def train_with_plain_loop(model, site):
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
-    batches = sample_batches(federation.seed, site, round_number=1)
+    batches = sample_batches(0, site, round_number=1)
     for step in range(site.step_count):
         optimizer.zero_grad()
         logits = model({name: torch.tensor(rows[step]) for name, rows in batches.inputs.items()})
@@ -33,7 +32,7 @@ def test_stacked_training_equals_one_plain_loop_per_site():
     assert len(updates) == 20
     for update in updates:
         expected_tensors = train_with_plain_loop(
-            federation, federation.sites[update.job.site_index]
+            copy.deepcopy(federation.model), federation.sites[update.job.site_index]
         )
         assert update.tensors.keys() == expected_tensors.keys()
         for name, expected_values in expected_tensors.items():

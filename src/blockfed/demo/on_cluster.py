@@ -45,7 +45,7 @@ def train_on_cluster(
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="blockfed-demo-")))
         hosts = [stack.enter_context(HostProcess(f"sites-{i}")) for i in range(process_count)]
-        cluster = stack.enter_context(_start_cluster(federation, directory))
+        cluster = stack.enter_context(start_cluster(federation, directory))
         _assign_sites(federation, cluster, hosts)
         evaluator = stack.enter_context(Client(cluster.enroll_site("evaluator")))
         trainer = SiteTrainer(federation)
@@ -64,7 +64,7 @@ def train_on_cluster(
 
 
 @contextmanager
-def _start_cluster(federation: Federation, directory: Path) -> Iterator[LocalCluster]:
+def start_cluster(federation: Federation, directory: Path) -> Iterator[LocalCluster]:
     config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
     rounds = federation.rounds.replace(duration_seconds=UNREACHED_DEADLINE_SECONDS)
     config = {
