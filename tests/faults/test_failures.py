@@ -2,10 +2,12 @@
 
 import resource
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.experiment import wait_until
 from tests.faults.harness import start_scenario
@@ -59,11 +61,10 @@ FAULTS = {
     "pause": lambda cluster, node: node.pause(),
     "drain": lambda cluster, node: node.stop(),
     "one_way": lambda cluster, node: cluster.partition([node], one_way=True),
-    "from_sites": lambda cluster, node: cluster.partition_from_sites([node]),
 }
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause", "drain", "from_sites"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "drain"])
 def test_worker_loss_keeps_the_updates_of_offline_sites(scenario, fault):
     updates, worker = submit_and_go_offline(scenario), scenario.cluster.workers[1]
 
@@ -72,6 +73,22 @@ def test_worker_loss_keeps_the_updates_of_offline_sites(scenario, fault):
 
     scenario.restart_nodes([worker])
     scenario.assert_counted(updates)
+
+
+def test_worker_that_only_sites_cannot_reach_costs_one_timeout(scenario):
+    updates, worker = submit_and_go_offline(scenario), scenario.cluster.workers[1]
+    sites = scenario.sites[2:4]
+    arguments = [scenario.create_update(site) for site in sites]
+
+    scenario.cluster.partition_from_sites([worker])
+    started_at = time.monotonic()
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda site, pair: site.submit_update(*pair), sites, arguments))
+    scenario.close_round()
+
+    assert time.monotonic() - started_at < 2 * TRANSFER_TIMEOUT_SECONDS
+    scenario.restart_nodes([worker])
+    scenario.assert_counted(updates | {s: u for s, (u, _) in zip(sites, arguments, strict=True)})
 
 
 def test_loss_of_owner_and_backup_voids_the_round_and_sites_resend(scenario):

@@ -1,5 +1,7 @@
 """The coordinator's handlers for sites."""
 
+from collections.abc import Collection
+
 from blockfed.concurrency import get_monotonic_time
 from blockfed.coordinator.admission import ABSENT_SITE_SECONDS
 from blockfed.coordinator.term import Term
@@ -8,7 +10,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord
-from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.protocol.rpc import Address, Empty, Peer, Role
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     SiteProfile,
@@ -19,6 +21,8 @@ from blockfed.protocol.sites import (
     VersionOffer,
     VersionRequest,
 )
+
+REPLACEMENT_TIMEOUT_SECONDS = 2
 
 
 async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
@@ -66,9 +70,10 @@ async def read_retained_version(term: Term, number: int) -> VersionRecord:
 async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> UpdateStatus:
     """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
     site = await get_enrolled_site(term, peer)
-    if request.unreachable_workers:
-        term.pool.report_unreachable(site.name, request.unreachable_workers)
     deadline = get_monotonic_time() + POLL_SECONDS
+    if request.unreachable_workers:
+        await _wait_for_replacement(term, site.name, request.unreachable_workers)
+        site = await get_enrolled_site(term, peer)
     while True:
         status = await _advance_update(term, site, request)
         remaining_seconds = deadline - get_monotonic_time()
@@ -79,6 +84,17 @@ async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> Updat
         request = request.replace(completion=None)
         await term.site_signals[site.name].wait(remaining_seconds)
         site = await get_enrolled_site(term, peer)
+
+
+async def _wait_for_replacement(term: Term, site: str, addresses: Collection[Address]) -> None:
+    """Report `addresses`, and delay the next plan: with them it would cost another timeout."""
+
+    def are_replaced() -> bool:
+        routing = term.assignment.placement.routing if term.assignment else None
+        return routing is None or set(addresses).isdisjoint(routing.addresses)
+
+    term.pool.report_unreachable(site, addresses)
+    await term.site_signals[site].wait_until(are_replaced, REPLACEMENT_TIMEOUT_SECONDS)
 
 
 async def _advance_update(term: Term, site: SiteRecord, request: SubmitRequest) -> UpdateStatus:

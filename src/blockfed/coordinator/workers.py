@@ -14,6 +14,8 @@ from blockfed.protocol.workers import RECONCILE, AnyCommand, Reconcile, WorkerIn
 RECONCILE_INTERVAL_SECONDS = 1
 RETRY_INTERVAL_SECONDS = 0.2
 MIN_SUSPENSION_SECONDS = 5
+# Only sites can tell that such a worker is still unreachable, at the cost of a timeout for all.
+MIN_REPORTED_SUSPENSION_SECONDS = 60
 MAX_SUSPENSION_SECONDS = 600
 MIN_REPORTING_SITES = 2
 
@@ -98,13 +100,14 @@ class WorkerPool:
         """Suspend a worker that several sites cannot reach and that no site uploads to."""
         unreachable = set(addresses)
         members = [m for m in self.members.values() if m.info.address in unreachable]
-        if len(members) >= len(self.list_eligible()):
+        if len(members) >= max(len(self.list_eligible()), 2):
             return  # the fault is the site's
         for member in members:
             member.reporting_sites.add(site)
             is_idle = get_monotonic_time() - member.staged_at > self._timeout
             if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
-                self._suspend(member, f"unreachable for {len(member.reporting_sites)} sites")
+                cause = f"unreachable for {len(member.reporting_sites)} sites"
+                self._suspend(member, cause, MIN_REPORTED_SUSPENSION_SECONDS)
 
     async def _monitor(self, member: Member) -> None:
         answered_at = get_monotonic_time()
@@ -152,7 +155,9 @@ class WorkerPool:
             callee.link_failure_count += 1
             self._suspend(max(callee, caller, key=lambda end: end.link_failure_count), cause)
 
-    def _suspend(self, member: Member, cause: str) -> None:
+    def _suspend(
+        self, member: Member, cause: str, min_seconds: float = MIN_SUSPENSION_SECONDS
+    ) -> None:
         now, worker_id = get_monotonic_time(), member.info.worker_id
         self._suspensions = {
             key: (end, duration)
@@ -161,10 +166,12 @@ class WorkerPool:
         }
         end, duration = self._suspensions.get(worker_id, (now, 0))
         if now >= end:
-            duration = min(max(4 * duration, MIN_SUSPENSION_SECONDS), MAX_SUSPENSION_SECONDS)
+            duration = min(max(4 * duration, min_seconds), MAX_SUSPENSION_SECONDS)
             logger.warning(
                 "worker %s is suspended for %g s: %s", member.info.address, duration, cause
             )
+            if self.list_eligible() == [member.info]:  # the others replace the last worker
+                self._suspensions = {key: (now, d) for key, (_, d) in self._suspensions.items()}
             self._suspensions[worker_id] = (now + duration, duration)
             member.reporting_sites.clear()
             self._on_change()
