@@ -21,6 +21,7 @@ from blockfed.model.record import Record
 LEADER_KEY = "leader"
 POLL_INTERVAL_SECONDS = 0.25
 RENEWAL_INTERVAL_SECONDS = 0.5
+DEFERRAL_SECONDS = 30  # longer than the term of a successor that resigns too
 RESIGNATION_TIMEOUT_SECONDS = 2
 
 logger = logging.getLogger(__name__)
@@ -135,10 +136,16 @@ class Election:
                     await self._store.transact(Transaction({LEADER_KEY: value}, puts))
 
     async def campaign(self, *, prefer_others: bool = False) -> Leadership:
-        """Watch the leader, and return once this replica has replaced it."""
-        timeout = self._timeout * (2 if prefer_others else random.uniform(1, 1.1))
+        """Watch the leader, and return once this replica has replaced it.
+
+        `prefer_others` doubles this replica's timeout, but only at first: once every replica has
+        led, a lasting preference would favor none and slow every failover.
+        """
+        usual_timeout = self._timeout * random.uniform(1, 1.1)
         observed_value, observed_at = None, get_monotonic_time()
+        deferring_until = observed_at + DEFERRAL_SECONDS * prefer_others
         while True:
+            timeout = usual_timeout * (2 if get_monotonic_time() < deferring_until else 1)
             try:
                 value = await self._store.get(LEADER_KEY)
                 if value != observed_value:
