@@ -16,7 +16,6 @@ from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.replica.service import Replica
 from blockfed.worker.service import Worker
-from tests.deterministic.config import BASE_PROBE
 from tests.deterministic.disk import Disk
 from tests.deterministic.loop import ProcessLoop
 from tests.deterministic.network import Fabric, SimulatedNetwork
@@ -82,7 +81,7 @@ class Cluster:
         self.probe = config.probe
         self.max_clock_drift = config.max_clock_drift
         self.fabric = Fabric(scheduler)
-        federation, initial_image = create_federation(config.probe.chunk_count)
+        federation, initial_image = create_federation(config.probe)
         self.federation = federation.replace(
             cluster=config.cluster, initial_settings=config.settings
         )
@@ -146,10 +145,13 @@ class Cluster:
         await node.service.run()
 
 
-@functools.cache
-def create_federation(chunk_count):
+def create_federation(probe):
     """Return a federation as `blockfed init` creates it, and its first replica's disk image."""
-    probe = BASE_PROBE.replace(chunk_count=chunk_count)
+    return _initialize_federation(probe.replace(replica_count=1, max_staleness=1))
+
+
+@functools.cache
+def _initialize_federation(probe):
     address = Address(node="replica-0", host="localhost", port=1)
     with tempfile.TemporaryDirectory() as name, mock.patch("time.time", return_value=0.0):
         config_path, model_path, directory = (Path(name, n) for n in ("config", "model", "out"))

@@ -32,6 +32,17 @@ class _TraceHandler(logging.Handler):
 
 
 @contextlib.contextmanager
+def defer_garbage_collection():
+    """Run finalizers at the end instead of at points that depend on earlier allocations."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.collect(1)
+        gc.enable()
+
+
+@contextlib.contextmanager
 def simulate_environment(scheduler):
     """Yield a temporary directory for the disks."""
     list_directory, write_at = os.listdir, os.pwrite
@@ -65,7 +76,5 @@ def simulate_environment(scheduler):
         logger.setLevel(logging.INFO)
         stack.callback(random.setstate, random.getstate())
         random.seed(scheduler.random.getrandbits(64))
-        stack.callback(gc.enable)
-        gc.disable()  # finalizers must run at reproducible points
         stack.callback(scheduler.close)
         yield Path(directory)

@@ -5,19 +5,17 @@ import contextlib
 import gc
 from dataclasses import dataclass
 from functools import partial
-from unittest import mock
 
-from blockfed.client.delta import DeltaEncoder
 from blockfed.protocol.rpc import Role
 from blockfed.testing.history import check_history, events
 from blockfed.testing.history.events import OPERATOR
 from tests.deterministic.cluster import Cluster, Node, create_federation
 from tests.deterministic.config import draw_config
-from tests.deterministic.environment import simulate_environment
+from tests.deterministic.environment import defer_garbage_collection, simulate_environment
 from tests.deterministic.faults import FEATURES, Injector
 from tests.deterministic.invariants import Auditor
 from tests.deterministic.loop import Scheduler
-from tests.deterministic.workload import Workload
+from tests.deterministic.workload import Workload, skip_client_finiteness_check
 
 FAULT_SECONDS = 12
 LIVENESS_TIMEOUT_SECONDS = 120
@@ -116,7 +114,7 @@ class Simulation:
         await wait_until(lambda: len(self.cluster.list_leaders()) == 1, "deposed leaders stop")
         for node in self.cluster.fabric.nodes.values():
             description = f"the cancelled tasks of {node.name} end"
-            await wait_until(lambda loop=node.loop: not loop.list_cancelled_tasks(), description)
+            await wait_until(lambda n=node: not n.loop.list_cancelled_tasks(), description)
         await wait_until(lambda: not auditor.count_soft_state(), "the workers are empty")
         for node in self.cluster.replicas:
             await wait_until(partial(auditor.is_disk_complete, node), f"{node.name} has caught up")
@@ -131,6 +129,7 @@ async def _inject_random_faults(simulation):
         await simulation.wait_for_progress()
 
 
+@defer_garbage_collection()
 def run_schedule(seed, features=None, steps=None, *, config=None, scenario=_inject_random_faults):
     """Run the schedule of `seed`. Each other argument replaces a choice that it would draw."""
     scheduler = Scheduler(seed)
@@ -139,10 +138,10 @@ def run_schedule(seed, features=None, steps=None, *, config=None, scenario=_inje
         probability = scheduler.random.choice([0.1, 0.25, 0.5])
         features = [name for name in FEATURES if scheduler.draw_chance(probability)]
     scheduler.log("schedule", config, features)
-    create_federation(config.probe.chunk_count)  # on the real disk and clock
+    create_federation(config.probe)  # on the real disk and clock
     with simulate_environment(scheduler) as directory, contextlib.ExitStack() as stack:
-        if "unchecked_client" in features:  # the server must find non-finite values by itself
-            stack.enter_context(mock.patch.object(DeltaEncoder, "_check_finite"))
+        if "unchecked_client" in features:
+            stack.enter_context(skip_client_finiteness_check())
         simulation = Simulation(scheduler, directory, config, features, steps)
         simulation.run(scenario)
         return Result(seed, scheduler.failures, scheduler.trace, simulation.get_counts())

@@ -141,3 +141,21 @@ def test_write_of_a_disconnected_caller_fails_without_an_unretrieved_exception()
         await simulation.wait_for_progress()
 
     run_scenario(scenario)
+
+
+def test_former_leaders_take_over_within_one_leader_timeout():
+    async def scenario(simulation):
+        cluster, former_leaders = simulation.cluster, set()
+        timeout = cluster.config.cluster.leader_timeout_seconds
+        while len(former_leaders) < len(cluster.replicas):
+            await simulation.wait_until(lambda: len(cluster.list_leaders()) == 1, "one leads")
+            former_leaders.add(cluster.find_leader())
+            simulation.injector.pause_node(cluster.find_leader(), 3 * timeout)
+            await asyncio.sleep(4 * timeout)
+        await asyncio.sleep(60)
+
+        simulation.injector.crash_node(cluster.find_leader(), 10)
+
+        await simulation.wait_until(cluster.find_leader, "another replica leads", 1.5 * timeout)
+
+    run_scenario(scenario)

@@ -5,7 +5,9 @@ import contextlib
 import itertools
 from dataclasses import dataclass
 from functools import partial
+from unittest import mock
 
+from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.site import Site
 from blockfed.client.version_cache import Version
@@ -28,6 +30,17 @@ from blockfed.transport.leader import LeaderClient
 from tests.deterministic.cluster import Node
 
 DEFECTS = (RefusalReason.NON_FINITE_VALUE, RefusalReason.SCHEMA_MISMATCH)
+
+
+def skip_client_finiteness_check():
+    """Return a patch that makes sites send non-finite values, which the server must refuse."""
+    add_fault = DeltaEncoder._add_fault
+
+    def add_other_fault(encoder, reason, detail):
+        if reason is not RefusalReason.NON_FINITE_VALUE:
+            add_fault(encoder, reason, detail)
+
+    return mock.patch.object(DeltaEncoder, "_add_fault", add_other_fault)
 
 
 @dataclass(eq=False)
