@@ -11,7 +11,7 @@ import aiohappyeyeballs
 
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.session import TlsSession
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import Credentials, check_server_certificate, get_server_name
@@ -71,6 +71,8 @@ async def open_stream(
         cause = str(error) or f"no progress for {timeout:g} s"
         raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {cause}") from None
     session = TlsSession(credentials.context, get_server_name(address))
+    if credentials.peer.role is not Role.SITE:
+        session.request_priority()
     stream = TlsStream(connection, session, label, timeout)
     try:
         await stream.perform_handshake()

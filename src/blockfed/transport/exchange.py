@@ -11,6 +11,7 @@ from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
 from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, read_head
+from blockfed.transport.scheduling import CALL_QUEUE
 from blockfed.transport.stream import TlsStream
 
 logger = logging.getLogger(__name__)
@@ -87,6 +88,10 @@ class Exchange:
             raise RequestError(ErrorCode.NOT_FOUND, detail)
         endpoint, handler = self._router.routes[self._path]
         self._router.authorize(self._peer, endpoint)
+        is_site = self._peer.role == Role.SITE
+        is_site_call = is_site and isinstance(endpoint, Call)
+        if is_site_call:
+            await CALL_QUEUE.wait_for_turn()
         if parser.they_are_waiting_for_100_continue:
             await self._stream.write(CONTINUE_HEAD)
         # After its request a caller is silent, so any input means that it has disconnected.
@@ -98,8 +103,7 @@ class Exchange:
         content = await read_message(body, description, endpoint.max_request_bytes)
         self._router.admit_message(self._peer, content)
         request = framing.decode_message(endpoint.request_type, content)
-        is_site = self._peer.role == Role.SITE
-        self._stream.is_low_priority = is_site and not isinstance(endpoint, Call)
+        self._stream.is_low_priority = is_site and not is_site_call
         if isinstance(endpoint, Download):
             await self._send_frames(handler(self._peer, request))
             return None
@@ -107,6 +111,8 @@ class Exchange:
         reply = await handler(self._peer, request, *([reader] if is_upload else []))
         while await reader.read_header():
             pass
+        if is_site_call:  # one commit ends the long polls of all sites
+            await CALL_QUEUE.wait_for_turn()
         return bytes(reply.encode())
 
     async def _send_frames(self, frames: AsyncIterator[Frame]) -> None:

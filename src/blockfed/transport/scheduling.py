@@ -7,9 +7,6 @@ from weakref import WeakKeyDictionary
 
 TURNS_PER_ITERATION = 4
 
-_waiters_by_loop: WeakKeyDictionary[asyncio.AbstractEventLoop, deque[asyncio.Future[None]]]
-_waiters_by_loop = WeakKeyDictionary()
-
 
 async def poll_descriptor(descriptor: int, event: int, timeout: float | None) -> bool:
     """Return whether `event` occurs within `timeout` seconds.
@@ -33,26 +30,37 @@ async def poll_descriptor(descriptor: int, event: int, timeout: float | None) ->
             timer.cancel()
 
 
-async def wait_for_turn() -> None:
-    """Return in FIFO order, to at most `TURNS_PER_ITERATION` tasks in each loop iteration.
+class TurnQueue:
+    """Releases waiting tasks in FIFO order, at most `TURNS_PER_ITERATION` in each loop iteration.
 
-    Otherwise an iteration would serve every ready connection, and a control request, which needs
-    several iterations, would take seconds on a saturated process.
+    Otherwise an iteration would serve every ready connection, and a request between nodes, which
+    needs several iterations, would take seconds on a saturated process.
     """
-    loop = asyncio.get_running_loop()
-    if loop not in _waiters_by_loop:
-        _waiters_by_loop[loop] = deque()
-        loop.call_soon(_grant_turns, loop)
-    _waiters_by_loop[loop].append(waiter := loop.create_future())
-    await waiter
+
+    def __init__(self) -> None:
+        self._waiters: WeakKeyDictionary[asyncio.AbstractEventLoop, deque[asyncio.Future[None]]]
+        self._waiters = WeakKeyDictionary()
+
+    async def wait_for_turn(self) -> None:
+        loop = asyncio.get_running_loop()
+        if loop not in self._waiters:
+            self._waiters[loop] = deque()
+            loop.call_soon(self._grant_turns, loop)
+        self._waiters[loop].append(waiter := loop.create_future())
+        await waiter
+
+    def _grant_turns(self, loop: asyncio.AbstractEventLoop) -> None:
+        waiters = self._waiters[loop]
+        for _ in range(min(TURNS_PER_ITERATION, len(waiters))):
+            if not (waiter := waiters.popleft()).cancelled():
+                waiter.set_result(None)
+        if waiters:
+            loop.call_soon(self._grant_turns, loop)
+        else:
+            del self._waiters[loop]
 
 
-def _grant_turns(loop: asyncio.AbstractEventLoop) -> None:
-    waiters = _waiters_by_loop[loop]
-    for _ in range(min(TURNS_PER_ITERATION, len(waiters))):
-        if not (waiter := waiters.popleft()).cancelled():
-            waiter.set_result(None)
-    if waiters:
-        loop.call_soon(_grant_turns, loop)
-    else:
-        del _waiters_by_loop[loop]
+# The sites' work of each kind has its own queue, so that no kind delays another.
+TRANSFER_QUEUE = TurnQueue()
+CALL_QUEUE = TurnQueue()
+HANDSHAKE_QUEUE = TurnQueue()

@@ -26,6 +26,7 @@ KEEPALIVE_TIMEOUT_SECONDS = 3600.0
 LINGER_TIMEOUT_SECONDS = 10.0
 ACCEPT_RETRY_SECONDS = 1.0
 LISTEN_BACKLOG = 4096
+ACCEPTS_PER_ITERATION = 32
 
 
 @asynccontextmanager
@@ -69,7 +70,7 @@ class _Server:
         self._loop.add_reader(self._listener, self._accept_connections)
 
     def _accept_connections(self) -> None:
-        for _ in range(LISTEN_BACKLOG):
+        for _ in range(ACCEPTS_PER_ITERATION):
             try:
                 connection, (host, port, *_) = self._listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -99,7 +100,7 @@ class _Server:
 
     async def _serve_peer(self, stream: TlsStream, session: TlsSession) -> None:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            await stream.perform_handshake()
+            await stream.accept_handshake()
         certificate = session.get_peer_certificate()
         peer, task = parse_subject(certificate.subject), asyncio.current_task()
         assert task is not None

@@ -17,6 +17,8 @@ from OpenSSL._util import ffi, lib
 RECORD_BYTES = 16 << 10
 RECORD_OVERHEAD_BYTES = 22  # header, content type and tag
 ENCRYPTION_STEP_BYTES = 64 << 10  # bounds the outgoing BIO, which never shrinks
+# Offered through ALPN by every client that is not a site. It only orders the server's handshakes.
+PRIORITY_PROTOCOL = b"blockfed-priority"
 
 
 class TlsError(Exception):
@@ -42,6 +44,10 @@ class TlsSession:
         else:
             self._connection.set_tlsext_host_name(server_name.encode())
             self._connection.set_connect_state()
+
+    def request_priority(self) -> None:
+        """Ask the server not to queue this handshake behind those of sites."""
+        self._connection.set_alpn_protos([b"http/1.1", PRIORITY_PROTOCOL])
 
     def get_peer_certificate(self) -> x509.Certificate:
         certificate: x509.Certificate = self._connection.get_peer_certificate(as_cryptography=True)

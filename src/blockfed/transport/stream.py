@@ -11,8 +11,14 @@ from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.transport.scheduling import poll_descriptor, wait_for_turn
-from blockfed.transport.session import RECORD_BYTES, TlsError, TlsSession, allocate_buffer
+from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE, poll_descriptor
+from blockfed.transport.session import (
+    PRIORITY_PROTOCOL,
+    RECORD_BYTES,
+    TlsError,
+    TlsSession,
+    allocate_buffer,
+)
 from blockfed.transport.sockets import configure_socket
 
 IO_BYTES = 256 << 10  # per system call; small enough to stay in the L2 cache
@@ -40,9 +46,18 @@ class TlsStream:
         self._turn_size = 0
         configure_socket(connection)
 
-    async def perform_handshake(self) -> None:
+    async def accept_handshake(self) -> None:
+        """Perform the server's handshake, at a low priority unless the client asks otherwise."""
+        client_hello = await self._receive(self.timeout)
+        await self.perform_handshake(is_low_priority=PRIORITY_PROTOCOL not in client_hello)
+
+    async def perform_handshake(self, *, is_low_priority: bool = False) -> None:
         try:
-            while not self._session.advance_handshake():
+            while True:
+                if is_low_priority:
+                    await HANDSHAKE_QUEUE.wait_for_turn()
+                if self._session.advance_handshake():
+                    break
                 await self.write()
                 await self._receive(self.timeout)
         except TlsError as error:
@@ -90,7 +105,7 @@ class TlsStream:
     async def yield_if_due(self) -> None:
         """Let other tasks run once a turn's bytes have moved. Call this between frames."""
         if self._turn_size >= TURN_BYTES:
-            await (wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
+            await (TRANSFER_QUEUE.wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
             self._turn_size = 0
 
     def start_watching(self, callback: Callable[[], object]) -> None:
@@ -110,7 +125,7 @@ class TlsStream:
         self.shut_down(socket.SHUT_WR)
         with contextlib.suppress(OSError):
             while await self._loop.sock_recv(self._socket, IO_BYTES):
-                await wait_for_turn()
+                await TRANSFER_QUEUE.wait_for_turn()
 
     def shut_down(self, direction: int = socket.SHUT_RDWR) -> None:
         """Make current and later operations fail. Unlike `close`, any task may call this."""
@@ -136,7 +151,7 @@ class TlsStream:
             await self._receive(timeout)
         self._plaintext += buffer[:size]
 
-    async def _receive(self, timeout: float | None) -> None:
+    async def _receive(self, timeout: float | None) -> bytes:
         while True:
             try:
                 ciphertext = self._socket.recv(IO_BYTES)
@@ -149,6 +164,7 @@ class TlsStream:
         if not ciphertext:
             raise self._create_error("the peer closed the connection")
         self._session.feed_ciphertext(ciphertext)
+        return ciphertext
 
     async def _send(self, ciphertext: memoryview) -> None:
         self._turn_size += len(ciphertext)
@@ -163,7 +179,7 @@ class TlsStream:
             detail = f"{self.label}: no progress for {timeout:g} s"
             raise RequestError(ErrorCode.UNREACHABLE, detail)
         if self.is_low_priority:
-            await wait_for_turn()
+            await TRANSFER_QUEUE.wait_for_turn()
         self._turn_size = 0
 
     def _create_error(self, cause: object) -> ConnectionLostError:
