@@ -37,7 +37,7 @@ def cluster(tmp_path_factory):
 def gateway_port(cluster):
     ports = PortReservations()
     address = f"127.0.0.1:{ports.reserve_port()}"
-    run_command(cluster, "gateway", address, "--bind", address, "--max-connections", 200)
+    run_command(cluster, "gateway", address)
     port = int(address.partition(":")[2])
     with run_haproxy(cluster.federation_directory / "haproxy.cfg", port):
         yield port

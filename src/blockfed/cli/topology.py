@@ -15,6 +15,7 @@ from blockfed.cli.common import (
 from blockfed.cli.nodes import WORKER_PORT
 from blockfed.client.operator import Operator
 from blockfed.cluster import expansion
+from blockfed.cluster.initialize import get_listen_host
 from blockfed.deployment import nodes
 from blockfed.deployment.connection import (
     GATEWAY_FILE_NAME,
@@ -90,13 +91,10 @@ def configure_gateway(
     address: Annotated[
         str, typer.Argument(metavar="HOST[:PORT]", help="The public address. Default port: 443.")
     ],
-    bind: Annotated[str | None, typer.Option(help="Where HAProxy listens. Default: :PORT.")] = None,
+    bind: Annotated[str | None, typer.Option(help="ADDRESS:PORT for HAProxy to listen on.")] = None,
     worker_port_count: Annotated[
         int, typer.Option(min=1, help="Ports to forward to a worker without a process_count.")
     ] = 128,
-    max_connections: Annotated[
-        int, typer.Option(min=1, help="At least the sites times the server processes.")
-    ] = 100_000,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
 ) -> None:
     """Write an HAProxy configuration for one public port, and use that port in new tokens."""
@@ -106,7 +104,7 @@ def configure_gateway(
         config.address: config.process_count or worker_port_count
         for config in expansion.read_worker_configs(directory).values()
     }
-    config_text = render_haproxy_config(port_counts, bind or f":{port}", max_connections)
+    config_text = render_haproxy_config(port_counts, bind or f"{get_listen_host(host)}:{port}")
     write_file_durably(path := directory / GATEWAY_CONFIG_FILE_NAME, config_text.encode())
     write_record(directory / GATEWAY_FILE_NAME, Gateway(host=host, port=port))
     print(f"Run `haproxy -f {path}` on {host}. New tokens connect to port {port} there.")

@@ -12,9 +12,7 @@ MAX_PORT = 65535
 _HEAD = """\
 # Written by `blockfed gateway`. TLS passes through, so this machine needs no key.
 # A client names its target in the SNI, as pPORT.NODE.{domain}.
-global
-    maxconn {max_connections}
-
+# Without `maxconn`, HAProxy accepts about half as many connections as `ulimit -Hn` shows.
 defaults
     mode tcp
     option tcpka
@@ -42,9 +40,7 @@ backend {node}
 """
 
 
-def render_haproxy_config(
-    port_counts: Mapping[Address, int], bind: str, max_connections: int
-) -> str:
+def render_haproxy_config(port_counts: Mapping[Address, int], bind: str) -> str:
     """Return a configuration that forwards only to `port_counts` ports from each address on."""
     routes, backends = [], []
     for address, count in port_counts.items():
@@ -52,9 +48,7 @@ def render_haproxy_config(
         values = {"node": address.node, "domain": SERVER_DOMAIN}
         routes.append(_ROUTE.format(**values, first_port=address.port, last_port=last_port))
         backends.append(_BACKEND.format(**values, host=_check_word(address.host)))
-    head = _HEAD.format(
-        domain=SERVER_DOMAIN, bind=_check_word(bind), max_connections=max_connections
-    )
+    head = _HEAD.format(domain=SERVER_DOMAIN, bind=_check_word(bind))
     return "".join([head, *routes, *backends])
 
 
