@@ -118,6 +118,7 @@ def test_join_never_overwrites_the_key_of_another_site(cluster, tmp_path):
         (["update", "absent", "-m", "xray"], "there is no site 'absent'"),
         (["update", "x", "--weight-multiplier", "nan"], "weight_multiplier"),
         (["revoke", "absent"], "there is no site 'absent'"),
+        (["join", "blockfed1:abc", "x"], "pass a file that holds the token"),
         (["join", "../federation.toml", "x"], "a token starts with"),
     ],
 )

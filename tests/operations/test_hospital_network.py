@@ -17,10 +17,12 @@ from blockfed import Client
 from blockfed.client import diagnosis
 from blockfed.deployment.connection import Connection, read_record, write_record
 from blockfed.protocol.membership import REVOKE_SITE, RoundRequirements, SiteName
-from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.rpc import Peer, Role, Router
+from blockfed.replica.enrollment import add_enrollment_routes
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
 from blockfed.testing.ports import PortReservations
+from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 from tests.operations.haproxy import run_haproxy
 from tests.operations.harness import run_command, start_cluster, submit_delta, wait_until
@@ -177,12 +179,34 @@ def test_check_and_join_name_tls_interception(cluster, gateway_port, site, tmp_p
         assert "CN=Inspecting Firewall" in output
 
 
-def test_check_names_an_expired_certificate(cluster, site, monkeypatch):
+def test_check_and_client_name_an_expired_certificate(cluster, site, monkeypatch, caplog):
     monkeypatch.setattr(authority, "CERTIFICATE_VALIDITY", timedelta(hours=-1))
     signer = CertificateAuthority(cluster.federation_directory / "authority")
     signer.issue_credentials(Credentials(site).peer, site)
 
     assert "this site's certificate expired on" in list_faults(site)
+    Client(site).close()
+    assert "it expired on" in caplog.text
+
+
+def test_check_names_an_expired_server_certificate(cluster, site, tmp_path):
+    replica, key = cluster.replicas[0].address, authority.generate_private_key()
+    signer = CertificateAuthority(cluster.federation_directory / "authority")
+    peer = Peer(Role.REPLICA, replica.node, "1")
+    certificate_pem = signer.sign(peer, key.public_key(), timedelta(hours=-1))
+    authority.write_credentials(tmp_path, signer.certificate_pem, key, certificate_pem)
+
+    async def run():
+        router = Router(lambda peer: None)
+        add_enrollment_routes(router, SimpleNamespace(add_route=lambda *_: None), signer)
+        async with serve_router(router, Credentials(tmp_path), "127.0.0.1", 0) as port:
+            change_connection(site, replicas=(replica.replace(port=port),))
+            return await diagnosis.Diagnosis(site).run()
+
+    _, clock, server = asyncio.run(run())
+
+    assert (clock.subject, clock.remedy) == ("clock", None)  # read despite the certificate's dates
+    assert server.result.startswith("the server's certificate expired on")
 
 
 def test_check_names_a_revoked_site_and_a_readable_key(cluster, site):

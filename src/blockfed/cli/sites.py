@@ -23,7 +23,7 @@ from blockfed.client.enrollment import enroll_site
 from blockfed.client.invitation import invite_sites, is_invitation_expired
 from blockfed.client.operator import Operator
 from blockfed.deployment.roster import RosterEntry, build_entry, parse_modalities, read_roster
-from blockfed.deployment.token import MAX_TOKEN_BYTES, decode_token
+from blockfed.deployment.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import create_directory, write_file_durably
 from blockfed.protocol import membership
@@ -90,12 +90,14 @@ def join_with_token(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """At a hospital: create the site's key and obtain its certificate. Safe to repeat."""
+    if str(token_file).startswith(TOKEN_PREFIX):
+        raise ConfigurationError("pass a file that holds the token; other users can see arguments")
     try:
         with token_file.open(encoding="utf-8-sig") as file:
             invitation = decode_token(file.read(MAX_TOKEN_BYTES + 1))
     except (OSError, UnicodeDecodeError, ConfigurationError) as error:
         cause = error.strerror if isinstance(error, OSError) else error
-        raise ConfigurationError(f"token file {token_file!s:.60}: {cause}") from None
+        raise ConfigurationError(f"token file {token_file}: {cause}") from None
     name = run_event_loop(enroll_site(invitation, site_directory, timeout))
     print(f"Joined {invitation.connection.federation!r} as {name!r}.")
     print(f"Test the network with `blockfed site check {site_directory}`.")

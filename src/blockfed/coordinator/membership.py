@@ -55,7 +55,11 @@ async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
                 new_sites.append(site)
         return new_sites
 
-    await recorder.save_sites(select_new_sites, build_action(peer, "site add", sites=request.sites))
+    fields = {"name", "modalities", "weight_multiplier", "state"}
+    action = build_action(
+        peer, "site add", sites=[s.model_dump(include=fields) for s in request.sites]
+    )
+    await recorder.save_sites(select_new_sites, action)
     return Empty()
 
 

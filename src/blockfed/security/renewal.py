@@ -38,6 +38,11 @@ def get_seconds_to_renewal(directory: Path) -> float:
 
 async def request_certificate(leader: LeaderClient, directory: Path) -> None:
     """Write a new key, and the coordinator's certificate for it. The old pair stays valid."""
+    if (expiry_time := read_certificate(directory).not_valid_after_utc) < datetime.now(UTC):
+        raise BlockfedError(
+            f"it expired on {expiry_time:%F}, or this machine's clock is wrong; after expiry, "
+            "only the operator can replace it"
+        )
     key = generate_private_key()
     request = SigningRequest(public_key_pem=encode_public_key(key))
     certificate = await leader.call(RENEW_CERTIFICATE, request)
