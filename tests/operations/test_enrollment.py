@@ -148,8 +148,10 @@ def test_roster_invites_only_new_sites_when_it_is_applied_again(cluster):
     assert list(json.loads(output.splitlines()[0])) == ["r150"]
     assert "Skipped r001, which is revoked." in output
     run_command(cluster, "site", "join", "roster/r149.token", "r149")
-    listed_rows = csv.reader(io.StringIO(run_command(cluster, "site", "list", "--csv")))
-    assert ["r149", "enrolled", "report xray", "1.5"] in list(listed_rows)
+    invite_site(cluster, "1e5")
+    listed_rows = list(csv.reader(io.StringIO(run_command(cluster, "site", "list", "--csv"))))
+    assert "'1e5" in [row[0] for row in listed_rows]
+    assert ["r149", "enrolled", "report xray", "1.5"] in listed_rows
 
 
 def test_running_client_follows_an_update(cluster):

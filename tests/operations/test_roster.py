@@ -16,7 +16,7 @@ EXPECTED_ENTRIES = [
     [
         pytest.param(f"{HEADER}st-anne,report xray,1.5\n007,report,", id="clean"),
         pytest.param(f'\ufeff{HEADER}st-anne,"xray, report",1.5\r\n007,report\r\n', id="excel"),
-        pytest.param(f"{HEADER}st-anne,report;xray,1.5\r007,report,1\r", id="carriage_returns"),
+        pytest.param(f"{HEADER}st-anne,report;xray,1.5\r'007,report,1\r", id="carriage_returns"),
         pytest.param(f'{HEADER}st-anne,"report\nxray",1.5\n007,report,1', id="multiline_cell"),
         pytest.param(
             "sep=;\nSite;Modalities;Weight\nst-anne;Report, XRAY;1,5\n007;report;1,0",

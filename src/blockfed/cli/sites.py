@@ -9,6 +9,7 @@ from typing import Annotated
 
 import typer
 
+from blockfed.cli.audit import format_csv_cell
 from blockfed.cli.common import (
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
@@ -128,7 +129,8 @@ def list_sites(
     if as_json:
         print_json(sites)
     elif as_csv:
-        csv.writer(sys.stdout).writerows([COLUMNS, *map(_format_row, sites)])
+        rows = [(format_csv_cell(name), *rest) for name, *rest in map(_format_row, sites)]
+        csv.writer(sys.stdout).writerows([COLUMNS, *rows])
     else:
         print_table(COLUMNS, map(_format_row, sites))
 

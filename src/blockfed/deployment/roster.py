@@ -109,7 +109,8 @@ def _parse_row(
             f"weight_multiplier {multiplier!r} may have decimals or thousands; write it as "
             f"{multiplier}0 or as {re.sub('[,.]', '', multiplier)}"
         )
-    return build_entry(values["name"], modalities, multiplier.replace(",", "."))
+    name = values["name"].removeprefix("'")  # marks a name such as 007 as text in a spreadsheet
+    return build_entry(name, modalities, multiplier.replace(",", "."))
 
 
 def _find_header(text: str) -> tuple[str, list[str], Iterator[Row]]:
