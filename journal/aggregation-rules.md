@@ -35,7 +35,7 @@ baseline is 0.847 / 0.847 / 0.856.
 | K up to 5 for pathology | Late, K = 5: 0.703 / 0.802 / 0.687 | **Corrected**: only while more than 5 deliver in most rounds |
 | S = 12 | Late, S = 0: chance. S = 3: 0.839 / 0.841 / 0.845. S = 36: 0.849 / 0.847 / 0.855 | Confirmed |
 | Discount by 1/sqrt(1 + staleness) | Late, no discount: 0.851 / 0.848 / 0.863 | No benefit seen: 0.001-0.007 worse |
-| Learning rate 2 gives most of momentum's gain | Rate 2: 0.914 / 0.901 / 0.913. Nesterov 0.5: 0.910 / 0.898 / 0.913 | Confirmed, but rate 2 costs the common tasks 0.002-0.010, and rate 3 is unstable |
+| Learning rate 2 gives most of momentum's gain | Rate 2: 0.914 / 0.901 / 0.913. Nesterov 0.5: 0.910 / 0.898 / 0.913 | Confirmed, but rate 2 is 0.002-0.010 lower on the common tasks, and rate 3 is unstable |
 | Nesterov 0.9 at rate 0.7 hurts | 0.911 / 0.912 / 0.916, the best of these | **Not reproduced** at 10% late sites |
 | Momentum is risky with stale updates | Late, Nesterov 0.5: 0.860 / 0.863 / 0.884 | Not at 0.5 |
 

@@ -35,7 +35,7 @@ settings, after 40 rounds. Rerun with
 
 The two rarity rows locate the cause. It is the report encoder, where 386 sites outvote the 14, and
 hardly the trunk, although both were suspected. Nothing downstream of that encoder closes the gap:
-dropout, private heads and a deeper head made it worse, and a second projection recovered half.
+dropout, private heads and a deeper head made it worse, and a second projection recovered about half.
 
 Every real fix stops at about 0.86-0.90, which is what the 14 sites reach by themselves. So the rest
 of the gap is not dilution. It is slow convergence, and the server optimizer and more rounds close it:
