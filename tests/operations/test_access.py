@@ -17,7 +17,7 @@ from blockfed.concurrency import run_all
 from blockfed.metadata import peers
 from blockfed.protocol.errors import ErrorCode
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
-from blockfed.protocol.rpc import Endpoint, Frame, Peer, Role
+from blockfed.protocol.rpc import Endpoint, Frame, Page, Peer, Role
 from blockfed.protocol.sites import LIST_STAGED_CHUNKS, STAGE_CHUNKS, SUBMIT_UPDATE, SubmitRequest
 from blockfed.security.authority import CertificateAuthority
 from blockfed.transport.tls import Credentials
@@ -56,14 +56,16 @@ def site(cluster, tmp_path):
     return cluster.enroll_site(tmp_path.name, ["report"])
 
 
-def list_endpoint_paths():
+def list_methods_by_path():
     names = [
         module.name for module in pkgutil.iter_modules(protocol.__path__, "blockfed.protocol.")
     ]
     values = [
         v for module in [*map(importlib.import_module, names), peers] for v in vars(module).values()
     ]
-    return {value.path for value in values if isinstance(value, Endpoint)}
+    return {
+        v.path: "GET" if isinstance(v, Page) else "POST" for v in values if isinstance(v, Endpoint)
+    }
 
 
 def connect(node, credentials_directory):
@@ -75,6 +77,7 @@ def connect(node, credentials_directory):
         socket.create_connection((node.address.host, node.address.port), 10),
         server_hostname=f"p0.{node.name}.blockfed.internal",
     )
+    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection
 
 
@@ -108,15 +111,13 @@ def test_hospital_reaches_no_operator_or_node_endpoint(cluster, site, role, perm
     peer = Credentials(site).peer
     authority = CertificateAuthority(cluster.federation_directory / "authority")
     authority.issue_credentials(Peer(role, peer.name, peer.credential_id), site)
-    paths = list_endpoint_paths() - permitted_paths
+    methods = list_methods_by_path()
+    paths = methods.keys() - permitted_paths
     assert {"/v1/operator/rollback", "/v1/worker/fold", "/v1/etcd/admit"} < paths
 
     for path in paths:
         codes = [
-            {
-                min(get_status_code(node, site, path, b"", m) for m in ("GET", "POST"))
-                for node in group
-            }
+            {get_status_code(node, site, path, b"", methods[path]) for node in group}
             for group in (cluster.replicas, cluster.workers)
         ]
         # An endpoint is refused wherever it exists, and exists on at least one kind of node.
@@ -169,8 +170,11 @@ def test_revocation_ends_open_connections_and_running_transfers(cluster, nodes, 
         return time.monotonic() - revoked_at
 
     assert run_as(site, run) < 5
-    for node in nodes:
-        assert get_status_code(node, site, "/v1/chunks", NO_DIGESTS) == 403
+    new_connections = [connect(node, site) for node in nodes]
+    time.sleep(1.5)  # a new connection learns the reason, even if a sweep comes first
+    for connection in new_connections:
+        with closing(connection):
+            assert send_request(connection, "/v1/chunks", NO_DIGESTS)[0] == 403
 
 
 def test_restarted_node_never_serves_a_revoked_site(cluster, site):

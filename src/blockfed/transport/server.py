@@ -9,8 +9,7 @@ from contextlib import asynccontextmanager, suppress
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.limits import MAX_CONNECTIONS
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Router
 from blockfed.transport.exchange import Exchange, refuse_connection
 from blockfed.transport.session import TlsSession
@@ -104,9 +103,8 @@ class _Server:
         certificate = session.get_peer_certificate()
         peer, task = parse_subject(certificate.subject), asyncio.current_task()
         assert task is not None
-        if self._site_connections.is_full(peer):
-            detail = f"a site may hold {MAX_CONNECTIONS} connections to each process"
-            await refuse_connection(stream, RequestError(ErrorCode.RATE_LIMITED, detail))
+        if error := self._site_connections.find_refusal(peer):
+            await refuse_connection(stream, error)
             return
         with self._site_connections.register(peer, task):
             expires_at = certificate.not_valid_after_utc.timestamp()

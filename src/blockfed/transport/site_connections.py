@@ -20,8 +20,12 @@ class SiteConnections:
         self._router = router
         self._tasks: defaultdict[Peer, set[asyncio.Task[None]]] = defaultdict(set)
 
-    def is_full(self, peer: Peer) -> bool:
-        return len(self._tasks.get(peer, ())) >= MAX_CONNECTIONS
+    def find_refusal(self, peer: Peer) -> RequestError | None:
+        """Return why a new connection is refused. The sweep would close it without a reason."""
+        if len(self._tasks.get(peer, ())) >= MAX_CONNECTIONS:
+            detail = f"a site may hold {MAX_CONNECTIONS} connections to each process"
+            return RequestError(ErrorCode.RATE_LIMITED, detail)
+        return self._find_revocation(peer)
 
     @contextmanager
     def register(self, peer: Peer, task: asyncio.Task[None]) -> Iterator[None]:
@@ -38,8 +42,12 @@ class SiteConnections:
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
             for peer, tasks in self._tasks.items():
-                try:
-                    self._router.check_peer(peer)
-                except RequestError as error:
-                    for task in tasks if error.code is ErrorCode.FORBIDDEN else ():
-                        task.cancel()
+                for task in tasks if self._find_revocation(peer) else ():
+                    task.cancel()
+
+    def _find_revocation(self, peer: Peer) -> RequestError | None:
+        try:
+            self._router.check_peer(peer)
+        except RequestError as error:
+            return error if error.code is ErrorCode.FORBIDDEN else None
+        return None
