@@ -66,6 +66,15 @@ class BlockConfig(Record):
     adam_betas: tuple[Fraction, Fraction] = (0.9, 0.99)
     adam_epsilon: PositiveNumber = 1e-3
 
+    @model_validator(mode="after")
+    def validate_learning_rate(self) -> Self:
+        if self.optimizer == "adam" and "learning_rate" not in self.model_fields_set:
+            raise ValueError(
+                f"block {self.name!r} has optimizer 'adam' and needs a learning_rate, such as "
+                "0.001; the default of 1 would move each element by about 1 per round"
+            )
+        return self
+
 
 class ModelConfig(Record):
     """Glob patterns for the floating-point tensors that are not parameters."""
