@@ -28,10 +28,10 @@ from blockfed.testing.record import read_events
 # "kill" closes the node's sockets. "pause" is silent, like a machine that loses power.
 FAULTS = [
     (action, role) for role in ("worker", "leader") for action in ("kill", "pause", "partition")
-]
+] + [("pause", "leader+worker")]
 
 
-def run_round(cluster, sites, generator, action=None, role=None):
+def run_round(cluster, sites, generator, action=None, role=""):
     """Return the seconds until every site that stays online holds the next version."""
 
     def prepare_update(site, example_count):
@@ -44,7 +44,8 @@ def run_round(cluster, sites, generator, action=None, role=None):
 
     counts = [generator.randint(20, 500) for _ in sites]
     updates, bases = zip(*map_sites(prepare_update, counts), strict=True)
-    node = cluster.get_leader() if role == "leader" else generator.choice(cluster.workers)
+    nodes_by_role = {"leader": cluster.get_leader(), "worker": generator.choice(cluster.workers)}
+    nodes = [nodes_by_role[name] for name in role.split("+") if name]
     offline_count = int(generator.uniform(0.2, 0.7) * len(sites))
     offline_sites, lock = [], threading.Lock()
 
@@ -54,7 +55,8 @@ def run_round(cluster, sites, generator, action=None, role=None):
             is_offline = len(offline_sites) < offline_count
             offline_sites.extend([site] * is_offline)
             if action and is_offline and len(offline_sites) == offline_count:
-                cluster.partition([node]) if action == "partition" else getattr(node, action)()
+                for node in nodes:
+                    cluster.partition([node]) if action == "partition" else getattr(node, action)()
         if is_offline:
             site.client.close()
         else:
@@ -66,9 +68,10 @@ def run_round(cluster, sites, generator, action=None, role=None):
     seconds = time.monotonic() - started_at
 
     cluster.heal()
-    if action:
+    for node in nodes:
         node.kill()  # a new process is not suspended
         node.start()
+    if action:
         cluster.wait_until_ready()
         while not all(
             r and r.is_caught_up for r in cluster.operator.get_status().replicas.values()
@@ -110,7 +113,7 @@ def main():
     print(f"\nhealthy round: median {healthy_seconds:.1f} s; added seconds, in ascending order:")
     for fault, values in durations.items():
         added = " ".join(f"{value - healthy_seconds:.1f}" for value in sorted(values))
-        print(f"{' '.join(fault) or 'healthy':18}{added}")
+        print(f"{' '.join(fault) or 'healthy':22}{added}")
     counted_count = sum(bool(outcome.counted_blocks) for outcome in outcomes)
     print(
         f"{counted_count} of {last_number * len(sites)} updates counted; violations: {violations}"

@@ -67,7 +67,7 @@ def run_with_bug(bug, directory):
     (package / bug.path).write_text(text.replace(bug.correct_text, bug.seeded_text))
     command = [sys.executable, "-m", "blockfed.testing.faults", "run", str(directory / "run")]
     result = subprocess.run(
-        [*command, "--faults=3", f"--only={bug.fault_type}"],
+        [*command, "--faults=8", f"--only={bug.fault_type}"],
         env={**os.environ, "PYTHONPATH": str(directory)},
         capture_output=True,
         text=True,

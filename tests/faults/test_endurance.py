@@ -1,6 +1,7 @@
 """Many rounds: garbage collection during a fetch, and resources that must stay flat."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -87,12 +88,17 @@ def measure_resources(scenario):
 @pytest.mark.timeout(600)
 def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_uploads(scenario):
     aborted_updates, usage = {}, {}
-    for round_index in range(1, 201):
-        site = scenario.sites[3 + round_index % 5]
+
+    def abort_upload(site):
         if site in aborted_updates:
             site.resume_update(aborted_updates[site])  # refused as stale
         aborted_updates[site] = scenario.abort_upload(site, 0.9)
-        updates = scenario.submit_updates(scenario.sites[:3])
+
+    for round_index in range(1, 201):
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(abort_upload, scenario.sites[3 + round_index % 5])
+            updates = scenario.submit_updates(scenario.sites[:3])
+            future.result()
         scenario.close_round()
         if round_index % 50 == 0:
             usage[round_index] = measure_resources(scenario)
