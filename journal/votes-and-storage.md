@@ -1,0 +1,41 @@
+# Votes, and how a replica stores a version
+
+## Problem
+
+A version is saved once a majority has synced its tensors. A replica may vote, crash, and return with an
+empty or an old disk before the commit transaction runs.
+
+## What a vote names
+
+| Option | Empty disk | Old copy of the same disk | Pins |
+|---|---|---|---|
+| A disk ID, stored in the data directory | Detected | Not detected: the ID is the same | Must be durable |
+| **A random ID for each process start** | Detected | Detected | In memory |
+
+The process registers its ID in etcd before it reads the latest version. So either the commit's comparison
+fails, or the process sees the commit before its first garbage collection. The price is that a harmless restart
+also invalidates an open vote, which costs one more finalization.
+
+## Push or pull
+
+The plan was for workers to push new chunks to all replicas. Replicas pull instead: a vote means "make
+every chunk of this manifest durable", from the owners first and from peers otherwise. Votes, catch-up,
+repair, rollback and the first distribution of version 0 are then one function, and a slow replica
+slows no worker. Pulling cannot overlap finalization, because digests are known only after it. On the
+baseline, finalization and the vote took 9.4 s of a 228 s round; `turnaround.md` covers the overlap with the
+sites' downloads. Pushing was not built.
+
+## Files
+
+One file for each chunk, named by its digest, lets versions share held blocks and makes garbage collection a set
+difference. Pack files would save up to 2,300 syncs for each version, but need an index and compaction. Sixteen
+syncs run in parallel instead, so that they share journal commits.
+
+Manifests and ledgers are files named by number and digest. A listing is then the index, and one corrupt file is
+repaired from a peer by its digest, which one SQLite file would not allow.
+
+## Finding an update's outcome
+
+An index from update ID to version would grow by 58,000 entries a day. It is not needed: a site's counted
+bases strictly increase and each ledger carries the last one, so a binary search over ledgers finds the only
+version that can hold the update. The usual request is answered from the latest ledger alone.
