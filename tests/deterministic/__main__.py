@@ -19,6 +19,12 @@ def summarize_schedule(seed):
     return seed, result.failures, result.counts | {"cpu_seconds": time.process_time() - started_at}
 
 
+def summarize_failure(failure):
+    """Return the last line that has text, which in a traceback is the exception."""
+    lines = filter(None, (line.strip(" +-|") for line in reversed(failure.splitlines())))
+    return next(lines)[:100]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first-seed", type=int, default=0)
@@ -38,7 +44,7 @@ def main():
             totals.update(counts)
             if failures:
                 failed_seeds.append(seed)
-                print(f"seed {seed}: {failures[0].strip().splitlines()[-1][:160]}", flush=True)
+                print(f"seed {seed}: {summarize_failure(failures[0])}", flush=True)
     print(*(f"{name}={total:.0f}" for name, total in totals.items()))
     print(f"{len(failed_seeds)} of the seeds in {seeds} failed: {sorted(failed_seeds)[:50]}")
     return bool(failed_seeds)
