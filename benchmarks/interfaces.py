@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 
 from blockfed.deployment.model_file import write_safetensors
-from blockfed.model.schema import DTYPES, TensorHeader
+from blockfed.model.schema import TensorHeader
 from blockfed.testing import LocalCluster
 
 # Each entry is (block count, tensors per block, mean values per tensor, dtype).
@@ -53,7 +53,7 @@ def write_inputs(groups, encodings, scale, directory):
     paths = directory / "federation.toml", directory / "model.safetensors"
     paths[0].write_text("\n".join(lines))
     write_safetensors(paths[1], headers, lambda name: generator.random(headers[name].shape, "f4"))
-    return paths, sum(h.element_count * DTYPES[h.dtype].itemsize for h in headers.values())
+    return paths, sum(h.element_count * int(h.dtype[-2:]) // 8 for h in headers.values())
 
 
 def run_site(*arguments):
@@ -66,7 +66,7 @@ def run_command(label, *arguments):
     return {label: run_site("command", *arguments)}
 
 
-def measure_model(paths, directory):
+def measure_model(paths, directory, site_kind):
     fetched, trained = directory / "fetched.safetensors", directory / "trained.safetensors"
     yield run_command("--help", "--help")
     with tempfile.TemporaryDirectory(dir=directory) as output_directory:
@@ -76,7 +76,7 @@ def measure_model(paths, directory):
         yield {"init and cluster start": {"seconds": time.perf_counter() - started_at}}
         paths[1].unlink()
         site = cluster.enroll_site("site")
-        yield run_site("client", site)
+        yield run_site(site_kind, site)
         yield run_site("adapter", site)
         for path in (site / "cache").iterdir():
             path.unlink()
@@ -105,6 +105,14 @@ def main():
         "--encodings", nargs=2, default=["float32"] * 2, metavar=("UPLOAD", "DOWNLOAD")
     )
     parser.add_argument("--scale", type=float, default=1, help="a factor on the tensor sizes")
+    parser.add_argument(
+        "--busy-thread",
+        action="store_const",
+        dest="site_kind",
+        const="busy-client",
+        default="client",
+        help="run pure Python in another thread while `Client` transfers",
+    )
     arguments = parser.parse_args()
     for name in arguments.models or MODELS:
         with tempfile.TemporaryDirectory(prefix="blockfed-interfaces-") as directory:
@@ -113,7 +121,7 @@ def main():
             )
             os.sync()
             print(f"\n{name}: {model_bytes / 2**20:,.1f} MiB")
-            for measurements in measure_model(paths, Path(directory)):
+            for measurements in measure_model(paths, Path(directory), arguments.site_kind):
                 for label, figures in measurements.items():
                     print(f"{label:26}{format_figures(figures, model_bytes)}", flush=True)
 

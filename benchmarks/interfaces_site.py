@@ -69,25 +69,25 @@ def run_busy_thread():
         thread.join()
 
 
-def measure_client(site_directory):
+def measure_client(site_directory, context=contextlib.nullcontext):
     import numpy as np
 
     from blockfed import Client
 
     generator, recorder = np.random.default_rng(1), Recorder()
     with Client(site_directory) as client:
-        with recorder.measure("Client: first fetch"):
+        with recorder.measure("Client: fetch 0"):
             version = client.fetch_version()
         tensors = {name: np.ones_like(tensor) for name, tensor in version.tensors.items()}
         recorder.user_bytes += sum(tensor.nbytes for tensor in tensors.values())
         counts = dict.fromkeys(version.block_revisions, 1)
-        for suffix, context in (("", contextlib.nullcontext), (", busy thread", run_busy_thread)):
+        for round_number in (1, 2):
             for name, tensor in tensors.items():
                 np.add(version.tensors[name], generator.uniform(0.1, 0.2), out=tensor)
-            with recorder.measure(f"Client: submit{suffix}"), context():
+            with recorder.measure(f"Client: submit {round_number}"), context():
                 submission = client.submit_update(version, tensors, counts)
             number, version = submission.wait().version_number, None
-            with recorder.measure(f"Client: fetch{suffix}"), context():
+            with recorder.measure(f"Client: fetch {round_number}"), context():
                 version = client.fetch_version(number)
             for name, tensor in tensors.items():
                 actual, expected = (np.float32(t[::101]) for t in (version.tensors[name], tensor))
@@ -149,6 +149,7 @@ def write_trained_file(fetched_path, trained_path):
 
 STEPS = {
     "client": measure_client,
+    "busy-client": lambda site_directory: measure_client(site_directory, run_busy_thread),
     "adapter": measure_adapter,
     "command": measure_command,
     "train": write_trained_file,

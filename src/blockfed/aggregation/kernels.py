@@ -4,12 +4,12 @@ import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.aggregation import numpy_kernels
 from blockfed.model.codec import Encoding
+from blockfed.model.dtypes import get_dtype
 
 try:
     from blockfed.aggregation import _native as _backend
@@ -39,7 +39,7 @@ def encode_values(values: Values, encoding: Encoding) -> memoryview:
         _backend.quantize(payload, values)
     else:
         with np.errstate(all="ignore"):
-            payload.view(ml_dtypes.bfloat16)[:] = values
+            payload.view(get_dtype("BF16"))[:] = values
     return payload.data
 
 

@@ -2,7 +2,6 @@
 
 import math
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -50,8 +49,9 @@ def _decode(payload: memoryview, value_count: int, encoding: Encoding) -> Values
     if encoding is Encoding.INT8:
         scales, elements = _split_int8(payload, value_count)
         return np.multiply(elements, scales.repeat(GROUP_SIZE)[:value_count], dtype=np.float32)
-    dtype = np.float32 if encoding is Encoding.FLOAT32 else ml_dtypes.bfloat16
-    return np.frombuffer(payload, dtype).reshape(value_count).astype(np.float32, copy=False)
+    if encoding is Encoding.BFLOAT16:
+        payload = np.left_shift(np.frombuffer(payload, np.uint16), 16, dtype=np.uint32).data
+    return np.frombuffer(payload, np.float32).reshape(value_count)
 
 
 def _split_int8(payload: memoryview, value_count: int) -> tuple[Values, NDArray[np.int8]]:

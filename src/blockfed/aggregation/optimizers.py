@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,8 +10,9 @@ from blockfed.aggregation.kernels import Values, compute_squared_norm, decode_va
 from blockfed.aggregation.steps import apply_step
 from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig
+from blockfed.model.dtypes import MAX_VALUES
 from blockfed.model.layout import Chunk
-from blockfed.model.schema import DTYPES, TensorKind
+from blockfed.model.schema import TensorKind
 
 
 class ChunkStep(NamedTuple):
@@ -81,5 +81,5 @@ def _compute_step(
 
 
 def _is_finite_as(values: Values, dtype: str) -> bool:
-    limit = float(ml_dtypes.finfo(DTYPES[dtype]).max)  # type: ignore[no-untyped-call]
+    limit = MAX_VALUES[dtype]
     return -limit <= float(values.min()) and float(values.max()) <= limit

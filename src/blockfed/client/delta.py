@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from blockfed.aggregation.kernels import Values, compute_payload_squared_norm, encode_values
 from blockfed.client.version_cache import Version
+from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
-from blockfed.model.schema import DTYPES, TensorKind, format_names
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
 
@@ -54,7 +55,7 @@ class DeltaEncoder:
                 if chunk.kind is TensorKind.PARAMETER:
                     # Relative to what the site loaded, which is rounded for a 16-bit tensor.
                     master = np.frombuffer(self._base.file.read(chunk), np.float32)
-                    values -= master.astype(DTYPES[chunk.dtype], copy=False)
+                    values -= master.astype(get_dtype(chunk.dtype), copy=False)
             payload = encode_values(values, chunk.upload_encoding)
             if not math.isfinite(compute_payload_squared_norm(payload, chunk.upload_encoding)):
                 self._add_fault(RefusalReason.NON_FINITE_VALUE, _describe_values(chunk, values))
@@ -90,7 +91,7 @@ class DeltaEncoder:
         else:
             if tensor.shape != expected.shape:
                 detail = f"tensor {name!r} has shape {tensor.shape}; expected {expected.shape}"
-            elif tensor.dtype.kind != "f" and tensor.dtype != DTYPES["BF16"]:
+            elif tensor.dtype.kind != "f" and not is_bfloat16(tensor.dtype):
                 detail = f"tensor {name!r} has dtype {tensor.dtype}; expected a floating-point one"
             else:
                 return tensor.reshape(-1)

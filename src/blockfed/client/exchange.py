@@ -1,5 +1,6 @@
 """Versions and updates as safetensors files, for trainers that do not run the client."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema, TensorKind
 
 BASE_VERSION_KEY = "blockfed.base_version"
+COMPARED_ELEMENTS = 1 << 18
 
 
 def write_base_file(path: Path, schema: Schema, version: Version) -> None:
@@ -43,13 +45,14 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
 
     def __init__(self, path: Path, schema: Schema) -> None:
         self._file = ModelFile(path)
-        self._schema = schema
+        self._kinds_by_block: dict[str, dict[str, TensorKind]] = defaultdict(dict)
         self._names = [
             name
             for name in self._file
             if name in schema.tensors or schema.file_metadata.get(name) not in schema.tensors
         ]
         for name, expected in schema.tensors.items():
+            self._kinds_by_block[expected.block][name] = expected.kind
             dtype = self._file.headers.get(name, expected).dtype
             if expected.kind is TensorKind.PARAMETER and dtype not in (
                 expected.dtype,
@@ -63,14 +66,10 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
 
     def is_unchanged(self, block: str, base: Version) -> bool:
         """Return whether the parameters of `block`, or else its buffers, equal those of `base`."""
-        kinds = {
-            name: tensor.kind
-            for name, tensor in self._schema.tensors.items()
-            if tensor.block == block
-        }
+        kinds = self._kinds_by_block[block]
         kind = TensorKind.PARAMETER if TensorKind.PARAMETER in kinds.values() else TensorKind.BUFFER
         return block in base.block_revisions and all(
-            name in self._file and np.array_equal(self._file[name], base.tensors[name])
+            name in self._file and _is_equal(self._file[name], base.tensors[name])
             for name in kinds
             if kinds[name] is kind
         )
@@ -83,6 +82,14 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
 
     def __len__(self) -> int:
         return len(self._names)
+
+
+def _is_equal(first: NDArray[Any], second: NDArray[Any]) -> bool:
+    """Stop at the first difference, so that little of a trained tensor's base becomes resident."""
+    windows = (slice(i, i + COMPARED_ELEMENTS) for i in range(0, first.size, COMPARED_ELEMENTS))
+    return first.shape == second.shape and all(
+        np.array_equal(first.ravel()[window], second.ravel()[window]) for window in windows
+    )
 
 
 def _read_version_id(path: Path) -> VersionId | None:

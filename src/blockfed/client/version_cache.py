@@ -15,10 +15,11 @@ from numpy.typing import NDArray
 from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.chunk_file import ChunkFile
 from blockfed.files import create_directory
+from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
 from blockfed.model.manifest import Manifest, StoredChunk, VersionId
 from blockfed.model.record import compute_digest
-from blockfed.model.schema import DTYPES, TensorKind
+from blockfed.model.schema import TensorKind
 
 
 @dataclass(frozen=True, eq=False)
@@ -99,7 +100,7 @@ class VersionCache:
     def _read_16_bit_tensors(self, block: Block) -> dict[str, NDArray[Any]]:
         """Round the float32 master values, without making them all resident."""
         tensors = {
-            name: np.empty(tensor.shape, DTYPES[tensor.dtype])
+            name: np.empty(tensor.shape, get_dtype(tensor.dtype))
             for name in block.tensor_names
             if (tensor := self._layout.schema.tensors[name]).kind is not TensorKind.CONSTANT
             and tensor.dtype != "F32"

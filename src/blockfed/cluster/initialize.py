@@ -20,7 +20,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
 from blockfed.metadata.peers import MemberSpec
 from blockfed.model.config import FederationConfig, parse_config
-from blockfed.model.layout import Block, Layout
+from blockfed.model.layout import Chunk, Layout, get_storage_dtype
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.record import compute_digest
@@ -144,16 +144,22 @@ def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Pat
     """Store version 0 as a candidate. The other replicas copy it when they vote for it."""
     chunk_store = ChunkStore(data_directory / "chunks")
 
-    def store_chunk(payload: memoryview) -> StoredChunk:
+    def store_chunk(chunk: Chunk) -> StoredChunk:
+        payload = _read_chunk(model, chunk)
         digest = compute_digest(payload)
         chunk_store.write(digest, payload)
         return StoredChunk(digest=digest)
 
-    entries = {}
     with ThreadPoolExecutor(PARALLEL_WRITES) as executor:
-        for name, block in layout.blocks.items():
-            chunks = executor.map(store_chunk, _read_block(layout, model, block))
-            entries[name] = BlockEntry(revision=0, contributor_count=0, chunks=tuple(chunks))
+        stored_chunks = list(executor.map(store_chunk, layout.chunks))
+    entries = {
+        name: BlockEntry(
+            revision=0,
+            contributor_count=0,
+            chunks=tuple(stored_chunks[chunk.index] for chunk in block.chunks),
+        )
+        for name, block in layout.blocks.items()
+    }
     chunk_store.sync()
     schema_digest = compute_digest(layout.schema.encode())
     record = VersionRecord.build(None, schema_digest, entries, Ledger(), time.time())
@@ -161,15 +167,15 @@ def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Pat
     return record
 
 
-def _read_block(layout: Layout, model: ModelFile, block: Block) -> list[memoryview]:
-    content = np.empty(layout.size, np.uint8)  # only this block's pages are ever touched
-    for name in block.tensor_names:
-        stored = layout.view_tensor(content, name)
-        stored[...] = model[name]
-        is_trainable = layout.schema.tensors[name].kind is not TensorKind.CONSTANT
-        if is_trainable and not np.isfinite(stored).all():
+def _read_chunk(model: ModelFile, chunk: Chunk) -> memoryview:
+    payload = np.empty(chunk.size, np.uint8)
+    values = payload.view(get_storage_dtype(chunk.kind, chunk.dtype))
+    for piece in chunk.slices:
+        stored = values[piece.chunk_range]
+        stored[:] = model[piece.name].reshape(-1)[piece.start : piece.stop]
+        if chunk.kind is not TensorKind.CONSTANT and not np.isfinite(stored).all():
             raise ConfigurationError(
-                f"tensor {name!r} has a NaN or an infinity; if it is a mask or another fixed "
-                "value, list it in model.constants"
+                f"tensor {piece.name!r} has a NaN or an infinity; if it is a mask or another "
+                "fixed value, list it in model.constants"
             )
-    return [content[chunk.byte_range].data for chunk in block.chunks]
+    return payload.data

@@ -1,6 +1,7 @@
 """Reads and writes safetensors files, one tensor at a time."""
 
 import json
+import mmap
 import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
@@ -13,28 +14,39 @@ from safetensors import SafetensorError, safe_open
 
 from blockfed.errors import ConfigurationError
 from blockfed.files import TEMPORARY_SUFFIX
-from blockfed.model.schema import DTYPES, TensorHeader
+from blockfed.model.dtypes import NUMPY_NAMES, get_dtype
+from blockfed.model.schema import TensorHeader
 
 
 class ModelFile(Mapping[str, NDArray[Any]]):
-    """A safetensors file's tensors, each read from the disk when it is accessed."""
+    """A safetensors file's tensors, as read-only views of its mapping."""
 
     def __init__(self, path: Path) -> None:
         try:
-            self._file = cast(Any, safe_open(path, framework="numpy"))
+            file = cast(Any, safe_open(path, framework="numpy"))
         except (OSError, SafetensorError) as error:
             raise ConfigurationError(f"cannot read {path} as a safetensors file: {error}") from None
-        self.metadata: dict[str, str] = self._file.metadata() or {}
-        slices = {name: self._file.get_slice(name) for name in self._file.keys()}  # noqa: SIM118
+        self.metadata: dict[str, str] = file.metadata() or {}
+        slices = {name: file.get_slice(name) for name in file.keys()}  # noqa: SIM118
         self.headers = {
             name: TensorHeader(dtype=tensor.get_dtype(), shape=tensor.get_shape())
             for name, tensor in slices.items()
         }
+        # The library has validated the header, but copies each tensor and exposes no offsets.
+        with path.open("rb") as stream:
+            (header_size,) = struct.unpack("<Q", stream.read(8))
+            self._index = json.loads(stream.read(header_size))
+            mapping = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ)
+        self._content = memoryview(mapping)[8 + header_size :]
 
     def __getitem__(self, name: str) -> NDArray[Any]:
-        if name not in self.headers:
-            raise KeyError(name)
-        return np.asarray(self._file.get_tensor(name))
+        header = self.headers[name]
+        if header.dtype not in NUMPY_NAMES:
+            raise ConfigurationError(f"tensor {name!r} has the unsupported dtype {header.dtype}")
+        start, stop = self._index[name]["data_offsets"]
+        return np.frombuffer(self._content[start:stop], get_dtype(header.dtype)).reshape(
+            header.shape
+        )
 
     def __contains__(self, name: object) -> bool:
         return name in self.headers
@@ -54,12 +66,12 @@ def write_safetensors(
 ) -> None:
     """Replace `path` atomically. The library's own writer needs every tensor in memory at once."""
     # Wider elements go first, which aligns every tensor.
-    names = sorted(headers, key=lambda name: (-DTYPES[headers[name].dtype].itemsize, name))
+    names = sorted(headers, key=lambda name: (-get_dtype(headers[name].dtype).itemsize, name))
     index: dict[str, Any] = {"__metadata__": dict(metadata)} if metadata else {}
     offset = 0
     for name in names:
         header = headers[name]
-        end = offset + header.element_count * DTYPES[header.dtype].itemsize
+        end = offset + header.element_count * get_dtype(header.dtype).itemsize
         index[name] = {"dtype": header.dtype, "shape": header.shape, "data_offsets": [offset, end]}
         offset = end
     encoded_index = json.dumps(index, separators=(",", ":")).encode()
@@ -70,7 +82,7 @@ def write_safetensors(
         with temporary_path.open("wb") as file:
             file.write(struct.pack("<Q", len(encoded_index)) + encoded_index)
             for name in names:
-                tensor = np.ascontiguousarray(read_tensor(name), DTYPES[headers[name].dtype])
+                tensor = np.ascontiguousarray(read_tensor(name), get_dtype(headers[name].dtype))
                 file.write(tensor.reshape(headers[name].element_count).view(np.uint8).data)
         temporary_path.replace(path)
     finally:

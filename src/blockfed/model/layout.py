@@ -15,7 +15,8 @@ from numpy.typing import NDArray
 
 from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig, EncodingConfig
-from blockfed.model.schema import DTYPES, Schema, TensorKind, TensorSchema
+from blockfed.model.dtypes import get_dtype
+from blockfed.model.schema import Schema, TensorKind, TensorSchema
 
 SECTION_ALIGNMENT_BYTES = 64
 
@@ -72,7 +73,7 @@ class Block:
 
 
 def get_storage_dtype(kind: TensorKind, dtype: str) -> np.dtype[Any]:
-    return DTYPES[dtype if kind is TensorKind.CONSTANT else "F32"]
+    return get_dtype(dtype if kind is TensorKind.CONSTANT else "F32")
 
 
 class Layout:

@@ -1,30 +1,18 @@
 """The assignment of every tensor to one block."""
 
+import bisect
 import fnmatch
 import math
+import re
+import sys
 from collections.abc import Collection, Mapping, Sequence
 from enum import StrEnum
-from typing import Any
-
-import ml_dtypes
-import numpy as np
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
+from blockfed.model.dtypes import NUMPY_NAMES, TRAINABLE_DTYPES, get_dtype
 from blockfed.model.record import Record
 
-# Keys are the dtype names of the safetensors format.
-DTYPES: dict[str, np.dtype[Any]] = {
-    "F32": np.dtype(np.float32),
-    "F16": np.dtype(np.float16),
-    "BF16": np.dtype(ml_dtypes.bfloat16),
-    "F64": np.dtype(np.float64),
-    "C64": np.dtype(np.complex64),
-    "BOOL": np.dtype(np.bool_),
-    **{f"I{bits}": np.dtype(f"int{bits}") for bits in (8, 16, 32, 64)},
-    **{f"U{bits}": np.dtype(f"uint{bits}") for bits in (8, 16, 32, 64)},
-}
-TRAINABLE_DTYPES = ("F32", "F16", "BF16")
 DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
 
 
@@ -70,7 +58,7 @@ def build_schema(
     aliases = {
         key: name for key, name in metadata.items() if name in headers and key not in headers
     }
-    names = [*headers, *aliases]
+    names = sorted([*headers, *aliases])
     blocks_by_tensor: dict[str, BlockConfig] = {}
     for block in config.blocks:
         for name in _match_patterns(block.tensors, names, f"block {block.name!r}"):
@@ -83,24 +71,26 @@ def build_schema(
     for alias in sorted(aliases.keys() & blocks_by_tensor.keys()):
         validate_tie({name: blocks_by_tensor[name].name for name in (aliases[alias], alias)})
 
-    constant_names = set(_match_patterns(config.model.constants, headers, "model.constants"))
-    buffer_names = set(_match_patterns(config.model.buffers, headers, "model.buffers"))
+    constant_names = set(
+        _match_patterns(config.model.constants, sorted(headers), "model.constants")
+    )
+    buffer_names = set(_match_patterns(config.model.buffers, sorted(headers), "model.buffers"))
     for pattern in DEFAULT_BUFFER_PATTERNS:
         buffer_names.update(fnmatch.filter(headers, pattern))
 
     tensors = {}
     for name, header in sorted(headers.items()):
         block = blocks_by_tensor[name]
-        if header.dtype not in DTYPES:
+        if header.dtype not in NUMPY_NAMES:
             raise ConfigurationError(f"tensor {name!r} has the unsupported dtype {header.dtype}")
-        if name in constant_names or DTYPES[header.dtype].kind in "biu":
+        if name in constant_names or get_dtype(header.dtype).kind in "biu":
             kind = TensorKind.CONSTANT
         elif header.dtype in TRAINABLE_DTYPES or block.private:
             kind = TensorKind.BUFFER if name in buffer_names else TensorKind.PARAMETER
         else:
             raise ConfigurationError(
-                f"tensor {name!r} has dtype {DTYPES[header.dtype]}, but aggregation is in float32; "
-                "convert it to float32 or list it in model.constants"
+                f"tensor {name!r} has dtype {NUMPY_NAMES[header.dtype]}, but aggregation is in "
+                "float32; convert it to float32 or list it in model.constants"
             )
         tensors[name] = TensorSchema(
             dtype=header.dtype, shape=header.shape, block=block.name, kind=kind
@@ -130,9 +120,14 @@ def format_names(names: Collection[str], limit: int = 8) -> str:
     return text if len(names) <= limit else f"{text} and {len(names) - limit} more"
 
 
-def _match_patterns(patterns: Sequence[str], names: Collection[str], owner: str) -> list[str]:
+def _match_patterns(patterns: Sequence[str], sorted_names: list[str], owner: str) -> list[str]:
     matched_names = []
     for pattern in patterns:
+        # Matching every name against every pattern would take quadratic time.
+        prefix = re.split(r"[*?[]", pattern)[0]
+        start = bisect.bisect_left(sorted_names, prefix)
+        stop = bisect.bisect_left(sorted_names, prefix + chr(sys.maxunicode))
+        names = sorted_names[start:stop]
         matches = [pattern] if pattern in names else fnmatch.filter(names, pattern)
         if not matches:
             raise ConfigurationError(f"pattern {pattern!r} of {owner} matches no tensor")

@@ -6,11 +6,11 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from blockfed.model.schema import DTYPES
+from blockfed.model.dtypes import NUMPY_NAMES, get_dtype, is_bfloat16
 
 
 def convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
-    if array.dtype == DTYPES["BF16"]:
+    if is_bfloat16(array.dtype):
         return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(array)
 
@@ -18,11 +18,11 @@ def convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
 def convert_to_array(tensor: torch.Tensor) -> NDArray[Any]:
     tensor = tensor.detach().cpu()
     if tensor.dtype == torch.bfloat16:
-        return tensor.view(torch.int16).numpy().view(DTYPES["BF16"])
+        return tensor.view(torch.int16).numpy().view(get_dtype("BF16"))
     return tensor.numpy()
 
 
 def get_dtype_name(dtype: torch.dtype) -> str:
     """Return the safetensors name of `dtype`, or PyTorch's name if blockfed does not support it."""
-    names = {f"torch.{numpy_dtype.name}": name for name, numpy_dtype in DTYPES.items()}
+    names = {f"torch.{numpy_name}": name for name, numpy_name in NUMPY_NAMES.items()}
     return names.get(str(dtype), str(dtype))

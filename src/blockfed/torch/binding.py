@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from torch import nn
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.schema import TRAINABLE_DTYPES, Schema, TensorKind, format_names, validate_tie
+from blockfed.model.dtypes import TRAINABLE_DTYPES
+from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.naming import (
     find_block_name,

@@ -1,6 +1,7 @@
 """The decision of which blocks a site declares."""
 
 import logging
+from collections import defaultdict
 from collections.abc import Mapping
 
 import torch
@@ -8,7 +9,7 @@ from torch import nn
 
 from blockfed.model.schema import Schema
 from blockfed.torch.binding import Arrays, ModelBinding
-from blockfed.torch.probes import GradientProbe, InputProbe, find_enclosing_module
+from blockfed.torch.probes import GradientProbe, InputProbe, ModuleIndex
 
 logger = logging.getLogger(__name__)
 
@@ -22,14 +23,16 @@ class TrainingObserver:
 
     def start_round(self, binding: ModelBinding) -> None:
         self._remove_gradient_hooks()
-        model_parameters = list(filter(torch.is_floating_point, binding.model.parameters()))
+        modules, parameters_by_address = ModuleIndex(binding.model), defaultdict(list)
+        for parameter in filter(torch.is_floating_point, binding.model.parameters()):
+            parameters_by_address[parameter.data_ptr()].append(parameter)
         for block in binding.shared_blocks & binding.permitted_blocks:
             tensors = binding.block_tensors[block].values()
             # Distinct parameters can share their data, while the schema names only one of them.
             addresses = {tensor.data_ptr() for tensor in tensors}
-            if parameters := [value for value in model_parameters if value.data_ptr() in addresses]:
+            if parameters := [value for key in addresses for value in parameters_by_address[key]]:
                 self._gradient_probes[block] = GradientProbe(parameters)
-            self._reset_input_probe(block, find_enclosing_module(binding.model, tensors))
+            self._reset_input_probe(block, modules.find_enclosing_module(tensors))
 
     def select_blocks(
         self, binding: ModelBinding, base: Arrays, block_counts: Mapping[str, int]

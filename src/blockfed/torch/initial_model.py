@@ -12,9 +12,9 @@ from torch import nn
 
 from blockfed.files import write_file_durably
 from blockfed.model.config import parse_config
+from blockfed.model.dtypes import TRAINABLE_DTYPES
 from blockfed.model.schema import (
     DEFAULT_BUFFER_PATTERNS,
-    TRAINABLE_DTYPES,
     TensorHeader,
     build_schema,
 )

@@ -5,6 +5,7 @@ round, so the other steps run without hooks.
 """
 
 import time
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
@@ -89,19 +90,34 @@ class InputProbe:
             self.remove_hook()
 
 
-def find_enclosing_module(model: nn.Module, tensors: Collection[torch.Tensor]) -> nn.Module:
-    """Return the submodule with the fewest parameters that contains all of `tensors`.
+class ModuleIndex:
+    """A snapshot of which submodules of `model` contain which tensors."""
 
-    Of several, the outermost callable one is chosen: it sees the input before any preprocessing.
-    """
-    tensor_ids = {id(tensor) for tensor in tensors}
-    for child in model.children():
-        if tensor_ids <= {id(tensor) for tensor in (*child.parameters(), *child.buffers())}:
-            inner = find_enclosing_module(child, tensors)
-            is_container = getattr(model.forward, "__func__", None) is nn.Module.forward
-            has_more_parameters = len(list(model.parameters())) > len(list(inner.parameters()))
-            return inner if is_container or has_more_parameters else model
-    return model
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._parameter_counts = {m: len(list(m.parameters())) for m in model.modules()}
+        # By (module, tensor ID): the module's children that contain the tensor, in order.
+        self._children: dict[tuple[nn.Module, int], list[nn.Module]] = defaultdict(list)
+        for module in model.modules():
+            for child in module.children():
+                for tensor in (*child.parameters(), *child.buffers()):
+                    self._children[module, id(tensor)].append(child)
+
+    def find_enclosing_module(self, tensors: Collection[torch.Tensor]) -> nn.Module:
+        """Return the submodule with the fewest parameters that contains all of `tensors`.
+
+        Of several, the outermost callable one is chosen: it sees the input before preprocessing.
+        """
+        return self._descend(self._model, [id(tensor) for tensor in tensors])
+
+    def _descend(self, module: nn.Module, tensor_ids: list[int]) -> nn.Module:
+        for child in self._children[module, tensor_ids[0]]:
+            if all(child in self._children[module, tensor_id] for tensor_id in tensor_ids):
+                inner = self._descend(child, tensor_ids)
+                is_container = getattr(module.forward, "__func__", None) is nn.Module.forward
+                has_more_parameters = self._parameter_counts[module] > self._parameter_counts[inner]
+                return inner if is_container or has_more_parameters else module
+        return module
 
 
 def _is_zero_input(arguments: Any) -> bool:
