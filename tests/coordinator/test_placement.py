@@ -48,6 +48,19 @@ def test_load_is_even_although_workers_join_one_by_one(worker_count):
     assert compute_imbalance(layout, placement) < 1.1
 
 
+@pytest.mark.parametrize("worker_count", [4, 64])
+def test_load_follows_the_weights_after_a_change(worker_count):
+    layout, workers = build_layout(CHUNK_COUNTS), build_workers(worker_count)
+    before = place_chunks(layout, workers, SITE_COUNTS, None)
+    workers[::2] = [worker.replace(weight=2) for worker in workers[::2]]
+
+    after = place_chunks(layout, workers, SITE_COUNTS, before)
+
+    loads = [sum(SITE_COUNTS[layout.chunks[i].block] for i in shard) for shard in after.shards]
+    relative_loads = [load / worker.weight for load, worker in zip(loads, workers, strict=True)]
+    assert max(relative_loads) < 1.1 * min(relative_loads)
+
+
 def test_losing_a_worker_moves_only_its_chunks():
     layout, workers = build_layout(CHUNK_COUNTS), build_workers(16)
     before = place_chunks(layout, workers, SITE_COUNTS, None)

@@ -117,6 +117,8 @@ def test_run_survives_the_loss_of_the_leader_and_a_worker(start_simulation, clus
     report = read_report(process)
     assert report["verified"]
     assert report["counted_site_count"] == 12
+    assert min(figures["server_cpu_seconds"] for figures in report["rounds"]) > 0
+    assert report["replica_peak_rss_bytes"] > 10**7
     assert report["turnaround_max_seconds"] > report["slowest_link_seconds"] / 2 > 0
 
 

@@ -1,6 +1,7 @@
 """Options and output that several commands share."""
 
 import json
+import math
 import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
@@ -38,6 +39,12 @@ TimeoutOption = Annotated[
 
 # Names come from users, so nothing that is printed is read as markup.
 console = Console(markup=False, highlight=False, emoji=False)
+
+
+def parse_positive_number(text: str) -> float:
+    if not 0 < float(text) < math.inf:
+        raise typer.BadParameter(f"{text} is not a positive number")
+    return float(text)
 
 
 def parse_size(text: str) -> int:

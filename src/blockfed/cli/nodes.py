@@ -9,6 +9,7 @@ from blockfed.cli.common import (
     DEFAULT_DIRECTORY,
     DirectoryOption,
     parse_host_and_port,
+    parse_positive_number,
     parse_size,
 )
 from blockfed.cluster.initialize import get_listen_host, initialize_federation
@@ -111,6 +112,14 @@ def worker(
     staging_disk: Annotated[
         int | None, typer.Option(parser=parse_size, metavar="SIZE", help="For each process.")
     ] = None,
+    weight: Annotated[
+        float | None,
+        typer.Option(
+            parser=parse_positive_number,
+            metavar="NUMBER",
+            help="The relative speed of each process. Default: 1.",
+        ),
+    ] = None,
 ) -> None:
     """Run this machine's workers. SIGTERM hands their chunks to the others before they exit."""
     config = read_record(node_directory / nodes.WORKER_FILE_NAME, nodes.WorkerConfig)
@@ -126,6 +135,7 @@ def worker(
         "process_count": processes,
         "staging_memory_bytes": staging_memory,
         "staging_disk_bytes": staging_disk,
+        "weight": weight,
     }
     config = config.replace(**{key: value for key, value in overrides.items() if value is not None})
     configure_logging(f"{address.node}:{address.port}")

@@ -1,7 +1,6 @@
 """`blockfed simulate`: synthetic sites against a new local cluster or a running one."""
 
 import contextlib
-import math
 import os
 import re
 import signal
@@ -12,7 +11,7 @@ from typing import Annotated, Any, Literal
 
 import typer
 
-from blockfed.cli.common import JsonOption, parse_size
+from blockfed.cli.common import JsonOption, parse_positive_number, parse_size
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
@@ -23,7 +22,6 @@ from blockfed.simulation.launcher import Shard
 from blockfed.simulation.population import build_sites, partition_sites
 from blockfed.simulation.report import Report
 from blockfed.simulation.resources import (
-    ServerMonitor,
     choose_process_count,
     choose_staging_memory_bytes,
 )
@@ -49,13 +47,7 @@ def _option(panel: str, description: str, *names: str, **settings: Any) -> Any:
     return typer.Option(*names, help=description, rich_help_panel=panel, **settings)
 
 
-def _parse_positive_number(text: str) -> float:
-    if not 0 < float(text) < math.inf:
-        raise typer.BadParameter(f"{text} is not a positive number")
-    return float(text)
-
-
-_NUMBER = {"parser": _parse_positive_number, "metavar": "NUMBER"}
+_NUMBER = {"parser": parse_positive_number, "metavar": "NUMBER"}
 _SIZE = {"parser": parse_size, "metavar": "SIZE"}
 
 
@@ -135,7 +127,6 @@ def simulate(
     tune_process()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is deleted
     with contextlib.ExitStack() as stack:
-        monitor = None
         if federation is None:
             cluster = stack.enter_context(
                 _start_cluster(
@@ -149,16 +140,12 @@ def simulate(
                 )
             )
             federation = cluster.federation_directory
-            monitor = ServerMonitor(
-                lambda: [node.pid for node in cluster.replicas],
-                lambda: [node.pid for node in cluster.workers],
-            )
         directories = enroll_sites(workload, own_sites, federation)
         own_shard = Shard(workload, own_sites, directories, process_count, cores)
         if driver_address and shard_index > 0:
             run_event_loop(run_follower(own_shard, driver_address))
             return
-        report = run_event_loop(run_driver(own_shard, federation, rounds, monitor, driver_address))
+        report = run_event_loop(run_driver(own_shard, federation, rounds, driver_address))
     _finish(report, as_json)
 
 

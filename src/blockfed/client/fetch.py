@@ -15,7 +15,7 @@ from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionRequest
+from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.leader import Backoff, LeaderClient
 
@@ -143,7 +143,7 @@ class VersionFetcher:
             prefetched_digest=previous.version.digest if previous else None,
         )
         try:
-            while (reply := await self._leader.call(GET_VERSION, request)).digest is None:
+            while (reply := await self._poll_version(request)).digest is None:
                 pass
         except RequestError as error:
             if error.code is ErrorCode.NOT_FOUND:
@@ -157,6 +157,12 @@ class VersionFetcher:
         if reply.is_committed:
             self._check_history(version, manifest)
         return _Offer(version, manifest, reply.is_committed, reply.routing)
+
+    async def _poll_version(self, request: VersionRequest) -> VersionOffer:
+        leader = self._leader
+        reply = await leader.call(GET_VERSION, request.replace(poll_seconds=leader.poll_seconds))
+        leader.poll_seconds = reply.poll_seconds
+        return reply
 
     def _check_history(self, version: VersionId, manifest: Manifest) -> None:
         """Refuse a version below the highest one seen, or one that does not descend from it."""

@@ -84,6 +84,7 @@ class UpdateSender:
                 declaration=self._source.declaration,
                 completion=completion,
                 wait_while=wait_while,
+                poll_seconds=self._leader.poll_seconds,
                 upload_bytes_per_second=self.bytes_per_second,
                 unreachable_workers=tuple(unreachable_workers),
             )

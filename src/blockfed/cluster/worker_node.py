@@ -55,6 +55,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
             "--machine": config.machine or config.address.host,
             "--staging-memory": memory_bytes,
             "--staging-disk": disk_bytes,
+            "--weight": config.weight,
             "--data": data_directory,
         }
         arguments = ["worker", str(directory), *(f"{k}={v}" for k, v in options.items())]
@@ -67,6 +68,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         machine=config.machine or config.address.host,
         memory_bytes=memory_bytes,
         disk_bytes=disk_bytes,
+        weight=config.weight,
     )
     tune_process()
     run_event_loop(_serve(Credentials(directory), data_directory, federation, config, info))

@@ -6,6 +6,7 @@ the deadline on half of it at most.
 """
 
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +22,15 @@ BUSY_BYTES_PER_SECOND = 100e6
 ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
 
 
+class _Demand(NamedTuple):
+    """What an upload needs. It is computed once, because every admission visits every upload."""
+
+    size: NDArray[np.int64]
+    total_bytes: int
+    exceeds_memory: bool
+    min_site_count: int  # of its rarest block
+
+
 class Admission:
     """The staging accounts of one placement. Every vector has one byte count for each worker."""
 
@@ -33,7 +43,7 @@ class Admission:
         self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
         for chunk in layout.get_trainable_chunks(layout.blocks):
             self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.upload_size
-        self._sizes: dict[PendingUpload, NDArray[np.int64]] = {}
+        self._demands: dict[PendingUpload, _Demand] = {}
 
     def select_uploads(
         self,
@@ -43,13 +53,13 @@ class Admission:
         ingest_bytes_per_second: float,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
-        self._sizes = {upload: self._get_size(upload) for upload in uploads}
+        self._demands = {u: self._demands.get(u) or self._compute_demand(u) for u in uploads}
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
         free_late_disk = self._disk_budget // 2
         are_workers_idle = ingest_bytes_per_second < BUSY_BYTES_PER_SECOND * len(free_memory)
         admitted = [upload for upload in uploads if upload.grant]
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
-            size = self._sizes[upload]
+            size = self._demands[upload].size
             is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
             if is_overdue and are_workers_idle and not upload.is_slow:
                 upload.is_slow = not upload.completion and bool((size <= free_disk).all())
@@ -63,13 +73,14 @@ class Admission:
         selected: list[PendingUpload] = []
         is_memory_full = False  # later, smaller uploads must not starve a large one
         for upload in sorted((u for u in uploads if not u.grant), key=self._get_priority):
-            size, seconds = self._sizes[upload], self._estimate_seconds(upload)
-            is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
-            fits_disk = (size <= free_disk).all() and (
-                size * is_late <= free_late_disk.clip(0)
-            ).all()
-            is_first = not admitted and not selected  # one update always fits a worker's budgets
-            if (size > self._memory_budget).any() or seconds > SLOW_UPLOAD_SECONDS:
+            demand, seconds = self._demands[upload], self._estimate_seconds(upload)
+            size = demand.size
+            if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
+                is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
+                fits_disk = (size <= free_disk).all() and (
+                    size * is_late <= free_late_disk.clip(0)
+                ).all()
+                is_first = not admitted and not selected  # one update always fits the budgets
                 if fits_disk or is_first:
                     upload.is_slow = True
                     free_disk -= size
@@ -84,20 +95,20 @@ class Admission:
                 selected.append(upload)
         return selected
 
-    def _get_size(self, upload: PendingUpload) -> NDArray[np.int64]:
-        if upload in self._sizes:
-            return self._sizes[upload]
-        sizes = [self._block_sizes[block] for block in upload.declaration.example_counts]
-        return np.asarray(np.sum(sizes, axis=0))
+    def _compute_demand(self, upload: PendingUpload) -> _Demand:
+        blocks = upload.declaration.example_counts
+        size = np.sum([self._block_sizes[block] for block in blocks], axis=0)
+        exceeds_memory = bool((size > self._memory_budget).any())
+        min_site_count = min(self._site_counts[block] for block in blocks)
+        return _Demand(size, int(size.sum()), exceeds_memory, min_site_count)
 
     def _estimate_seconds(self, upload: PendingUpload) -> float:
         rate = upload.bytes_per_second
-        return float(self._sizes[upload].sum()) / rate if rate else 0
+        return self._demands[upload].total_bytes / rate if rate else 0
 
     def _get_priority(self, upload: PendingUpload) -> tuple[int, float]:
         """Rare blocks go first, then long transfers."""
-        blocks = upload.declaration.example_counts
-        return min(self._site_counts[block] for block in blocks), -self._estimate_seconds(upload)
+        return self._demands[upload].min_site_count, -self._estimate_seconds(upload)
 
 
 def find_expired_uploads(

@@ -1,7 +1,6 @@
 """The assignment of chunks to owners, and of owners to backups. Pure functions."""
 
 import heapq
-import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
@@ -43,7 +42,7 @@ def place_chunks(
     site_counts: Mapping[str, int],
     previous: Placement | None,
 ) -> Placement:
-    """Balance the expected load, bytes times sites, and move as few chunks as that allows.
+    """Divide the expected load, bytes times sites, by weight, and move as few chunks as possible.
 
     A chunk that moves must be sent again by every site that has staged it.
     """
@@ -53,32 +52,37 @@ def place_chunks(
     def get_load(chunk: Chunk) -> int:
         return chunk.size * (1 + site_counts.get(chunk.block, 0))
 
-    mean_load = sum(map(get_load, layout.chunks)) / len(workers)
+    total_load = sum(map(get_load, layout.chunks))
+    total_weight = sum(worker.weight for worker in workers)
+    weights = [worker.weight for worker in workers]
     owners = [0] * len(layout.chunks)
     loads = [0] * len(workers)
     kept_counts: Counter[tuple[str, int]] = Counter()
+
+    def has_room(owner: int, chunk: Chunk) -> bool:
+        # A proportional share of every block keeps each single upload spread over all workers.
+        block_share = len(layout.blocks[chunk.block].chunks) * weights[owner] / total_weight
+        return (
+            kept_counts[chunk.block, owner] < block_share
+            and loads[owner] + get_load(chunk) / 2 <= total_load * weights[owner] / total_weight
+        )
+
     unplaced_chunks = []
     for chunk in sorted(layout.chunks, key=get_load, reverse=True):
         old_owner = previous.workers[previous.owners[chunk.index]] if previous else None
         owner = positions.get(old_owner.worker_id) if old_owner else None
-        # An even share of every block keeps each single upload spread over all workers.
-        block_share = math.ceil(len(layout.blocks[chunk.block].chunks) / len(workers))
-        if (
-            owner is not None
-            and kept_counts[chunk.block, owner] < block_share
-            and loads[owner] + get_load(chunk) / 2 <= mean_load
-        ):
+        if owner is not None and has_room(owner, chunk):
             owners[chunk.index] = owner
             loads[owner] += get_load(chunk)
             kept_counts[chunk.block, owner] += 1
         else:
             unplaced_chunks.append(chunk)
 
-    heap = sorted((load, owner) for owner, load in enumerate(loads))
+    heap = sorted((load / weights[owner], owner) for owner, load in enumerate(loads))
     for chunk in unplaced_chunks:
-        load, owner = heap[0]
-        owners[chunk.index] = owner
-        heapq.heapreplace(heap, (load + get_load(chunk), owner))
+        owners[chunk.index] = owner = heap[0][1]
+        loads[owner] += get_load(chunk)
+        heapq.heapreplace(heap, (loads[owner] / weights[owner], owner))
     return Placement(workers=tuple(workers), owners=tuple(owners), backups=_pair_backups(workers))
 
 

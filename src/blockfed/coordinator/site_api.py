@@ -12,6 +12,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Empty, Peer, Role
 from blockfed.protocol.sites import (
+    MAX_POLL_SECONDS,
     POLL_SECONDS,
     SiteProfile,
     SubmitRequest,
@@ -23,6 +24,7 @@ from blockfed.protocol.sites import (
 )
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
+POLLING_SITES_PER_SECOND = 200
 
 
 async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
@@ -45,13 +47,14 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
 
     # A commit during the wait is itself a write that confirms the leadership.
     await term.version_signal.wait_until(
-        lambda: select_record() is not None or term.leadership.is_lost, POLL_SECONDS
+        lambda: select_record() is not None or term.leadership.is_lost, request.poll_seconds
     )
     record = select_record()
     if request.number is not None:
         record = await read_retained_version(term, request.number)
+    poll_seconds = choose_poll_seconds(len(recorder.sites))
     if record is None:
-        return VersionOffer()
+        return VersionOffer(poll_seconds=poll_seconds)
     modalities = (await get_enrolled_site(term, peer)).modalities if peer.role is Role.SITE else ()
     return VersionOffer(
         digest=record.digest,
@@ -59,7 +62,13 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
         manifest_json=None if record.digest == request.prefetched_digest else record.manifest_json,
         routing=term.assignment.placement.routing if term.assignment else None,
         modalities=modalities,
+        poll_seconds=poll_seconds,
     )
+
+
+def choose_poll_seconds(site_count: int) -> float:
+    """Bound the leader's load from idle sites. A longer poll notices a silent leader later."""
+    return min(max(POLL_SECONDS, site_count / POLLING_SITES_PER_SECOND), MAX_POLL_SECONDS)
 
 
 async def read_retained_version(term: Term, number: int) -> VersionRecord:
@@ -70,7 +79,7 @@ async def read_retained_version(term: Term, number: int) -> VersionRecord:
 async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> UpdateStatus:
     """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
     site = await get_enrolled_site(term, peer)
-    deadline = get_monotonic_time() + POLL_SECONDS
+    deadline = get_monotonic_time() + request.poll_seconds
     if request.unreachable_workers:
         await _wait_for_replacement(term, site.name, request.unreachable_workers)
         site = await get_enrolled_site(term, peer)
@@ -122,7 +131,7 @@ def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStat
         upload = PendingUpload(site, request.declaration, active_at=now)
         term.uploads.add(upload)
         term.admission_signal.notify()
-    upload.active_at = now
+    upload.active_at = now + request.poll_seconds - POLL_SECONDS  # silent during a longer poll
     upload.bytes_per_second = request.upload_bytes_per_second
 
     if upload.grant is None or term.assignment is None:

@@ -130,7 +130,7 @@ class Term:
             revoked_credentials=self.recorder.state.revoked_credentials,
             is_needed=placement is not None
             and worker.worker_id in placement.worker_ids
-            and bool(self.pool.list_eligible()),
+            and self.pool.has_eligible(),
         )
 
     def _note_report(self, report: WorkerReport) -> None:

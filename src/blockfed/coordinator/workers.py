@@ -72,6 +72,9 @@ class WorkerPool:
     def list_responsive(self) -> list[Member]:
         return [member for member in self.members.values() if member.report]
 
+    def has_eligible(self) -> bool:
+        return any(m.report and not m.report.is_draining for m in self.members.values())
+
     def list_eligible(self) -> list[WorkerInfo]:
         """Return the workers that should own chunks. Suspended ones serve if no other can."""
         now = get_monotonic_time()

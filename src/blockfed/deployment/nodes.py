@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import Literal
 
 from blockfed.metadata.peers import MemberSpec
-from blockfed.model.record import Count, PositiveCount, Record
+from blockfed.model.record import Count, PositiveCount, PositiveNumber, Record
 from blockfed.protocol.rpc import Address
 
 NODES_DIRECTORY_NAME = "nodes"
@@ -47,3 +47,4 @@ class WorkerConfig(NodeConfig):
     process_count: PositiveCount | None = None  # None: one for each core
     staging_memory_bytes: Count | None = None  # for each process
     staging_disk_bytes: Count | None = None
+    weight: PositiveNumber = 1  # of each process, in the placement of chunks

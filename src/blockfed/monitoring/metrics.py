@@ -9,6 +9,7 @@ from prometheus_client.registry import Collector
 from blockfed.concurrency import get_monotonic_time
 from blockfed.coordinator.status import count_updates, describe_blocks
 from blockfed.coordinator.term import Term
+from blockfed.monitoring.usage import add_usage_route
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS
 from blockfed.protocol.rpc import Router
@@ -30,6 +31,7 @@ def monitor_replica(replica: Replica, credentials: Credentials) -> None:
         return replica.get_status().list_faults()
 
     _add_routes(replica.router, credentials, lambda: _collect_replica(replica), list_faults)
+    add_usage_route(replica.router)
 
 
 def monitor_worker(worker: Worker, credentials: Credentials) -> None:
@@ -37,6 +39,7 @@ def monitor_worker(worker: Worker, credentials: Credentials) -> None:
         return [] if worker.has_leader() else ["no contact with a leader"]
 
     _add_routes(worker.router, credentials, lambda: _collect_worker(worker), list_faults)
+    add_usage_route(worker.router, worker.get_staging())
 
 
 def _add_routes(

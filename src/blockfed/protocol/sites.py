@@ -16,8 +16,10 @@ MAX_EXAMPLE_COUNT = 10**12
 MAX_DETAIL_LENGTH = 500
 MAX_DIGESTS_PER_READ = 4096
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
+MAX_POLL_SECONDS = 120  # that a site may ask for instead
 
 Label = Annotated[str, StringConstraints(min_length=1, max_length=100)]
+PollSeconds = Annotated[float, Field(ge=POLL_SECONDS, le=MAX_POLL_SECONDS)]
 Metrics = Annotated[dict[Label, FiniteFloat], Field(max_length=64)]
 
 
@@ -97,6 +99,7 @@ class SubmitRequest(Record):
     completion: Completion | None = None
     fault: Refusal | None = None  # a fault that the client found in its own tensors
     wait_while: tuple[UpdateState, ...] = ()
+    poll_seconds: PollSeconds = POLL_SECONDS
     upload_bytes_per_second: PositiveNumber | None = None  # the site's estimate, for admission
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
 
@@ -126,6 +129,7 @@ class SiteProfile(Record):
 class VersionRequest(Record):
     number: Count | None = None  # None: the latest
     after: StrictInt | None = None  # wait for a latest version above this number
+    poll_seconds: PollSeconds = POLL_SECONDS
     highest_seen: VersionId | None = None
     prefetched_digest: Digest | None = None  # the last candidate that the site was offered
 
@@ -138,6 +142,7 @@ class VersionOffer(Record):
     manifest_json: str | None = None  # None if it is the prefetched one
     routing: Routing | None = None  # None: no worker is available
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
+    poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
 
 
 class ChunkRequest(Record):

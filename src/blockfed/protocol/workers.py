@@ -3,7 +3,7 @@
 from typing import TypeVar
 
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import Digest, Record
+from blockfed.model.record import Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, Stamp
 
@@ -17,6 +17,7 @@ class WorkerInfo(Record):
     machine: str  # workers that can fail together
     memory_bytes: int  # staging budgets
     disk_bytes: int
+    weight: PositiveNumber = 1  # its share of the load, relative to the other workers
     credential_id: str = ""  # set by the coordinator, from the certificate that registered it
 
 

@@ -15,7 +15,7 @@ from rich.table import Table
 
 from blockfed.simulation.collector import Collector
 from blockfed.simulation.population import build_sites
-from blockfed.simulation.report import Report, RoundFigures
+from blockfed.simulation.report import Report, RoundFigures, RoundReport
 from blockfed.simulation.workload import Workload
 
 MAX_PRINTED_ERROR_COUNT = 10
@@ -58,6 +58,19 @@ class ProgressDisplay:
         for task in self._tasks:
             self._progress.reset(task)
 
+    def end_round(self, report: RoundReport, error_count: int) -> None:
+        figures = ", ".join(
+            f"{_format_label(name)} {_format_figure(value)}"
+            for name in RoundFigures.model_fields
+            if (value := getattr(report, name)) is not None
+        )
+        self._console.print(
+            f"Round {report.version_number} counted {report.counted_site_count} sites, with "
+            f"{error_count} verification errors so far: {figures}",
+            highlight=False,
+            soft_wrap=True,
+        )
+
     def refresh(self) -> None:
         for task, initial_bytes, total_bytes in zip(
             self._tasks, self._initial_bytes, self._get_total_bytes(), strict=True
@@ -79,8 +92,7 @@ def print_report(report: Report) -> None:
     for name in RoundFigures.model_fields:
         if getattr(report, name) is not None:
             values = (getattr(figures, name) for figures in (*shown_rounds, report))
-            label = name.rpartition("_")[0].replace("_", " ").replace("cpu", "CPU")
-            table.add_row(label, *map(_format_figure, values))
+            table.add_row(_format_label(name), *map(_format_figure, values))
     console = Console(highlight=False, markup=False)
     console.print(table)
     missed_count = len({name for shown in report.rounds for name in shown.missed_sites})
@@ -89,13 +101,20 @@ def print_report(report: Report) -> None:
         f"{report.worker_count} workers. {report.on_time_site_count - missed_count} of "
         f"{report.on_time_site_count} on-time sites were counted in every round."
     )
-    if report.worker_peak_rss_bytes:
-        console.print(f"Peak memory of a worker: {decimal(report.worker_peak_rss_bytes)}.")
+    console.print(
+        f"Peak of a worker: {decimal(report.worker_peak_rss_bytes)} of memory, "
+        f"{decimal(report.worker_peak_disk_bytes)} of disk. "
+        f"Of a replica: {decimal(report.replica_peak_rss_bytes)} of memory."
+    )
     if report.verified:
         extent = "every element" if report.verified_every_element else "samples of every chunk"
         console.print(f"Verified {extent} against a float64 computation.", style="green")
     for error in report.verification_errors[:MAX_PRINTED_ERROR_COUNT]:
         console.print(f"Not verified: {error}", style="red")
+
+
+def _format_label(field_name: str) -> str:
+    return field_name.rpartition("_")[0].replace("_", " ").replace("cpu", "CPU")
 
 
 def _format_figure(value: int | float | None) -> str:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,10 +20,11 @@ from blockfed.protocol.rpc import Empty
 from blockfed.simulation.audit import check_outcomes, check_site_result
 from blockfed.simulation.collector import Collector
 from blockfed.simulation.control import RoundStart, SimulationError, SiteResult
+from blockfed.simulation.display import ProgressDisplay
+from blockfed.simulation.monitor import ServerMonitor
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference, Samples
 from blockfed.simulation.report import Report, RoundReport, compute_medians, compute_timings
-from blockfed.simulation.resources import ServerMonitor
 from blockfed.simulation.versions import fetch_manifest, fetch_samples
 from blockfed.simulation.workload import Workload
 from blockfed.transport.leader import LeaderClient
@@ -33,7 +34,7 @@ OUTCOME_TIMEOUT_SECONDS = 30
 
 
 class _Usage(NamedTuple):
-    server_cpu_seconds: float | None
+    server_cpu_seconds: float
     site_cpu_seconds: float
 
 
@@ -50,7 +51,7 @@ class Cluster:
 
     leader: LeaderClient
     profile: Profile
-    monitor: ServerMonitor | None
+    monitor: ServerMonitor
 
 
 class Driver:
@@ -59,12 +60,12 @@ class Driver:
         workload: Workload,
         cluster: Cluster,
         collector: Collector,
-        on_round_start: Callable[[int], None],
+        display: ProgressDisplay,
     ) -> None:
         self._workload = workload
         self._cluster = cluster
         self._collector = collector
-        self._on_round_start = on_round_start
+        self._display = display
         self._sites = build_sites(workload)
         self._on_time_sites = [site for site in self._sites if site.is_on_time]
         round_bytes = sum(site.update_bytes for site in self._sites)
@@ -83,6 +84,7 @@ class Driver:
         async def evaluate_rounds() -> None:
             for _ in range(round_count):
                 rounds.append(await self._evaluate_round(await self._committed.get()))
+                self._display.end_round(rounds[-1], len(self._errors))
                 self._committed.task_done()
 
         await run_all([self._start_rounds(latest_number + 1, round_count), evaluate_rounds()])
@@ -112,7 +114,7 @@ class Driver:
         for number in range(first_number, first_number + round_count):
             if number == first_number or not self._workload.has_deadline:
                 await self._committed.join()
-                self._usage = self._measure_usage()
+                self._usage = await self._measure_usage()
             start_at, deadline_at = time.monotonic() + START_DELAY_SECONDS, None
             if self._workload.has_deadline:
                 status = await self._get_status()
@@ -121,7 +123,7 @@ class Driver:
                 if status.latest.number >= number:  # `deadline_at` belongs to a later round
                     deadline_at = None
             start = RoundStart(number=number, start_at=start_at)
-            self._on_round_start(number)
+            self._display.start_round(number)
             self._collector.broadcast(start)
             await self._wait_for_commit(number)
             self._committed.put_nowait(_CommittedRound(start, deadline_at, time.monotonic()))
@@ -134,7 +136,7 @@ class Driver:
                 for site in self._on_time_sites
             )
         )
-        before, self._usage = self._usage, self._measure_usage()
+        before, self._usage = self._usage, await self._measure_usage()
         after = self._usage
         counted = await self._verify_version(number)
 
@@ -153,8 +155,7 @@ class Driver:
             downloaded_bytes=sum(result.downloaded_bytes for result in on_time_results),
             deadline_to_commit_seconds=committed.deadline_at
             and committed.committed_at - committed.deadline_at,
-            server_cpu_seconds=after.server_cpu_seconds
-            and after.server_cpu_seconds - (before.server_cpu_seconds or 0),
+            server_cpu_seconds=after.server_cpu_seconds - before.server_cpu_seconds,
             site_cpu_seconds=after.site_cpu_seconds - before.site_cpu_seconds,
             **compute_timings(
                 self._sites, on_time_results, committed.start.start_at, committed.committed_at
@@ -188,7 +189,6 @@ class Driver:
             number = report.version_number
             if len(self._collector.find_counted_results(number)) != report.counted_site_count:
                 self._errors.append(f"version {number}: an outcome is missing from its ledger")
-        monitor = self._cluster.monitor
         return Report(
             site_count=len(self._sites),
             on_time_site_count=len(self._on_time_sites),
@@ -196,11 +196,11 @@ class Driver:
             all_on_time_sites_counted=not any(report.missed_sites for report in rounds),
             site_process_count=self._collector.process_count,
             worker_count=len(status.workers),
-            worker_peak_rss_bytes=monitor.worker_peak_rss_bytes if monitor else None,
             verified=not self._errors,
             verified_every_element=self._reference.is_exhaustive and not self._errors,
             verification_errors=tuple(self._errors),
             rounds=tuple(rounds),
+            **self._cluster.monitor.compute_peaks(),
             **compute_medians(rounds),
         )
 
@@ -217,7 +217,6 @@ class Driver:
         )
         return samples
 
-    def _measure_usage(self) -> _Usage:
-        monitor = self._cluster.monitor
-        server_cpu_seconds = monitor.measure_cpu_seconds() if monitor else None
+    async def _measure_usage(self) -> _Usage:
+        server_cpu_seconds = await self._cluster.monitor.measure_cpu_seconds()
         return _Usage(server_cpu_seconds, self._collector.cpu_seconds)

@@ -43,7 +43,9 @@ class Report(RoundFigures):
     all_on_time_sites_counted: bool
     site_process_count: int
     worker_count: int
-    worker_peak_rss_bytes: int | None
+    replica_peak_rss_bytes: int
+    worker_peak_rss_bytes: int
+    worker_peak_disk_bytes: int
     verified: bool
     verified_every_element: bool
     verification_errors: tuple[str, ...]

@@ -23,10 +23,10 @@ from blockfed.simulation.display import ProgressDisplay
 from blockfed.simulation.driver import Cluster, Driver
 from blockfed.simulation.federation import build_config, build_layout
 from blockfed.simulation.launcher import Shard, start_site_processes
+from blockfed.simulation.monitor import ServerMonitor
 from blockfed.simulation.population import SitePlan
 from blockfed.simulation.remote import accept_site_processes
 from blockfed.simulation.report import Report
-from blockfed.simulation.resources import ServerMonitor
 from blockfed.simulation.workload import Workload
 from blockfed.transport.leader import LeaderClient
 
@@ -34,7 +34,6 @@ SITES_DIRECTORY_NAME = "simulated-sites"
 OPERATOR_TIMEOUT_SECONDS = 60
 STALL_TIMEOUT_SECONDS = 600
 REFRESH_INTERVAL_SECONDS = 0.25
-REFRESHES_PER_MEASUREMENT = 8
 
 
 def enroll_sites(
@@ -58,7 +57,6 @@ async def run_driver(
     shard: Shard,
     federation_directory: Path,
     round_count: int,
-    monitor: ServerMonitor | None = None,
     listen_address: tuple[str, int] | None = None,
 ) -> Report:
     """With `listen_address`, the other shards' sites take part too."""
@@ -66,7 +64,7 @@ async def run_driver(
     async with contextlib.AsyncExitStack() as stack:
         network, connection = open_network(federation_directory)
         leader = LeaderClient(await stack.enter_async_context(network), connection.replicas)
-        cluster = Cluster(leader, await fetch_profile(leader), monitor)
+        cluster = Cluster(leader, await fetch_profile(leader), ServerMonitor(leader))
         for process in await stack.enter_async_context(start_site_processes(shard)):
             collector.add_channel(process.channel)
         if listen_address:
@@ -77,7 +75,8 @@ async def run_driver(
         stack.push_async_callback(collector.close)
         display = stack.enter_context(ProgressDisplay(workload, collector))
         report = await run_until_first(
-            Driver(workload, cluster, collector, display.start_round).run(round_count),
+            Driver(workload, cluster, collector, display).run(round_count),
+            cluster.monitor.run(),
             collector.raise_first_error(),
             _watch_run(workload, cluster, collector, display),
         )
@@ -96,14 +95,11 @@ async def run_follower(shard: Shard, driver_address: tuple[str, int]) -> None:
 async def _watch_run(
     workload: Workload, cluster: Cluster, collector: Collector, display: ProgressDisplay
 ) -> NoReturn:
-    """Refresh the display and the monitor until no site makes progress any more."""
+    """Refresh the display until no site makes progress any more."""
     timeout = STALL_TIMEOUT_SECONDS + workload.rounds.duration_seconds * workload.has_deadline
     while time.monotonic() - collector.progressed_at < timeout:
-        for _ in range(REFRESHES_PER_MEASUREMENT):
-            display.refresh()
-            await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
-        if cluster.monitor:
-            cluster.monitor.measure_cpu_seconds()  # a server may be killed at any time
+        display.refresh()
+        await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
     raise SimulationError(
         f"no site made progress for {timeout:g} seconds; {len(collector.ready_sites)} of "
         f"{workload.site_count} sites are ready; "

@@ -13,8 +13,6 @@ from blockfed.concurrency import run_all, run_until_first
 from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError
 from blockfed.model.record import compute_digest
-from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import GET_PROFILE
 from blockfed.simulation.control import (
     Channel,
     DriverClock,
@@ -69,10 +67,10 @@ class SiteGroup:
 
     async def _run_sites(self, clock: DriverClock, starts: asyncio.Queue[RoundStart]) -> None:
         profile = await fetch_profile(self._connections[0].leader)
-        # Thousands of simultaneous handshakes would overload the leader before the first round.
+        # Like a real site before it trains, each one connects and learns the poll duration.
         for start_index in range(0, len(self._connections), CONNECT_BATCH_SIZE):
             batch = self._connections[start_index : start_index + CONNECT_BATCH_SIZE]
-            await run_all(connection.leader.call(GET_PROFILE, Empty()) for connection in batch)
+            await run_all(fetch_manifest(connection.leader, profile) for connection in batch)
         table = ValueTable(self._workload)
         sites = [
             SimulatedSite(plan, connection, profile, table, clock, self._add_result)

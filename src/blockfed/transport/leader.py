@@ -9,7 +9,8 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request
 from blockfed.protocol.sites import POLL_SECONDS
 
-CALL_TIMEOUT_SECONDS = POLL_SECONDS + 3
+CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
+CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
 
 
 class Backoff:
@@ -28,19 +29,18 @@ class LeaderClient:
     def __init__(self, network: Network, replicas: Sequence[Address]) -> None:
         self.network = network
         self.replicas = tuple(replicas)
+        self.poll_seconds: float = POLL_SECONDS  # as last recommended by the leader
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
 
     async def call(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
         """Return the leader's reply. Raises permanent errors only, and retries all others."""
-        backoff = Backoff(max_seconds=1)
+        backoff, timeout = Backoff(max_seconds=1), self.poll_seconds * CALL_TIMEOUT_FACTOR
         while True:
             for _ in self.replicas:
                 address = self._candidates[0]
                 try:
-                    reply = await self.network.call(
-                        address, endpoint, request, CALL_TIMEOUT_SECONDS
-                    )
+                    reply = await self.network.call(address, endpoint, request, timeout)
                 except RequestError as error:
                     if error.is_permanent:
                         raise

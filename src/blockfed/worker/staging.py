@@ -56,6 +56,7 @@ class Staging:
         self.uploads: dict[Stamp, StagedUpload] = {}
         self.memory_bytes = 0
         self.disk_bytes = 0
+        self.peak_disk_bytes = 0
         self._memory_budget = memory_budget
         self._disk_budget = disk_budget
         self._spill_directory = spill_directory
@@ -116,6 +117,7 @@ class Staging:
         if self.disk_bytes + chunk.upload_size > self._disk_budget:
             raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are used up")
         self.disk_bytes += chunk.upload_size
+        self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)
         upload.spilling_indexes.add(chunk.index)
         try:
             upload.spill_file = upload.spill_file or ChunkFile.create_anonymous(
