@@ -1,0 +1,32 @@
+"""One blockfed site, which fetches, adds its offset and submits: `DIRECTORY SITE_INDEX`."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import workload
+
+from blockfed import Client
+
+
+def run_site(directory, site_index):
+    settings = workload.load_settings()
+    example_counts = {"model": workload.get_example_count(site_index)}
+
+    def record_commit(submission):
+        workload.record_round(settings, submission.wait().version_number)
+
+    with Client(directory) as client, ThreadPoolExecutor() as executor:
+        version = client.fetch_version()
+        while version.number < settings.round_count:
+            for tensor in version.tensors.values():
+                tensor += workload.get_site_offset(site_index)
+            submission = client.submit_update(version, version.tensors, example_counts)
+            recording = executor.submit(record_commit, submission)
+            version = client.wait_for_version(after=version.number)
+            recording.result()
+    if site_index == 0:
+        workload.record_result(settings, version.tensors)
+
+
+if __name__ == "__main__":
+    run_site(sys.argv[1], int(sys.argv[2]))

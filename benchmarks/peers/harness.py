@@ -1,0 +1,156 @@
+"""Starts one run's processes, samples their CPU time and memory, and computes its figures."""
+
+import collections
+import contextlib
+import dataclasses
+import json
+import os
+import socket
+import subprocess
+import time
+
+import numpy as np
+import psutil
+import workload
+
+from blockfed.testing.ports import HOST, PortReservations
+
+SAMPLE_INTERVAL_SECONDS = 0.1
+TIMEOUT_SECONDS = 900
+MIN_AVAILABLE_MEMORY_BYTES = 2 << 30
+LOG_TAIL_CHARACTERS = 1500
+
+
+class BenchmarkError(Exception):
+    """A system did not complete its run with the expected model."""
+
+
+def is_port_open(port):
+    with socket.socket() as probe:
+        return probe.connect_ex((HOST, port)) == 0
+
+
+class Run:
+    """Tracks every descendant of this process. One that runs on `server_cores` is a server."""
+
+    def __init__(self, settings, directory, server_cores, site_cores):
+        self.settings = settings
+        self.directory = directory
+        self.server_cores = server_cores
+        self.site_cores = site_cores
+        self.ports = PortReservations()
+        self.environment = {
+            **os.environ,
+            "TMPDIR": str(directory),
+            "OMP_NUM_THREADS": "1",
+            "OPENBLAS_NUM_THREADS": "1",
+            "PYTHONUNBUFFERED": "1",
+            "no_proxy": f"{HOST},localhost",
+            workload.SETTINGS_VARIABLE: json.dumps(dataclasses.asdict(settings)),
+        }
+        self._deadline = time.monotonic() + TIMEOUT_SECONDS
+        self._children = {}  # by log name
+        self._cpu_seconds = {}  # (role, last reading) by process; an exited process stays
+        self._samples = []
+
+    def start_process(self, log_name, command, *, is_server=False):
+        cores = ",".join(map(str, self.server_cores if is_server else self.site_cores))
+        with open(self.directory / f"{log_name}.log", "wb") as log_file:
+            self._children[log_name] = subprocess.Popen(
+                ["taskset", "--cpu-list", cores, *map(str, command)],
+                cwd=self.directory,
+                env=self.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=subprocess.STDOUT,
+                start_new_session=True,
+            )
+
+    def run_command(self, log_name, command):
+        """Run `command` to completion on the site cores."""
+        self.start_process(log_name, command)
+        self.wait_until(lambda: self._children[log_name].poll() == 0, f"{log_name} to exit")
+
+    def read_log(self, log_name):
+        return (self.directory / f"{log_name}.log").read_text(errors="replace")
+
+    def wait_until(self, condition, description):
+        while not condition():
+            self._record_sample()
+            for log_name, child in self._children.items():
+                if child.poll():
+                    log_tail = self.read_log(log_name)[-LOG_TAIL_CHARACTERS:]
+                    raise BenchmarkError(f"{log_name} exited with {child.returncode}:\n{log_tail}")
+            if psutil.virtual_memory().available < MIN_AVAILABLE_MEMORY_BYTES:
+                raise BenchmarkError(f"out of memory while waiting for {description}")
+            if time.monotonic() > self._deadline:
+                raise BenchmarkError(f"{TIMEOUT_SECONDS=} expired waiting for {description}")
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    def measure_rounds(self):
+        """Wait for the verified result, and return the figures of all rounds but the first."""
+        self.wait_until(lambda: self._read_events("result"), "the last round")
+        self._record_sample()
+        max_error = self._read_events("result")[0]["max_error"]
+        if not max_error < workload.TOLERANCE:
+            raise BenchmarkError(f"{max_error=} in the final model exceeds {workload.TOLERANCE=}")
+        events = self._read_events("round")
+        end_times = [
+            min(event["time"] for event in events if event["round_number"] == number)
+            for number in range(1, self.settings.round_count + 1)
+        ]
+        sample_times = [sample["time"] for sample in self._samples]
+
+        def compute_increments(counter):
+            readings = [sample[counter] for sample in self._samples]
+            return np.diff(np.interp(end_times, sample_times, readings))
+
+        return self.build_figures(
+            np.diff(end_times), compute_increments("server_cpu"), compute_increments("site_cpu")
+        )
+
+    def build_figures(self, round_seconds, server_cpu_seconds, site_cpu_seconds):
+        """Each argument has one value per measured round."""
+        gigabytes = self.settings.round_gigabytes
+        figures = {
+            "round_seconds": round_seconds,
+            "server_cpu_seconds_per_gb": np.divide(server_cpu_seconds, gigabytes),
+            "site_cpu_seconds_per_gb": np.divide(site_cpu_seconds, gigabytes),
+            "server_peak_rss_gb": [max(sample["server_rss"] for sample in self._samples) / 1e9],
+        }
+        return {name: np.round(values, 2).tolist() for name, values in figures.items()}
+
+    def close(self):
+        self.kill_processes()
+        self.ports.close()
+
+    def kill_processes(self):
+        """Kill the descendants, including those whose parent has exited."""
+        processes = self._list_processes()
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        for child in self._children.values():
+            child.wait()
+        psutil.wait_procs(processes, timeout=10)
+
+    def _list_processes(self):
+        return {*self._cpu_seconds, *psutil.Process().children(recursive=True)}
+
+    def _record_sample(self):
+        sample = collections.Counter(time=time.monotonic())
+        for process in self._list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess), process.oneshot():
+                role = "server" if process.cpu_affinity() == self.server_cores else "site"
+                times = process.cpu_times()
+                self._cpu_seconds[process] = role, times.user + times.system
+                sample[f"{role}_rss"] += process.memory_info().rss
+        for role, seconds in self._cpu_seconds.values():
+            sample[f"{role}_cpu"] += seconds
+        self._samples.append(sample)
+
+    def _read_events(self, kind):
+        with open(self.settings.event_path, "a+") as event_file:
+            event_file.seek(0)
+            events = [json.loads(line) for line in event_file if line.endswith("\n")]
+        return [event for event in events if event["kind"] == kind]
