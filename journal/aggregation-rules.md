@@ -50,7 +50,7 @@ Sites with the same modalities are stacked and trained with `torch.func.vmap`, s
 in-memory round of 400 sites, with evaluation, in about 0.9 s. A test shows that this equals one
 plain loop per site, and another that it equals `join_federation`. Batches are seeded by site and
 round, so the cluster and the in-memory server see the same updates. Their AUCs after 40 rounds agree
-to three decimals on all three seeds, which is also a check of the servers' arithmetic.
+within 0.001 on all three seeds, with and without faults, which is also a check of the servers' arithmetic.
 
 On a cluster, training is the smaller cost. On a heavily loaded machine, a site cost 30 ms of CPU per
 round, most of it in HTTPS requests and in the outbox and cache files. Two changes to the site
