@@ -83,7 +83,7 @@ def measure_client(site_directory, context=contextlib.nullcontext):
         counts = dict.fromkeys(version.block_revisions, 1)
         for round_number in (1, 2):
             for name, tensor in tensors.items():
-                np.add(version.tensors[name], generator.uniform(0.1, 0.2), out=tensor)
+                tensor[:] = version.tensors[name] + generator.random(tensor.shape, "f4") / 10
             with recorder.measure(f"Client: submit {round_number}"), context():
                 submission = client.submit_update(version, tensors, counts)
             number, version = submission.wait().version_number, None
@@ -115,7 +115,7 @@ def measure_adapter(site_directory):
     with contextlib.closing(join_federation(model, site_directory)) as rounds:
         with recorder.measure("adapter: start, cached"):
             training_round = next(rounds)
-        torch.stack([parameter.sum() for parameter in model.parameters()]).sum().backward()
+        sum(value.dot(torch.rand_like(value)) for value in model.parameters()).backward()
         optimizer.step()
         with recorder.measure("adapter: submit"):
             submission = training_round.submit({"examples": 1})

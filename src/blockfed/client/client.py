@@ -118,7 +118,7 @@ class Client(Session):
     ) -> Submission:
         """Send the trained `tensors` of the blocks in `example_counts`, and return once accepted.
 
-        Raises `UpdateRefusedError`. After a timeout the update stays in the outbox and is still
+        Raises `UpdateRefusedError`. After a timeout an update that is already encoded is still
         sent; submitting the same content from the same base again is a retry.
         """
 

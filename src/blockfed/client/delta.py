@@ -1,14 +1,16 @@
 """Turns trained tensors into the chunks of an update, and finds their faults."""
 
+import functools
 import math
 import operator
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.aggregation.kernels import Values, compute_payload_squared_norm, encode_values
+from blockfed.client.threads import map_chunks
 from blockfed.client.version_cache import Version
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
@@ -16,9 +18,11 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
 
+_ChunkInput = tuple[Chunk, list[NDArray[Any]]]  # the trained values of each slice
+
 
 class DeltaEncoder:
-    """`faults` is complete once `generate_chunks` is exhausted."""
+    """`faults` is complete once `encode_chunks` has returned."""
 
     def __init__(
         self,
@@ -40,26 +44,35 @@ class DeltaEncoder:
             detail = f"the model has no tensor {format_names(unknown_names)}"
             self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
 
-    def generate_chunks(self) -> Iterator[tuple[Chunk, memoryview]]:
-        """Yield each chunk's payload, which is valid until the next one is requested."""
-        buffer = np.empty(self._layout.schema.chunk_bytes // 4, np.float32)
-        name, trained = "", None
-        for chunk in self._layout.get_trainable_chunks(self._block_names):
-            values = buffer[: chunk.size // 4]
-            with np.errstate(all="ignore"):
-                for piece in chunk.slices:
-                    if piece.name != name:
-                        name, trained = piece.name, self._read_tensor(piece.name)
-                    part = 0 if trained is None else trained[piece.start : piece.stop]
-                    values[piece.chunk_range] = part
-                if chunk.kind is TensorKind.PARAMETER:
-                    # Relative to what the site loaded, which is rounded for a 16-bit tensor.
-                    master = np.frombuffer(self._base.file.read(chunk), np.float32)
-                    values -= master.astype(get_dtype(chunk.dtype), copy=False)
+    def encode_chunks(self, consume: Callable[[Chunk, memoryview], None]) -> None:
+        """Pass each chunk's payload to `consume`, from several threads and in any order."""
+
+        def encode_chunk(item: _ChunkInput) -> str | None:
+            chunk, values = item[0], self._compute_values(*item)
             payload = encode_values(values, chunk.upload_encoding)
-            if not math.isfinite(compute_payload_squared_norm(payload, chunk.upload_encoding)):
-                self._add_fault(RefusalReason.NON_FINITE_VALUE, _describe_values(chunk, values))
-            yield chunk, payload
+            consume(chunk, payload)
+            is_finite = math.isfinite(compute_payload_squared_norm(payload, chunk.upload_encoding))
+            return None if is_finite else _describe_values(chunk, values)
+
+        # Each tensor is read once, on this thread: the mapping may convert it on access.
+        read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
+        inputs = (
+            (chunk, [read_tensor(piece.name)[piece.start : piece.stop] for piece in chunk.slices])
+            for chunk in self._layout.get_trainable_chunks(self._block_names)
+        )
+        for detail in filter(None, map_chunks(encode_chunk, inputs, lambda item: item[0].size)):
+            self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
+
+    @np.errstate(all="ignore")
+    def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
+        values = np.empty(chunk.size // 4, np.float32)
+        for piece, part in zip(chunk.slices, parts, strict=True):
+            values[piece.chunk_range] = part
+        if chunk.kind is TensorKind.PARAMETER:
+            # Relative to what the site loaded, which is rounded for a 16-bit tensor.
+            master = np.frombuffer(self._base.file.read(chunk), np.float32)
+            values -= master.astype(get_dtype(chunk.dtype), copy=False)
+        return values
 
     def _convert_count(self, block_name: str, count: Any) -> int:
         if hasattr(count, "__index__") and not isinstance(count, bool):
@@ -82,7 +95,8 @@ class DeltaEncoder:
             self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
         return False
 
-    def _read_tensor(self, name: str) -> NDArray[Any] | None:
+    def _read_tensor(self, name: str) -> NDArray[Any]:
+        """Return the flattened tensor, or zeros if it has a fault."""
         expected = self._layout.schema.tensors[name]
         try:
             tensor = np.asarray(self._tensors[name])
@@ -96,7 +110,7 @@ class DeltaEncoder:
             else:
                 return tensor.reshape(-1)
         self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
-        return None
+        return np.broadcast_to(np.float32(0), expected.element_count)
 
     def _add_fault(self, reason: RefusalReason, detail: str) -> None:
         self.faults.append(build_refusal(reason, detail))

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Protocol
 
+from blockfed.client.threads import short_switch_interval
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import BlockfedError
@@ -16,7 +17,7 @@ from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
-from blockfed.transport.download import ChunkDownloader
+from blockfed.transport.download import ChunkDownloader, HashChunk, hash_inline
 from blockfed.transport.leader import Backoff, LeaderClient
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
@@ -79,7 +80,11 @@ def _parse_manifest(manifest_json: str) -> tuple[VersionId, Manifest]:
 
 class VersionFetcher:
     def __init__(
-        self, leader: LeaderClient, profile: Profile, highest_seen: VersionId | None = None
+        self,
+        leader: LeaderClient,
+        profile: Profile,
+        highest_seen: VersionId | None = None,
+        hash_chunk: HashChunk = hash_inline,
     ) -> None:
         self.highest_seen = highest_seen
         self.modalities = profile.modalities  # the site's, as of the last offer
@@ -87,7 +92,7 @@ class VersionFetcher:
         self._leader = leader
         self._profile = profile
         self._downloader = ChunkDownloader(
-            leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS
+            leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS, hash_chunk
         )
 
     async def fetch(
@@ -213,7 +218,8 @@ class VersionFetcher:
             digest: routing.get_address(equal_chunks[0].index) if routing else None
             for digest, equal_chunks in chunks_by_digest.items()
         }
-        await self._downloader.download(sources, store, use_replicas=use_replicas)
+        with short_switch_interval:
+            await self._downloader.download(sources, store, use_replicas=use_replicas)
         if failed_chunks:
             await self._download(offer, failed_chunks, use_replicas, False, sink, progress)
 

@@ -6,12 +6,14 @@ import logging
 import os
 import tempfile
 import time
+import weakref
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
 from blockfed.chunk_file import ChunkFile
 from blockfed.client.delta import DeltaEncoder
+from blockfed.client.threads import run_chunk_work, short_switch_interval
 from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
@@ -39,12 +41,15 @@ class OutboxRecord(Record):
 class OutboxEntry:
     def __init__(self, record: OutboxRecord, file: ChunkFile) -> None:
         self.declaration = record.declaration
-        self._checksums = record.checksums
-        self._file = file
+        self.record = record
+        self.file = file
 
     async def read_chunk(self, chunk: Chunk) -> memoryview:
-        payload = self._file.read_upload(chunk)
-        if compute_chunk_checksum(chunk.index, payload) != self._checksums[chunk.index]:
+        return await run_chunk_work(chunk.upload_size, lambda: self._read_verified(chunk))
+
+    def _read_verified(self, chunk: Chunk) -> memoryview:
+        payload = self.file.read_upload(chunk)
+        if compute_chunk_checksum(chunk.index, payload) != self.record.checksums[chunk.index]:
             detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
             raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
         return payload
@@ -56,36 +61,48 @@ class Outbox:
     def __init__(self, directory: Path) -> None:
         self._directory = create_directory(directory)
 
-    def add(
+    def encode(
         self, base: VersionId, encoder: DeltaEncoder, metrics: Mapping[str, float]
-    ) -> OutboxEntry:
-        """Encode an update. It is stored, durably, only if the encoder found no fault."""
-        descriptor, temporary_path = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=self._directory)
-        file, checksums = ChunkFile(descriptor), {}
-        try:
-            for chunk, payload in encoder.generate_chunks():
-                checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
-                if not encoder.faults:
-                    file.write(chunk, payload)
-            # The ID depends on nothing but the content, so submitting it again is a retry.
-            faults = [fault.detail for fault in encoder.faults]
-            identity = [base.number, base.digest, encoder.example_counts, checksums, faults]
-            declaration = Declaration(
-                update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
-                base=base,
-                example_counts=encoder.example_counts,
-                metrics=dict(metrics),
-            )
-            record = OutboxRecord(declaration=declaration, checksums=checksums)
+    ) -> tuple[OutboxEntry, Path]:
+        """Encode an update into a temporary file, which is deleted with the entry unless stored."""
+        descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=self._directory)
+        file, temporary_path, checksums = ChunkFile(descriptor), Path(name), {}
+        delete_file = weakref.finalize(file, temporary_path.unlink, missing_ok=True)
+
+        def write_chunk(chunk: Chunk, payload: memoryview) -> None:
+            checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
             if not encoder.faults:
-                os.fsync(descriptor)
-                os.replace(temporary_path, self._directory / f"{declaration.update_id}.chunks")
-                write_file_durably(
-                    self._directory / f"{declaration.update_id}.json", record.encode()
-                )
+                file.write(chunk, payload)
+
+        try:
+            with short_switch_interval:
+                encoder.encode_chunks(write_chunk)
+        except BaseException:
+            delete_file()
+            raise
+        if encoder.faults:
+            delete_file()
+        # The ID depends on nothing but the content, so submitting it again is a retry.
+        faults = [fault.detail for fault in encoder.faults]
+        identity = [base.number, base.digest, encoder.example_counts, checksums, faults]
+        declaration = Declaration(
+            update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
+            base=base,
+            example_counts=encoder.example_counts,
+            metrics=dict(metrics),
+        )
+        record = OutboxRecord(declaration=declaration, checksums=dict(sorted(checksums.items())))
+        return OutboxEntry(record, file), temporary_path
+
+    def store(self, entry: OutboxEntry, temporary_path: Path) -> None:
+        """Make the result of `encode` durable. Its chunks can be read meanwhile."""
+        path = self._directory / f"{entry.declaration.update_id}.json"
+        try:
+            os.fsync(entry.file.descriptor)
+            temporary_path.replace(path.with_suffix(".chunks"))
         finally:
-            Path(temporary_path).unlink(missing_ok=True)
-        return OutboxEntry(record, file)
+            temporary_path.unlink(missing_ok=True)
+        write_file_durably(path, entry.record.encode())
 
     def load_entries(self) -> list[OutboxEntry]:
         """Return the stored updates, oldest base first, and delete what a crash left behind."""

@@ -14,6 +14,7 @@ from pydantic import TypeAdapter, ValidationError
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
+from blockfed.client.threads import hash_in_thread
 from blockfed.client.upload import ProgressCallback, UpdateSender
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.concurrency import cancel_tasks
@@ -87,7 +88,9 @@ class Site:
     ) -> Version:
         profile = await self.get_profile()
         layout = profile.layout
-        self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
+        self._fetcher = fetcher = self._fetcher or VersionFetcher(
+            self._leader, profile, hash_chunk=hash_in_thread
+        )
         while True:
             block_names = list(layout.blocks)
             if site_blocks_only:
@@ -143,13 +146,17 @@ class Site:
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         encoder = DeltaEncoder((await self.get_profile()).layout, base, tensors, example_counts)
-        entry = await asyncio.to_thread(
-            self._outbox.add, base.id, encoder, validate_metrics(metrics or {})
+        entry, temporary_path = await asyncio.to_thread(
+            self._outbox.encode, base.id, encoder, validate_metrics(metrics or {})
         )
         if fault := select_refusal(encoder.faults):
             refusal = await self._report_fault(entry.declaration, fault)
             raise UpdateRefusedError(refusal.reason, refusal.detail)
-        return self._start_update(entry, on_progress)
+        # The upload overlaps the sync, but reports its completion only after it.
+        storing = asyncio.create_task(asyncio.to_thread(self._outbox.store, entry, temporary_path))
+        update = self._start_update(entry, on_progress, storing)
+        await asyncio.shield(storing)
+        return update
 
     def describe_wait(self) -> str | None:
         """Return the last reason why an operation could not proceed."""
@@ -159,7 +166,10 @@ class Site:
         return str(causes[0]) if causes else None
 
     def _start_update(
-        self, entry: OutboxEntry, on_progress: ProgressCallback | None
+        self,
+        entry: OutboxEntry,
+        on_progress: ProgressCallback | None,
+        storing: asyncio.Task[None] | None = None,
     ) -> PendingUpdate:
         update_id = entry.declaration.update_id
         if update_id in self.pending_updates:
@@ -172,16 +182,29 @@ class Site:
             if not task.cancelled() and (error := task.exception()):
                 logger.info("update %s failed: %s", update_id, error)
 
-        update.task = asyncio.create_task(self._send_update(update, entry, on_progress))
+        update.task = asyncio.create_task(self._send_update(update, entry, on_progress, storing))
         update.task.add_done_callback(finish)
         return update
 
     async def _send_update(
-        self, update: PendingUpdate, entry: OutboxEntry, on_progress: ProgressCallback | None
+        self,
+        update: PendingUpdate,
+        entry: OutboxEntry,
+        on_progress: ProgressCallback | None,
+        storing: asyncio.Task[None] | None,
     ) -> Outcome:
+        async def wait_until_stored() -> None:
+            if storing:
+                await asyncio.shield(storing)
+
         layout = (await self.get_profile()).layout
         sender = update.sender = UpdateSender(
-            self._leader, layout, entry, on_progress, self._upload_bytes_per_second
+            self._leader,
+            layout,
+            entry,
+            on_progress,
+            self._upload_bytes_per_second,
+            wait_until_stored,
         )
         try:
             await sender.wait_until_accepted()
@@ -189,8 +212,10 @@ class Site:
             update.settled.set()
             outcome = await sender.wait_until_committed()
         except (UpdateRefusedError, CorruptOutboxError):
+            await wait_until_stored()
             self._outbox.remove(entry.declaration.update_id)
             raise
+        await wait_until_stored()
         await asyncio.to_thread(self._outbox.remove, entry.declaration.update_id)
         return outcome
 

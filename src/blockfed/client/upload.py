@@ -4,9 +4,10 @@ import asyncio
 import logging
 import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Protocol
 
+from blockfed.client.threads import short_switch_interval
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.layout import Chunk, Layout
@@ -52,6 +53,7 @@ class UpdateSender:
         source: UpdateSource,
         on_progress: ProgressCallback | None = None,
         bytes_per_second: float | None = None,
+        before_completion: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -59,6 +61,7 @@ class UpdateSender:
         self._leader = leader
         self._source = source
         self._on_progress = on_progress
+        self._before_completion = before_completion
         self._chunks = layout.get_trainable_chunks(source.declaration.example_counts)
         self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
         self._sent_bytes = 0
@@ -96,9 +99,12 @@ class UpdateSender:
                 self._outcome = status.outcome
                 return
             if status.plan:
-                completion = await self._upload(status.plan, unreachable_workers)
+                with short_switch_interval:
+                    completion = await self._upload(status.plan, unreachable_workers)
                 if completion is None:
                     await backoff.sleep()
+                elif self._before_completion:
+                    await self._before_completion()
 
     async def _upload(self, plan: UploadPlan, unreachable: list[Address]) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""

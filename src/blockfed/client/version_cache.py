@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import mmap
 import os
+import threading
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,10 +17,11 @@ from numpy.typing import NDArray
 
 from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.chunk_file import ChunkFile
+from blockfed.client.threads import map_chunks, run_chunk_work
 from blockfed.files import create_directory
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
-from blockfed.model.manifest import Manifest, StoredChunk, VersionId
+from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorKind
 
@@ -56,16 +60,23 @@ class VersionCache:
         return self._missing.values()
 
     async def store(self, chunk: Chunk, payload: memoryview) -> None:
-        self._write(chunk, payload)
+        await run_chunk_work(chunk.size, partial(self._file.write, chunk, payload))
+        del self._missing[chunk.index]
 
     def has_step_base(self, chunk: Chunk) -> bool:
         return chunk.index in self._step_bases
 
     async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
-        digest = self._expected[chunk.index].digest
+        target, digest = self._file, self._expected[chunk.index].digest
+
+        def rebuild(base_file: ChunkFile) -> bool:
+            if payload := rebuild_chunk(base_file.read(chunk), step, digest):
+                target.write(chunk, payload)
+            return payload is not None
+
         for file in self._step_bases.pop(chunk.index):
-            if payload := rebuild_chunk(file.read(chunk), step, digest):
-                self._write(chunk, payload)
+            if await run_chunk_work(chunk.size, partial(rebuild, file)):
+                del self._missing[chunk.index]
                 return True
         return False
 
@@ -75,13 +86,13 @@ class VersionCache:
         """Map the fetched version, and delete the files of the others."""
         for path in self._directory.iterdir():
             if path.stem != version.digest:
-                path.unlink(missing_ok=True)
+                _delete_in_background(path)
         mapping = mmap.mmap(self._file.descriptor, 0, access=mmap.ACCESS_COPY)
         content = np.frombuffer(mapping, np.uint8)
-        tensors: dict[str, NDArray[Any]] = {}
-        for block in (self._layout.blocks[name] for name in block_names):
-            tensors |= {key: self._layout.view_tensor(content, key) for key in block.tensor_names}
-            tensors |= self._read_16_bit_tensors(block)
+        blocks = [self._layout.blocks[name] for name in block_names]
+        names = (name for block in blocks for name in block.tensor_names)
+        tensors = {name: self._layout.view_tensor(content, name) for name in names}
+        tensors |= self._read_16_bit_tensors(blocks)
         revisions = {name: manifest.blocks[name].revision for name in block_names}
         return Version(version.number, version.digest, revisions, tensors, self._file)
 
@@ -93,31 +104,31 @@ class VersionCache:
                 return Manifest.decode(content)
         return None
 
-    def _write(self, chunk: Chunk, payload: memoryview) -> None:
-        self._file.write(chunk, payload)
-        self._missing.pop(chunk.index, None)
-
-    def _read_16_bit_tensors(self, block: Block) -> dict[str, NDArray[Any]]:
+    def _read_16_bit_tensors(self, blocks: Sequence[Block]) -> dict[str, NDArray[Any]]:
         """Round the float32 master values, without making them all resident."""
         tensors = {
             name: np.empty(tensor.shape, get_dtype(tensor.dtype))
+            for block in blocks
             for name in block.tensor_names
             if (tensor := self._layout.schema.tensors[name]).kind is not TensorKind.CONSTANT
             and tensor.dtype != "F32"
         }
-        for chunk in block.trainable_chunks:
-            if chunk.dtype != "F32":
-                master = np.frombuffer(self._file.read(chunk), np.float32)
-                for piece in chunk.slices:
-                    values = tensors[piece.name].reshape(-1)
-                    values[piece.start : piece.stop] = master[piece.chunk_range]
+
+        def convert_chunk(chunk: Chunk) -> None:
+            master = np.frombuffer(self._file.read(chunk), np.float32)
+            for piece in chunk.slices:
+                values = tensors[piece.name].reshape(-1)
+                values[piece.start : piece.stop] = master[piece.chunk_range]
+
+        chunks = (c for block in blocks for c in block.trainable_chunks if c.dtype != "F32")
+        map_chunks(convert_chunk, chunks)
         return tensors
 
     def _open_file(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> list[Chunk]:
         """Fill the version's file from the local ones, and return the chunks that remain."""
-        self._expected = expected = manifest.index_chunks(self._layout)
+        self._expected = manifest.index_chunks(self._layout)
         self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
         missing = list(chunks)
         path = self._directory / f"{version.digest}.chunks"
@@ -125,7 +136,7 @@ class VersionCache:
         self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
         if not is_new:
-            missing = [c for c in missing if not _is_intact(self._file.read(c), expected[c.index])]
+            missing = self._list_damaged(missing)
         for other_path in self._directory.glob("*.manifest"):
             if missing and other_path.stem != version.digest:
                 with contextlib.suppress(FileNotFoundError, ValueError, KeyError):
@@ -137,17 +148,35 @@ class VersionCache:
         """Copy another version's equal chunks, note its bases of steps, and return the rest."""
         available = Manifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
         file = ChunkFile(os.open(manifest_path.with_suffix(".chunks"), os.O_RDONLY))
-        missing = []
+        equal_chunks = []
         for chunk in chunks:
             stored, digest = self._expected[chunk.index], available[chunk.index].digest
-            if digest == stored.digest and _is_intact(payload := file.read(chunk), stored):
-                self._file.write(chunk, payload)
-                continue
-            if stored.step and stored.step.base_digest == digest:
+            if digest == stored.digest:
+                equal_chunks.append(chunk)
+            elif stored.step and digest == stored.step.base_digest:
                 self._step_bases.setdefault(chunk.index, []).append(file)
-            missing.append(chunk)
-        return missing
+
+        def copy_chunk(chunk: Chunk) -> int | None:
+            if (payload := self._read_intact(file, chunk)) is None:
+                return None
+            self._file.write(chunk, payload)
+            return chunk.index
+
+        copied_indexes = set(map_chunks(copy_chunk, equal_chunks))
+        return [chunk for chunk in chunks if chunk.index not in copied_indexes]
+
+    def _list_damaged(self, chunks: list[Chunk]) -> list[Chunk]:
+        results = map_chunks(lambda chunk: self._read_intact(self._file, chunk) is None, chunks)
+        return list(itertools.compress(chunks, results))
+
+    def _read_intact(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
+        payload = file.read(chunk)
+        return payload if compute_digest(payload) == self._expected[chunk.index].digest else None
 
 
-def _is_intact(payload: memoryview, stored: StoredChunk) -> bool:
-    return compute_digest(payload) == stored.digest
+def _delete_in_background(path: Path) -> None:
+    """The name is removed at once. The last close frees the pages, at about 3 GB/s."""
+    with contextlib.suppress(FileNotFoundError):
+        file = path.open("rb")
+        path.unlink(missing_ok=True)
+        threading.Thread(target=file.close, name="blockfed-delete").start()
