@@ -19,6 +19,7 @@ from blockfed.transport.leader import Backoff
 
 TICK_SECONDS = 0.25
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
+ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
 REDECLARATION_SECONDS = 5  # for sites to find a new leader
 MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
 
@@ -142,7 +143,8 @@ class Driver:
 
     async def _run_admission(self) -> NoReturn:
         while True:
-            await asyncio.sleep(ADMISSION_INTERVAL_SECONDS)
+            scaled_seconds = ADMISSION_SECONDS_PER_UPLOAD * len(self._term.uploads.by_site)
+            await asyncio.sleep(max(ADMISSION_INTERVAL_SECONDS, scaled_seconds))
             if self._term.assignment:
                 self._admit_uploads(self._term.assignment)
             await self._term.admission_signal.wait(TICK_SECONDS)

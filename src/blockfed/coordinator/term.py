@@ -120,7 +120,7 @@ class Term:
 
     def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
         placement = self.recorder.placement
-        return Reconcile(
+        return Reconcile.model_construct(  # validating every upload ID for every worker is slow
             stamp=self.issue_stamp(),
             worker_id=worker.worker_id,
             heads=self.recorder.round.heads,
