@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from unittest import mock
 
 import pytest
 
@@ -14,7 +15,7 @@ from blockfed.model.config import (
     RoundConfig,
     Settings,
 )
-from blockfed.protocol import operators, workers
+from blockfed.protocol import operators, sites, workers
 from blockfed.protocol.errors import RequestError
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.config import BASE_PROBE, Config
@@ -159,3 +160,30 @@ def test_former_leaders_take_over_within_one_leader_timeout():
         await simulation.wait_until(cluster.find_leader, "another replica leads", 1.5 * timeout)
 
     run_scenario(scenario)
+
+
+def test_version_that_expires_during_a_catch_up_raises_no_alert():
+    async def scenario(simulation):
+        cluster, auditor = simulation.cluster, simulation.auditor
+        for _ in range(4):
+            await simulation.wait_for_progress()
+        node = next(node for node in cluster.replicas if node is not cluster.find_leader())
+
+        def delay_chunk_reads(name, is_reply, sender, *_):
+            return 5 if name == sites.READ_CHUNKS.path and sender is node and not is_reply else None
+
+        node.crash(image={})
+        await asyncio.sleep(1)
+        cluster.fabric.step_observers.append(delay_chunk_reads)
+        node.start()
+        await asyncio.sleep(1)
+        oldest_number = auditor.state.oldest_recent_version
+        await simulation.wait_until(lambda: node.service.get_status().is_caught_up, "it catches up")
+        cluster.fabric.step_observers.remove(delay_chunk_reads)
+
+        assert auditor.state.oldest_recent_version > oldest_number
+
+    with mock.patch("blockfed.replica.service.logger") as logger:
+        run_scenario(scenario, recent_versions=3)
+
+    logger.error.assert_not_called()

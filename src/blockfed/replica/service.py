@@ -143,7 +143,10 @@ class Replica:
         if state:
             ballot = self._ballot
             copying_number = ballot.number if ballot and not ballot.task.done() else None
-            if numbers := await self._archive.synchronize(state, copying_number):
+            incomplete_numbers = await self._archive.synchronize(state, copying_number)
+            # During a long copy, the oldest versions expire and the peers delete them.
+            retained_numbers = (self.state or state).retained_versions
+            if numbers := [n for n in incomplete_numbers if n in retained_numbers]:
                 self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
             if ballot and ballot.number <= (self._archive.stored_version or -1):
                 self._alerts.pop("vote", None)  # the declined version has been copied since
