@@ -304,18 +304,18 @@ def test_outgoing_bytes_hold_no_private_tensor_and_no_training_data(
 ):
     model, inputs, site_directory = MultimodalModel(), make_inputs(), enroll_site()
     plaintext = bytearray()
-    encrypt = TlsSession.encrypt
+    send_payload = TlsSession.send_payload
 
-    def record_and_encrypt(session, pieces):
-        plaintext.extend(b"".join(pieces))
-        return encrypt(session, pieces)
+    def record_and_send(session, connection, prefix, payload):
+        plaintext.extend(prefix + payload)
+        return send_payload(session, connection, prefix, payload)
 
     def count_captured_pairs(tensor):
         """Count the pairs of adjacent values that were sent, so that a partial leak is found."""
         pairs = tensor.flatten().unfold(0, 2, 1)
         return sum(pair.numpy().tobytes() in plaintext for pair in pairs)
 
-    monkeypatch.setattr(TlsSession, "encrypt", record_and_encrypt)
+    monkeypatch.setattr(TlsSession, "send_payload", record_and_send)
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     training_round = next(loop)
     before = copy_state(model)

@@ -29,6 +29,8 @@ from tests.transport.harness import (
     wait_forever,
 )
 
+pytestmark = pytest.mark.usefixtures("record_loops")
+
 each_kind = pytest.mark.parametrize("kind", EXPECTED_RESULTS)
 
 

@@ -1,8 +1,12 @@
 import asyncio
 
+import pytest
+
 from blockfed.protocol.rpc import Frame
 from blockfed.transport.runtime import run_event_loop
 from tests.transport.harness import DOWNLOAD, Text, read_frames, start_pair
+
+pytestmark = pytest.mark.usefixtures("record_loops")
 
 FIRST_FRAME_BYTES = 400_000  # with 256 KiB more, aiohttp pauses the transport
 

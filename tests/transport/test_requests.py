@@ -20,6 +20,8 @@ from tests.transport.harness import (
     start_pair,
 )
 
+pytestmark = pytest.mark.usefixtures("record_loops")
+
 PAYLOAD_SIZES = [1, 0, 7, 16384, 1 << 20, 300_001, MAX_CHUNK_BYTES, 5]
 PAYLOADS = [random.Random(size).randbytes(size) for size in PAYLOAD_SIZES]
 

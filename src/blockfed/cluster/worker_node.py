@@ -70,7 +70,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         disk_bytes=disk_bytes,
         weight=config.weight,
     )
-    tune_process()
+    tune_process(memory_bytes)
     run_event_loop(_serve(Credentials(directory), data_directory, federation, config, info))
 
 

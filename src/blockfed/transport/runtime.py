@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import mmap
 import resource
 from collections.abc import Coroutine
 from typing import Any, TypeVar
@@ -12,6 +13,10 @@ Result = TypeVar("Result")
 # Parameter numbers from glibc's malloc.h.
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
+M_MMAP_MAX = -4
+DEFAULT_MMAP_MAX = 65536
+
+BASE_HEAP_BYTES = 1 << 30
 
 
 def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -19,12 +24,30 @@ def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
     return asyncio.run(coroutine)
 
 
-def tune_process() -> None:
-    """Tune a server or simulator process. A library never calls this in its user's process."""
-    # Freed payload buffers stay in the heap: faulting in new pages costs as much as decryption.
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(M_MMAP_THRESHOLD, 32 << 20)
-        mallopt(M_TRIM_THRESHOLD, 1 << 30)
+def tune_process(payload_bytes: int = 0) -> None:
+    """Tune a server or simulator process that expects to hold up to `payload_bytes` of payloads.
+
+    A library never calls this in its user's process.
+    """
+    libc = ctypes.CDLL(None)
+    if hasattr(libc, "mallopt") and hasattr(mmap, "MADV_HUGEPAGE"):
+        _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):  # macOS refuses an unlimited soft limit
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _reserve_heap(libc: ctypes.CDLL, size: int) -> None:
+    """Grow the heap by `size` untouched bytes on huge pages, and keep freed payloads in it.
+
+    Faulting in new pages costs as much as decryption.
+    """
+    libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
+    libc.mallopt(M_TRIM_THRESHOLD, -1)
+    libc.mallopt(M_MMAP_MAX, 0)
+    libc.malloc.restype = ctypes.c_void_p
+    if address := libc.malloc(ctypes.c_size_t(size)):
+        page_address = ctypes.c_void_p(address - address % mmap.PAGESIZE)
+        libc.madvise(page_address, ctypes.c_size_t(size), mmap.MADV_HUGEPAGE)
+        libc.free(ctypes.c_void_p(address))
+    libc.mallopt(M_MMAP_MAX, DEFAULT_MMAP_MAX)

@@ -1,4 +1,4 @@
-"""The TLS state of one connection, without I/O.
+"""The TLS state of one connection, and its records on a non-blocking socket.
 
 This uses the OpenSSL that `cryptography` bundles, whose AES-GCM is about three times as fast as
 that of OpenSSL 3.0, which many interpreters link. pyOpenSSL's read and write methods allocate and
@@ -6,19 +6,39 @@ copy for every 16 KiB record, so this module, and no other, calls its OpenSSL bi
 See journal/transport.md.
 """
 
-from collections.abc import Sequence
-from typing import Any
+import errno
+import os
+import socket
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from cryptography import x509
+from cryptography.hazmat.bindings._rust import _openssl
 from OpenSSL import SSL
 from OpenSSL._util import ffi, lib
 
+try:
+    from blockfed.transport import _records
+except ImportError:  # installed without a C compiler
+    if not TYPE_CHECKING:
+        _records = None
+
+IO_BYTES = 256 << 10  # per system call; small enough to stay in the L2 cache
 RECORD_BYTES = 16 << 10
 RECORD_OVERHEAD_BYTES = 22  # header, content type and tag
 ENCRYPTION_STEP_BYTES = 64 << 10  # bounds the outgoing BIO, which never shrinks
 # Offered through ALPN by every client that is not a site. It only orders the server's handshakes.
 PRIORITY_PROTOCOL = b"blockfed-priority"
+CLOSED_MESSAGE = "the peer closed the connection"
+FAILED_SESSION_MESSAGE = "cannot write to a TLS session that has failed"
+NATIVE_FUNCTION_NAMES = (
+    *("SSL_read", "SSL_write", "SSL_get_error", "SSL_set_bio", "BIO_s_mem", "BIO_new"),
+    *("BIO_new_mem_buf", "BIO_set_mem_eof_return", "BIO_get_mem_data", "BIO_read", "BIO_write"),
+)
+
+if _records:
+    _functions = [ffi.addressof(_openssl.lib, name) for name in NATIVE_FUNCTION_NAMES]
+    _records.bind_functions(bytes(ffi.buffer(ffi.new("void *[]", _functions))))
 
 
 class TlsError(Exception):
@@ -37,6 +57,7 @@ class TlsSession:
         self._connection: Any = SSL.Connection(context)
         self._handle = self._connection._ssl
         self._outgoing_bio = self._connection._from_ssl
+        self._pointers = [int(ffi.cast("uintptr_t", p)) for p in (self._handle, self._outgoing_bio)]
         self._ciphertext = None  # keeps the memory of the incoming BIO alive
         lib.SSL_clear_mode(self._handle, lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
         if server_name is None:
@@ -53,12 +74,15 @@ class TlsSession:
         certificate: x509.Certificate = self._connection.get_peer_certificate(as_cryptography=True)
         return certificate
 
-    def feed_ciphertext(self, ciphertext: bytes) -> None:
+    def receive_ciphertext(self, connection: socket.socket) -> bytes:
         """Replace the input, without a copy. Call this only after the last input ran out."""
+        if not (ciphertext := connection.recv(IO_BYTES)):
+            raise ConnectionError(CLOSED_MESSAGE)
         self._ciphertext = ffi.from_buffer(ciphertext)
         bio = lib.BIO_new_mem_buf(self._ciphertext, len(ciphertext))
         lib.BIO_set_mem_eof_return(bio, -1)
         lib.SSL_set_bio(self._handle, bio, self._outgoing_bio)  # frees the previous incoming BIO
+        return ciphertext
 
     def advance_handshake(self) -> bool:
         """Return True once the handshake is complete, and False if the input ran out."""
@@ -67,36 +91,78 @@ class TlsSession:
             self._check_failure(result)
         return bool(result == 1)
 
-    def decrypt_into(self, buffer: memoryview) -> int:
-        """Return the number of bytes written, which is below `len(buffer)` if the input ran out."""
-        pointer, size, offset = ffi.from_buffer(buffer, require_writable=True), len(buffer), 0
-        read, handle = lib.SSL_read, self._handle
-        while offset < size:
-            result = read(handle, pointer + offset, size - offset)
-            if result <= 0:
-                if not offset or lib.SSL_get_error(handle, result) != lib.SSL_ERROR_ZERO_RETURN:
-                    self._check_failure(result)
-                break
-            offset += result
+    def receive_into(self, connection: socket.socket, buffer: memoryview) -> int:
+        """Return the number of bytes written, which is below `len(buffer)` if the input ran out.
+
+        The end of the connection is an error only after all of its data has been returned.
+        """
+        if not _records:
+            return self._receive_in_python(connection, buffer)
+        ssl, bio = self._pointers
+        size, result, error = _records.receive_into(ssl, bio, connection.fileno(), buffer)
+        if result <= 0:
+            self._check_read_failure(result, size)
+        elif not size and error not in (0, errno.EAGAIN, errno.EINTR):
+            raise OSError(error, os.strerror(error)) if error > 0 else OSError(CLOSED_MESSAGE)
+        return size
+
+    def send_payload(
+        self, connection: socket.socket, prefix: bytes, payload: memoryview
+    ) -> tuple[int, bytes | memoryview]:
+        """Encrypt any handshake output, a short `prefix` and the start of `payload`.
+
+        Returns the size of that start, and the ciphertext that the caller must still send.
+        """
+        if not _records:
+            start = payload[:IO_BYTES]
+            return len(start), self._encrypt(memoryview(prefix), start)
+        ssl, bio = self._pointers
+        size, ciphertext = _records.send_payload(ssl, bio, connection.fileno(), prefix, payload)
+        if size < 0:
+            lib.ERR_clear_error()
+            raise TlsError(FAILED_SESSION_MESSAGE)
+        return size, ciphertext
+
+    def _receive_in_python(self, connection: socket.socket, buffer: memoryview) -> int:
+        size, offset, read, handle = len(buffer), 0, lib.SSL_read, self._handle
+        # A traceback may outlive this call, and before Python 3.13 the garbage collector crashes
+        # on a memoryview that is still exported. So every export is released explicitly.
+        with ffi.from_buffer(buffer, require_writable=True) as pointer:
+            while offset < size:
+                if (result := read(handle, pointer + offset, size - offset)) > 0:
+                    offset += result
+                    continue
+                self._check_read_failure(result, offset)
+                try:
+                    self.receive_ciphertext(connection)
+                except OSError as error:
+                    if offset or isinstance(error, BlockingIOError):
+                        break
+                    raise
         return offset
 
-    def encrypt(self, pieces: Sequence[bytes | memoryview]) -> memoryview:
-        """Return any pending handshake output, followed by the records for `pieces`."""
+    def _encrypt(self, *pieces: memoryview) -> memoryview:
         capacity = lib.BIO_get_mem_data(self._outgoing_bio, ffi.NULL)
         for piece in pieces:
             capacity += len(piece) + (len(piece) // RECORD_BYTES + 2) * RECORD_OVERHEAD_BYTES
         ciphertext = allocate_buffer(capacity)
-        output = ffi.from_buffer(ciphertext)
-        size = max(lib.BIO_read(self._outgoing_bio, output, capacity), 0)
-        for piece in pieces:
-            pointer = ffi.from_buffer(piece)
-            for offset in range(0, len(piece), ENCRYPTION_STEP_BYTES):
-                step_size = min(ENCRYPTION_STEP_BYTES, len(piece) - offset)
-                if lib.SSL_write(self._handle, pointer + offset, step_size) != step_size:
-                    lib.ERR_clear_error()
-                    raise TlsError("cannot write to a TLS session that has failed")
-                size += lib.BIO_read(self._outgoing_bio, output + size, capacity - size)
+        with ffi.from_buffer(ciphertext) as output:
+            size = max(lib.BIO_read(self._outgoing_bio, output, capacity), 0)
+            for piece in pieces:
+                for offset in range(0, len(piece), ENCRYPTION_STEP_BYTES):
+                    self._write_records(piece[offset : offset + ENCRYPTION_STEP_BYTES])
+                    size += lib.BIO_read(self._outgoing_bio, output + size, capacity - size)
         return ciphertext[:size]
+
+    def _write_records(self, plaintext: memoryview) -> None:
+        with ffi.from_buffer(plaintext) as pointer:
+            if lib.SSL_write(self._handle, pointer, len(plaintext)) != len(plaintext):
+                lib.ERR_clear_error()
+                raise TlsError(FAILED_SESSION_MESSAGE)
+
+    def _check_read_failure(self, result: int, size: int) -> None:
+        if not size or lib.SSL_get_error(self._handle, result) != lib.SSL_ERROR_ZERO_RETURN:
+            self._check_failure(result)
 
     def _check_failure(self, result: int) -> None:
         """Raise unless the call that returned `result` only ran out of input."""
@@ -105,7 +171,7 @@ class TlsSession:
         except SSL.WantReadError:
             self._ciphertext = None
         except SSL.ZeroReturnError:
-            raise TlsError("the peer closed the connection") from None
+            raise TlsError(CLOSED_MESSAGE) from None
         except SSL.Error as error:
             raise TlsError(f"TLS failed: {self._describe_error(error)}") from None
 

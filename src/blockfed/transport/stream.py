@@ -13,6 +13,7 @@ from selectors import EVENT_READ, EVENT_WRITE
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE, poll_descriptor
 from blockfed.transport.session import (
+    IO_BYTES,
     PRIORITY_PROTOCOL,
     RECORD_BYTES,
     TlsError,
@@ -21,8 +22,8 @@ from blockfed.transport.session import (
 )
 from blockfed.transport.sockets import configure_socket
 
-IO_BYTES = 256 << 10  # per system call; small enough to stay in the L2 cache
 TURN_BYTES = 1 << 20
+FRAME_WAIT_SECONDS = 0.25
 
 
 class ConnectionLostError(RequestError):
@@ -48,7 +49,7 @@ class TlsStream:
 
     async def accept_handshake(self) -> None:
         """Perform the server's handshake, at a low priority unless the client asks otherwise."""
-        client_hello = await self._receive(self.timeout)
+        client_hello = await self._receive_handshake()
         await self.perform_handshake(is_low_priority=PRIORITY_PROTOCOL not in client_hello)
 
     async def perform_handshake(self, *, is_low_priority: bool = False) -> None:
@@ -59,7 +60,7 @@ class TlsStream:
                 if self._session.advance_handshake():
                     break
                 await self.write()
-                await self._receive(self.timeout)
+                await self._receive_handshake()
         except TlsError as error:
             await self.write()  # the alert
             raise self._create_error(error) from None
@@ -70,8 +71,8 @@ class TlsStream:
         offset = min(len(buffer), len(self._plaintext))
         buffer[:offset] = self._plaintext[:offset]
         del self._plaintext[:offset]
-        while (offset := offset + self._decrypt_into(buffer[offset:])) < len(buffer):
-            await self._receive(self.timeout)
+        while (offset := offset + self._receive_into(buffer[offset:])) < len(buffer):
+            await self._wait_for_size(len(buffer) - offset)
 
     async def read_until(self, delimiter: bytes, description: str) -> bytes:
         """Return the bytes up to and including `delimiter`, which must come within a record."""
@@ -93,9 +94,14 @@ class TlsStream:
         """Send `prefix` and `payload`. The prefix shares a system call with the payload's start."""
         view = memoryview(payload)
         try:
-            await self._send(self._session.encrypt([prefix, view[:IO_BYTES]]))
-            for offset in range(IO_BYTES, len(view), IO_BYTES):
-                await self._send(self._session.encrypt([view[offset : offset + IO_BYTES]]))
+            while True:
+                size, ciphertext = self._session.send_payload(self._socket, prefix, view)
+                self._turn_size += size
+                if ciphertext:
+                    await self._send(memoryview(ciphertext))
+                prefix, view = b"", view[size:]
+                if not view:
+                    return
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
         except BaseException:
@@ -137,37 +143,48 @@ class TlsStream:
             self.stop_watching()
             self._socket.close()
 
-    def _decrypt_into(self, buffer: memoryview) -> int:
+    def _receive_into(self, buffer: memoryview) -> int:
         try:
-            size = self._session.decrypt_into(buffer)
-        except TlsError as error:
+            size = self._session.receive_into(self._socket, buffer)
+        except (OSError, TlsError) as error:
             raise self._create_error(error) from None
         self._turn_size += size
         return size
 
     async def _extend_plaintext(self, timeout: float | None) -> None:
         buffer = allocate_buffer(1024)
-        while not (size := self._decrypt_into(buffer)):
-            await self._receive(timeout)
+        while not (size := self._receive_into(buffer)):
+            await self._wait_for_socket(EVENT_READ, timeout)
         self._plaintext += buffer[:size]
 
-    async def _receive(self, timeout: float | None) -> bytes:
+    async def _receive_handshake(self) -> bytes:
         while True:
             try:
-                ciphertext = self._socket.recv(IO_BYTES)
-                break
+                return self._session.receive_ciphertext(self._socket)
             except BlockingIOError:
                 pass
             except OSError as error:
                 raise self._create_error(error) from None
-            await self._wait_for_socket(EVENT_READ, timeout)
-        if not ciphertext:
-            raise self._create_error("the peer closed the connection")
-        self._session.feed_ciphertext(ciphertext)
-        return ciphertext
+            await self._wait_for_socket(EVENT_READ, self.timeout)
+
+    async def _wait_for_size(self, size: int) -> None:
+        """Wait for input: briefly for all `size` bytes, which saves wake-ups, and then for any."""
+        is_ready = False
+        mark = min(size, TURN_BYTES) - 2 * RECORD_BYTES  # the session may hold part of a record
+        if mark > 0 and self.timeout > FRAME_WAIT_SECONDS:
+            self._set_receive_mark(mark)
+            try:
+                descriptor = self._socket.fileno()
+                is_ready = await poll_descriptor(descriptor, EVENT_READ, FRAME_WAIT_SECONDS)
+            finally:
+                self._set_receive_mark(1)
+        await (self._start_turn() if is_ready else self._wait_for_socket(EVENT_READ, self.timeout))
+
+    def _set_receive_mark(self, size: int) -> None:
+        with contextlib.suppress(OSError):
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
 
     async def _send(self, ciphertext: memoryview) -> None:
-        self._turn_size += len(ciphertext)
         while ciphertext:
             with contextlib.suppress(BlockingIOError):
                 ciphertext = ciphertext[self._socket.send(ciphertext) :]
@@ -178,6 +195,9 @@ class TlsStream:
         if not await poll_descriptor(self._socket.fileno(), event, timeout):
             detail = f"{self.label}: no progress for {timeout:g} s"
             raise RequestError(ErrorCode.UNREACHABLE, detail)
+        await self._start_turn()
+
+    async def _start_turn(self) -> None:
         if self.is_low_priority:
             await TRANSFER_QUEUE.wait_for_turn()
         self._turn_size = 0

@@ -1,0 +1,187 @@
+/* The record loops of session.py, without the GIL and with one call for a whole frame.
+ *
+ * Nothing is linked: `bind_functions` receives the OpenSSL that `cryptography` bundles.
+ * See journal/turnaround.md.
+ */
+#define Py_LIMITED_API 0x030B0000
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+
+enum {
+    RECORD_BYTES = 16 << 10,
+    MAX_ENCRYPTED_RECORD_BYTES = RECORD_BYTES + 256 + 5,
+    IO_BYTES = 192 << 10, /* per system call; small enough to stay in the L2 cache */
+    SSL_ERROR_WANT_READ = 2,
+};
+
+/* In the order of NATIVE_FUNCTION_NAMES in session.py. */
+static struct {
+    int (*SSL_read)(void *ssl, void *buffer, int size);
+    int (*SSL_write)(void *ssl, const void *buffer, int size);
+    int (*SSL_get_error)(const void *ssl, int result);
+    void (*SSL_set_bio)(void *ssl, void *incoming_bio, void *outgoing_bio);
+    const void *(*BIO_s_mem)(void);
+    void *(*BIO_new)(const void *method);
+    void *(*BIO_new_mem_buf)(const void *buffer, int size);
+    long (*BIO_set_mem_eof_return)(void *bio, int result);
+    long (*BIO_get_mem_data)(void *bio, char **data);
+    int (*BIO_read)(void *bio, void *buffer, int size);
+    int (*BIO_write)(void *bio, const void *buffer, int size);
+} openssl;
+
+typedef struct {
+    void *ssl, *outgoing_bio;
+    int descriptor;
+} Connection;
+
+/* Moves the unread input out of the memory that `borrowing_bio` reads. Returns 0 on failure. */
+static int copy_unread_input(Connection connection, void *borrowing_bio) {
+    char *data;
+    int size = (int)openssl.BIO_get_mem_data(borrowing_bio, &data);
+    void *bio = openssl.BIO_new(openssl.BIO_s_mem());
+    int is_copied = bio && (!size || openssl.BIO_write(bio, data, size) == size);
+    openssl.SSL_set_bio(connection.ssl, bio, connection.outgoing_bio);
+    return is_copied;
+}
+
+typedef struct {
+    Py_ssize_t size;
+    int ssl_result;   /* of a failed SSL_read, and otherwise 1 */
+    int socket_error; /* an errno, or -1 at the end of the connection */
+} Reception;
+
+static Reception receive_records(Connection connection, Py_buffer output, char *scratch) {
+    Reception reception = {.ssl_result = 1};
+    void *bio = NULL;
+    while (reception.size < output.len) {
+        int limit = (int)Py_MIN(output.len - reception.size, IO_BYTES);
+        int result = openssl.SSL_read(connection.ssl, (char *)output.buf + reception.size, limit);
+        if (result > 0) {
+            reception.size += result;
+            continue;
+        }
+        if (openssl.SSL_get_error(connection.ssl, result) != SSL_ERROR_WANT_READ) {
+            reception.ssl_result = result;
+            break;
+        }
+        /* Reading little beyond `output` keeps the final copy small. */
+        limit = Py_MIN(limit + MAX_ENCRYPTED_RECORD_BYTES, IO_BYTES);
+        ssize_t size = recv(connection.descriptor, scratch, (size_t)limit, 0);
+        if (size <= 0) {
+            reception.socket_error = size ? errno : -1;
+            break;
+        }
+        bio = openssl.BIO_new_mem_buf(scratch, (int)size);
+        openssl.SSL_set_bio(connection.ssl, bio, connection.outgoing_bio); /* frees the last one */
+        if (!bio) return (Reception){0, 1, ENOMEM};
+        openssl.BIO_set_mem_eof_return(bio, -1);
+    }
+    return !bio || copy_unread_input(connection, bio) ? reception : (Reception){0, 1, ENOMEM};
+}
+
+typedef struct {
+    Py_ssize_t size;           /* of the encrypted part of the payload, or -1 on failure */
+    int sent_size, batch_size; /* the ciphertext between these offsets is unsent */
+} Transmission;
+
+static Transmission send_records(Connection connection, Py_buffer prefix, Py_buffer payload,
+                                 char *scratch) {
+    Transmission state = {0};
+    if (prefix.len && openssl.SSL_write(connection.ssl, prefix.buf, (int)prefix.len) != prefix.len)
+        return (Transmission){.size = -1};
+    for (;;) {
+        int size = openssl.BIO_read(connection.outgoing_bio, scratch + state.batch_size,
+                                    IO_BYTES - state.batch_size);
+        state.batch_size += Py_MAX(size, 0);
+        size = (int)Py_MIN(payload.len - state.size, RECORD_BYTES);
+        if (size && state.batch_size + MAX_ENCRYPTED_RECORD_BYTES <= IO_BYTES) {
+            if (openssl.SSL_write(connection.ssl, (char *)payload.buf + state.size, size) != size)
+                return (Transmission){.size = -1};
+            state.size += size;
+            continue;
+        }
+        if (!state.batch_size) return state;
+        /* The caller retries the unsent ciphertext, and so finds the cause of a failure. */
+        ssize_t sent_size = send(connection.descriptor, scratch, (size_t)state.batch_size, 0);
+        if (sent_size < state.batch_size) {
+            state.sent_size = (int)Py_MAX(sent_size, 0);
+            return state;
+        }
+        state.batch_size = 0;
+    }
+}
+
+/* The Python interface; see _records.pyi. */
+
+static int parse_pointer(PyObject *address, void **pointer) {
+    *pointer = PyLong_AsVoidPtr(address);
+    return !PyErr_Occurred();
+}
+
+static PyObject *bind_functions(PyObject *module, PyObject *arguments) {
+    Py_buffer table;
+    if (!PyArg_ParseTuple(arguments, "y*", &table)) return NULL;
+    int is_valid = table.len == sizeof openssl;
+    if (is_valid) memcpy(&openssl, table.buf, sizeof openssl);
+    else PyErr_Format(PyExc_ValueError, "the table must have %zu bytes", sizeof openssl);
+    PyBuffer_Release(&table);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *receive_into(PyObject *module, PyObject *arguments) {
+    Connection connection;
+    Py_buffer output;
+    if (!PyArg_ParseTuple(arguments, "O&O&iw*", parse_pointer, &connection.ssl, parse_pointer,
+                          &connection.outgoing_bio, &connection.descriptor, &output))
+        return NULL;
+    Reception reception = {0, 1, ENOMEM};
+    Py_BEGIN_ALLOW_THREADS
+    char *scratch = malloc(IO_BYTES);
+    if (scratch) reception = receive_records(connection, output, scratch);
+    free(scratch);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&output);
+    return Py_BuildValue("nii", reception.size, reception.ssl_result, reception.socket_error);
+}
+
+static PyObject *send_payload(PyObject *module, PyObject *arguments) {
+    Connection connection;
+    Py_buffer prefix, payload;
+    if (!PyArg_ParseTuple(arguments, "O&O&iy*y*", parse_pointer, &connection.ssl, parse_pointer,
+                          &connection.outgoing_bio, &connection.descriptor, &prefix, &payload))
+        return NULL;
+    PyObject *result = NULL;
+    char *scratch = NULL;
+    if (prefix.len > IO_BYTES / 2) {
+        PyErr_Format(PyExc_ValueError, "a prefix of %zd bytes is too large", prefix.len);
+    } else if (!(scratch = malloc(IO_BYTES))) {
+        PyErr_NoMemory();
+    } else {
+        Transmission state;
+        Py_BEGIN_ALLOW_THREADS
+        state = send_records(connection, prefix, payload, scratch);
+        Py_END_ALLOW_THREADS
+        result = Py_BuildValue("ny#", state.size, scratch + state.sent_size,
+                               (Py_ssize_t)(state.batch_size - state.sent_size));
+    }
+    free(scratch);
+    PyBuffer_Release(&prefix);
+    PyBuffer_Release(&payload);
+    return result;
+}
+
+static PyMethodDef methods[] = {
+    {"bind_functions", bind_functions, METH_VARARGS, NULL},
+    {"receive_into", receive_into, METH_VARARGS, NULL},
+    {"send_payload", send_payload, METH_VARARGS, NULL},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_records", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__records(void) { return PyModuleDef_Init(&definition); }
