@@ -90,8 +90,8 @@ def measure_client(site_directory, context=contextlib.nullcontext):
             with recorder.measure(f"Client: fetch {round_number}"), context():
                 version = client.fetch_version(number)
             for name, tensor in tensors.items():
-                actual, expected = (np.float32(t[::101]) for t in (version.tensors[name], tensor))
-                np.testing.assert_allclose(actual, expected, atol=0.02)
+                errors = np.subtract(version.tensors[name][::101], tensor[::101], dtype="f4")
+                np.testing.assert_allclose(errors, 0, atol=0.02)
     return recorder.measurements
 
 

@@ -195,3 +195,20 @@ def test_steps_follow_the_server_optimizer(tmp_path):
         tolerance = np.abs(step).max() / 254 + 1e-6
         np.testing.assert_allclose(version.tensors["fusion.weight"] - old, step, 0, tolerance)
         assert_equals_full_download(federation, version)
+
+
+def test_new_workers_serve_stored_steps_and_a_lost_step_costs_only_bytes(tmp_path, downloads):
+    with start_federation(tmp_path, "int8", "int8") as federation:
+        cluster, clients = federation.cluster, federation.add_clients(3)
+        run_round(federation, clients)
+        lost_step = cluster.operator.get_record(1).manifest.blocks["fusion"].chunks[0].step
+        (cluster.replicas[0].data_directory / "chunks" / lost_step.digest).unlink()
+        for worker in cluster.workers:
+            worker.kill()
+            worker.start()
+        downloads.clear()
+
+        version = clients[0].fetch_version(timeout=TIMEOUT)
+
+        assert {("fusion", "parameter", "full"), ("encoder.xray", "parameter", "step")} <= downloads
+        assert_equals_full_download(federation, version)
