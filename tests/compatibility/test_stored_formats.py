@@ -1,0 +1,74 @@
+"""What each released format version stored must open, whole, in this code."""
+
+import shutil
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from safetensors.numpy import load_file
+
+from blockfed import Client
+from blockfed.deployment.connection import Connection, read_record, write_record
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.security.authority import CertificateAuthority
+from blockfed.testing import LocalCluster
+from blockfed.torch.storage import PrivateStore
+
+TIMEOUT = 120
+# The stored steps of 1, 2 and 4 under Nesterov momentum 0.5, summed.
+EXPECTED_OFFSETS = [0, 1.5, 4.75, 11.375]
+
+
+def restart_on_stored_data(cluster, stored):
+    """Give the cluster's nodes the stored data. Only their keys and ports are new."""
+    for node in cluster.nodes:
+        node.kill()
+        shutil.copy(stored / "federation.json", node.directory)
+    shutil.rmtree(cluster.replicas[0].data_directory)
+    shutil.move(stored / "data", cluster.replicas[0].data_directory)
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+
+    site = Peer(Role.SITE, "st-anne", (stored / "credential-id").read_text())
+    authority = CertificateAuthority(cluster.federation_directory / "authority")
+    authority.issue_credentials(site, stored / "site")
+    connection = read_record(stored / "site" / "connection.json", Connection)
+    replicas = cluster.operator.connection.replicas
+    write_record(stored / "site" / "connection.json", connection.replace(replicas=replicas))
+
+
+@pytest.mark.parametrize("format_version", [1])
+def test_replica_and_site_directories_open_whole(tmp_path, format_version):
+    stored = tmp_path / "stored"
+    with tarfile.open(Path(__file__).with_name(f"format-{format_version}.tar.xz")) as archive:
+        archive.extractall(stored, filter="data")
+    inputs = stored / "federation.toml", stored / "model.safetensors"
+
+    with LocalCluster(*inputs, tmp_path, replica_count=1, worker_count=1) as cluster:
+        restart_on_stored_data(cluster, stored)
+        status = cluster.operator.get_status(TIMEOUT)
+        assert (status.latest.number, status.is_paused) == (2, True)
+        assert status.update_counts["refused"] == 1
+        with Client(stored / "site") as client:
+            (pending,) = client.pending_submissions
+            progress = []
+            client.fetch_version(timeout=TIMEOUT, on_progress=lambda *sizes: progress.append(sizes))
+            assert progress[0][0] == progress[0][1], "the cache must supply every chunk"
+            cluster.close_round(TIMEOUT)
+            assert pending.wait(TIMEOUT).version_number == 3
+
+        for number, offset in enumerate(EXPECTED_OFFSETS):
+            cluster.operator.export_version(tmp_path / "export", number, timeout=TIMEOUT)
+            tensors = load_file(tmp_path / "export")
+            np.testing.assert_array_equal(tensors["shared.weight"], np.arange(300) + offset)
+            assert tensors["shared.count"] == 7
+        ledger = cluster.operator.get_record(1, TIMEOUT).ledger
+        assert (ledger.updates[0].site, ledger.metrics) == ("st-anne", {"loss": 0.5})
+        assert len(ledger.actions) >= 2
+
+    private_tensors = {"local.weight": torch.zeros(4)}
+    PrivateStore(stored / "site").restore(private_tensors)
+    assert private_tensors["local.weight"].tolist() == [1] * 4
