@@ -20,6 +20,7 @@ SLOW_UPLOAD_SECONDS = 10
 # Above this ingest rate per worker, a long upload may be the workers' fault, not its link's.
 BUSY_BYTES_PER_SECOND = 100e6
 ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
+RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 
 
 class _Demand(NamedTuple):
@@ -38,6 +39,7 @@ class Admission:
         self, layout: Layout, placement: Placement, site_counts: Mapping[str, int]
     ) -> None:
         self._site_counts = site_counts
+        self._rare_site_count = RARE_BLOCK_FRACTION * max(site_counts.values(), default=0)
         self._memory_budget = np.array([worker.memory_bytes for worker in placement.workers])
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
         self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
@@ -106,9 +108,10 @@ class Admission:
         rate = upload.bytes_per_second
         return self._demands[upload].total_bytes / rate if rate else 0
 
-    def _get_priority(self, upload: PendingUpload) -> tuple[int, float]:
-        """Rare blocks go first, then long transfers."""
-        return self._demands[upload].min_site_count, -self._estimate_seconds(upload)
+    def _get_priority(self, upload: PendingUpload) -> tuple[float, float, int]:
+        """Rare blocks go first, then long transfers, which decide when the last upload ends."""
+        site_count = self._demands[upload].min_site_count
+        return min(site_count, self._rare_site_count), -self._estimate_seconds(upload), site_count
 
 
 def find_expired_uploads(

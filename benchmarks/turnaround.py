@@ -1,0 +1,86 @@
+"""Time `tuvara` on this machine against the transfer floor, and against another installation.
+
+Each repeat runs the floor, the other installation and this one in turn. A short trial first finds
+the fastest bare engine and process count for the floor. Other options go to `blockfed simulate`.
+
+    turnaround.py --repeats 3 --baseline ../baseline/.venv/bin/python --rounds 2
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import sys
+from pathlib import Path
+
+from blockfed.simulation.population import build_sites
+from blockfed.simulation.workload import load_workload
+
+TRIAL_FRACTION = 0.1
+FLOOR_FIELDS = ("wall", "upload_wall", "download_wall", "server_cpu", "site_cpu")
+ROUND_FIELDS = (
+    *("turnaround_p99", "turnaround_max", "upload", "commit", "download"),
+    *("server_cpu", "site_cpu"),
+)
+
+
+def run_json_command(*arguments):
+    """Return the object on the last line of the output. A failed verification raises."""
+    output = subprocess.check_output([*map(str, arguments), "--json"], text=True)
+    return json.loads(output.splitlines()[-1])
+
+
+def measure_floor(gigabytes, process_count, *options):
+    result = run_json_command(
+        *(sys.executable, Path(__file__).with_name("transfer_floor.py"), "local"),
+        *("--gigabytes", gigabytes, "--concurrency", 1, *options),
+        *("--server-processes", process_count, "--site-processes", process_count),
+    )
+    for variant in result["results"]:
+        label = f"floor, {gigabytes:.0f} GB, {variant['engine']}, {process_count} processes"
+        print_seconds(label, variant, FLOOR_FIELDS)
+    return result | {"process_count": process_count}
+
+
+def measure_rounds(label, python, options):
+    report = run_json_command(python, "-m", "blockfed", "simulate", "tuvara", *options)
+    for number, result in enumerate(report["rounds"], 1):
+        print_seconds(f"{label}, round {number}", result, ROUND_FIELDS)
+    return report
+
+
+def print_seconds(label, result, fields):
+    values = ", ".join(f"{field} {result[f'{field}_seconds']:.1f}" for field in fields)
+    print(f"{label}: {values}", flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--baseline", help="the Python interpreter of another installation")
+    options, simulate_options = parser.parse_known_args()
+    simulate_options += ["--scale", options.scale]
+    sites = build_sites(load_workload("tuvara"))
+    gigabytes = options.scale * sum(site.update_bytes for site in sites) / 1e9
+
+    core_count = len(os.sched_getaffinity(0))
+    process_counts = sorted({max(1, core_count // 2), core_count})
+    trials = [measure_floor(gigabytes * TRIAL_FRACTION, count) for count in process_counts]
+    best = min(trials, key=lambda trial: trial["wall_seconds"])
+    ratios = []
+    for _ in range(options.repeats):
+        floor = measure_floor(gigabytes, best["process_count"], "--engines", best["engine"])
+        if options.baseline:
+            measure_rounds("baseline", options.baseline, simulate_options)
+        report = measure_rounds("current", sys.executable, simulate_options)
+        ratios.append(report["turnaround_p99_seconds"] / floor["wall_seconds"])
+    listing = ", ".join(f"{ratio:.2f}" for ratio in ratios)
+    print(f"turnaround over the floor: median {statistics.median(ratios):.2f} of {listing}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,28 @@
+from blockfed.coordinator.admission import Admission
+from blockfed.coordinator.placement import place_chunks
+from blockfed.coordinator.uploads import PendingUpload
+from blockfed.model.manifest import VersionId
+from blockfed.protocol.sites import Declaration
+from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
+
+
+def build_upload(site, block, bytes_per_second):
+    base = VersionId(number=0, digest="0" * 64)
+    declaration = Declaration(update_id="0" * 32, base=base, example_counts={block: 1})
+    return PendingUpload(site, declaration, active_at=0, bytes_per_second=bytes_per_second)
+
+
+def test_rare_blocks_are_admitted_first_and_then_long_transfers():
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, 100))
+    placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None)
+    uploads = [
+        build_upload("fast-report", "report", 1e9),
+        build_upload("fast-mri", "mri", 1e9),
+        build_upload("slow-report", "report", 1e6),
+        build_upload("fast-pathology", "pathology", 1e9),
+    ]
+
+    selected = Admission(layout, placement, SITE_COUNTS).select_uploads(uploads, 0, 600, 0)
+
+    expected_sites = ["fast-pathology", "slow-report", "fast-mri", "fast-report"]
+    assert [upload.site for upload in selected] == expected_sites
