@@ -46,7 +46,6 @@ No run on the unmodified servers broke P1-P9. These are the other defects:
 |---|---|---|
 | A worker that only sites could not reach delayed an upload by 30 s | The reply to a site's report still carried the old placement, and the 5 s suspension ended before the site's next 10 s timeout. | The reply waits up to 2 s for the new placement, and the suspension starts at 60 s. One timeout remains. `test_failures.py` |
 | Found by reading the same code: such a worker was never replaced while the others were suspended | A report that named every eligible worker was blamed on the site. | Suspending the last worker readmits the others. `test_suspension.py` |
-| Losing a machine with both the leader and a worker added 9, 15 and 17 s | After the election and the worker timeout, workers could read their new chunks from the silent replica and wait 6 s more. | A replica that ignores a worker's registration is tried last. @AFTER@ `test_silent_replica.py` |
 | A full-disk alert lasted until the next round's vote | Only a successful vote cleared it. | Copying the declined version clears it. `test_failures.py` |
 | Three kinds of stack trace in the logs: a peer closing during a TLS handshake or before `100 Continue`, and a shielded write at the end of a term | Errors that nobody retrieved. | The first two went with the earlier transport, and the third is retrieved. A run fails on any logged trace. |
 
@@ -57,6 +56,12 @@ replica took over, 12 rounds committed, and the replica caught up 4 s after spac
 
 ## Slow recoveries that remain
 
+- A silent machine with both the leader and a worker added 9, 15 and 17 s. The first guess was that
+  workers read their new chunks from the silent replica and waited 6 s more. Trying that replica
+  last (`alternatives/silent-replica-last.patch`) gained nothing: 16, 17 and 18 s. The record then
+  showed the cause: the last sites were accepted 18 s after the fault, which is a 10 s transfer
+  timeout followed by an 8 s call to the old leader. Not built: polling the leader during a stalled
+  upload, which would overlap the two and could also end the transfer at the 6 s eviction.
 - A replica that restarts while the majority depends on it waits out the 30 s grace period. That
   gave gaps of 36 s and 50 s between commits when one fault followed another within two seconds.
 - A lagging replica whose vote is needed tries unreachable peers in turn, which once took 12 s.
@@ -65,4 +70,16 @@ replica took over, 12 rounds committed, and the replica caught up 4 s after spac
 
 ## Memory over 1,200 rounds
 
-@MEMORY@
+Resident MB in the workload of `test_endurance.py`, with one refusal in each round:
+
+| Round | Leader | Followers | Workers | etcd member |
+|---|---|---|---|---|
+| 50 | 117.0 | 112.1, 112.1 | 118.2, 125.4 | 56 |
+| 200 | 118.8 | 113.9, 113.4 | 122.0, 125.8 | 58 |
+| 600 | 125.7 | 115.8, 117.4 | 123.6, 126.9 | 64 |
+| 1,000 | 130.4 | 117.2, 118.8 | 124.2, 128.3 | 70 |
+| 1,200 | 132.0 | 117.2, 119.7 | 124.8, 128.4 | 73 |
+
+The leader gained 14 kB per round, and 8 kB after round 1,000, when refusals begin to expire.
+`tracemalloc` attributes only about 1 kB per round to Python objects, mostly those refusals. The
+rest is allocator fragmentation or native memory; which of the two was not determined.

@@ -56,8 +56,7 @@ class Worker:
         self._timeout = federation.cluster.worker_timeout_seconds
         self._staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
         self._accumulators = Accumulators(self._layout)
-        self._downloader = ChunkDownloader(network, replicas, self._timeout)
-        self._cache = ChunkCache(self._downloader)
+        self._cache = ChunkCache(ChunkDownloader(network, replicas, self._timeout))
         self._shard: Shard | None = None
         self._epoch = 0
         self._reconcile: Reconcile | None = None  # the newest one
@@ -105,18 +104,11 @@ class Worker:
     async def _stay_registered(self, replica: Address) -> NoReturn:
         while True:
             if not self.has_leader():
-                await self._register(replica)
+                with contextlib.suppress(RequestError):
+                    await self._network.call(
+                        replica, workers.REGISTER_WORKER, self.info, self._timeout
+                    )
             await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
-
-    async def _register(self, replica: Address) -> None:
-        """Also notes whether `replica` answers, so that a lost leader costs no second timeout."""
-        self._downloader.silent_replicas.add(replica)
-        try:
-            await self._network.call(replica, workers.REGISTER_WORKER, self.info, self._timeout)
-        except RequestError as error:
-            if error.code is ErrorCode.UNREACHABLE:
-                return
-        self._downloader.silent_replicas.discard(replica)
 
     async def _warm_cache(self) -> NoReturn:
         """Read newly owned chunks before a site or `finalize` needs them."""
