@@ -58,7 +58,7 @@ replica took over, 12 rounds committed, and the replica caught up 4 s after spac
 
 - A silent machine with both the leader and a worker added 9, 15 and 17 s. The first guess was that
   workers read their new chunks from the silent replica and waited 6 s more. Trying that replica
-  last (`alternatives/silent-replica-last.patch`) gained nothing: 16, 17 and 18 s. The record then
+  last (`alternatives/silent-replica-last.patch`) gained nothing: 17-19 s in five trials. The record then
   showed the cause: the last sites were accepted 18 s after the fault, which is a 10 s transfer
   timeout followed by an 8 s call to the old leader. Not built: polling the leader during a stalled
   upload, which would overlap the two and could also end the transfer at the 6 s eviction.
