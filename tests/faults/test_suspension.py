@@ -1,4 +1,4 @@
-"""Sites' reports of an unreachable worker, when the other workers are already suspended."""
+"""Sites' reports of an unreachable worker."""
 
 import asyncio
 
@@ -7,7 +7,7 @@ from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import WorkerInfo, WorkerReport
 
 
-def test_suspended_workers_replace_the_last_one_if_sites_cannot_reach_it():
+def create_pool(timeout):
     workers = [
         WorkerInfo(
             worker_id=name,
@@ -18,17 +18,34 @@ def test_suspended_workers_replace_the_last_one_if_sites_cannot_reach_it():
         )
         for name in ("a", "b", "c")
     ]
+    pool = WorkerPool(None, timeout, None, None, on_change=lambda: None)
+    pool.register(workers)
+    for member in pool.members.values():
+        member.report = WorkerReport.model_construct(is_draining=False)
+    return pool, workers
 
+
+def report_from_two_sites(pool, worker):
+    for site in ("site-0", "site-1"):
+        pool.report_unreachable(site, [worker.address])
+    return pool.list_eligible()
+
+
+def test_suspended_workers_replace_the_last_one_if_sites_cannot_reach_it():
     async def report_each_worker():
-        pool = WorkerPool(None, 0, None, None, on_change=lambda: None)
-        pool.register(workers)
-        for member in pool.members.values():
-            member.report = WorkerReport.model_construct(is_draining=False)
-        eligible_workers = []
-        for worker in workers:
-            for site in ("site-0", "site-1"):
-                pool.report_unreachable(site, [worker.address])
-            eligible_workers.append(pool.list_eligible())
-        return eligible_workers
+        pool, workers = create_pool(timeout=0)
 
-    assert asyncio.run(report_each_worker()) == [workers[1:], workers[2:], workers[:2]]
+        eligible_workers = [report_from_two_sites(pool, worker) for worker in workers]
+
+        assert eligible_workers == [workers[1:], workers[2:], workers[:2]]
+
+    asyncio.run(report_each_worker())
+
+
+def test_reports_about_the_previous_process_do_not_suspend_a_restarted_worker():
+    async def report_new_worker():
+        pool, workers = create_pool(timeout=6)
+
+        assert report_from_two_sites(pool, workers[0]) == workers
+
+    asyncio.run(report_new_worker())

@@ -26,7 +26,9 @@ logger = logging.getLogger(__name__)
 class Member:
     info: WorkerInfo
     report: WorkerReport | None = None  # None until its first reply
-    staged_at: float = 0  # the last time that it reported a staged chunk
+    # The last time that it reported a staged chunk. It starts at the registration, because sites'
+    # first reports may concern the previous process at this address.
+    staged_at: float = field(default_factory=get_monotonic_time)
     link_failure_count: int = 0  # failed transfers to or from other workers
     reporting_sites: set[str] = field(default_factory=set)  # those that cannot reach it
     lost: asyncio.Event = field(default_factory=asyncio.Event)
