@@ -117,7 +117,7 @@ class Collector:
                 )
             self.results[result.round_number][result.site_index] = result
             if result.is_done:
-                self.finished_rounds[result.site_index] = result.round_number
+                self.finished_rounds[result.site_index] = result.last_round_number
         if uploaded_bytes or downloaded_bytes or report.results or report.hello:
             self.progressed_at = time.monotonic()
         if report.results or report.hello:

@@ -55,6 +55,11 @@ class SiteResult(Record):
     downloaded_bytes: int = 0
     is_done: bool = False
 
+    @property
+    def last_round_number(self) -> int:
+        """A late update counts in a later round, for which the site then sends no other."""
+        return max(self.round_number, self.outcome.version_number if self.outcome else 0)
+
 
 class ProcessReport(Record):
     """The totals of one process since it started, and its new results."""

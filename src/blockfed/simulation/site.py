@@ -92,12 +92,15 @@ class SimulatedSite:
         self._rounds.put_nowait(start)
 
     async def run(self) -> None:
+        finished_number = 0
         while True:
             start = await self._rounds.get()
             staleness = start.number - 1 - self._version.number
-            if self._rounds.empty() and staleness >= self._plan.offline_rounds:
+            is_open = self._rounds.empty() and start.number > finished_number
+            if is_open and staleness >= self._plan.offline_rounds:
                 await self._clock.sleep_until(start.start_at + self._plan.arrival_seconds)
                 await self._run_round(start.number)
+                finished_number = self._result.last_round_number
 
     async def _run_round(self, number: int) -> None:
         network = self._connection.network
