@@ -1,0 +1,96 @@
+# Faults on separate machines
+
+A local fault run kills processes, which loses no written data, and it has one clock and one kernel.
+This run tested what that leaves out: `fsync`, lost machines, a real network and skewed clocks.
+
+## Set-up
+
+Commit 6276369 ran for 23 minutes on ten virtual machines: three replicas, four worker machines with
+two processes each, and three for sites. Each had 4 cores, except the simulator's with 8. A power
+loss killed a machine's processes and dropped its unsynced writes. Traffic passed through tunnels, so
+the times say little about throughput.
+
+The checker's probe model and `tuvara-day` need different schemas, so two federations ran side by
+side on the same machines, on different ports, and each server fault hit both:
+
+- **Probe:** `python -m blockfed.testing.faults`, with 16 recorded sites on two machines, an
+  observer, one-second rounds and 200 retained versions.
+- **Day:** `blockfed simulate tuvara-day --scale 0.002 --round-seconds 20`, with 400 sites and 0.8 GB
+  each way per round, in two runs of 22 and 32 rounds. A few faults fell between or after them.
+
+Most faults were drawn at random, lasted up to 12 s, and began 2-6 s after the previous one ended,
+so many hit a recovery in progress.
+
+| Fault | Count |
+|---|---|
+| Power loss of the leader during a commit | 4 |
+| Power loss of one replica, of two, of all three | 6, 1, 4 |
+| Power loss of one worker machine, of all four | 8, 1 |
+| Power loss of all seven servers | 6 |
+| Power loss of a machine with six recorded sites | 5 |
+| A replica and a worker machine destroyed together, then replaced by empty ones | 2 |
+| Partition: a minority or a worker machine cut off, a worker from the sites only, no majority | 12, 1, 1 |
+| One-way partition | 13 |
+| Pause of one server, of all | 6, 1 |
+| Slow disk: one replica at 30 operations per second, all at 100 | 3, 8 |
+| 15% packet loss with 100 ms of delay, duplication and reordering | 10 |
+| Clock steps of 1-6 hours, forwards and backwards | 10 |
+| **Total** | **102** |
+
+A commit is too short to hit by chance. A script made the chosen replica lead the probe federation,
+watched its directory for a temporary chunk file or a candidate record, and stopped its processes at
+that instant; the power loss followed. One loss of all replicas and one of all servers began that
+way too.
+
+## Results
+
+- **The history checker found no violation** and no hang in 935 versions, 8,598 updates (7,788
+  committed and 810 refused, all with cause) and 9,314 fetches.
+- All 54 `tuvara-day` versions matched the simulator's float64 reference in every element.
+- Afterwards `blockfed version verify` passed on every replica of both federations.
+- The replaced replica rejoined from its unchanged directory with no data and no operator command.
+  It was healthy 34 s after its start, with 200 versions copied.
+- The longest time without a commit was 25 s, of which 18 s were the outage itself.
+
+In seven intervals a client asked each replica for the latest version up to ten times a second:
+
+| Without a majority | Observed | Answers from that side | Commits |
+|---|---|---|---|
+| One replica, two-way | 15 s, 13 s | 0 | One each second |
+| One replica, one-way | 15 s, 13 s | 0 | One each second, from at most 7 s after the cut |
+| One replica and a worker machine | 15 s | 0 | None for 13.6 s, then one each second |
+| All, by a partition | 13 s | 0 | None; resumed 5.9 s after the heal |
+| All, by a power loss of two | 7 s | 0 | None; resumed 9.6 s after their restart |
+
+So the majority commits in every round only once it has noticed the cut. With one-second rounds that
+skips several; with the default of 600 s it delays one.
+
+## Bugs that the logs showed
+
+None broke a promise, so the checker passed them. Each has a fix and a regression test. The fixes
+were not run on separate machines again.
+
+1. **Healthy workers were suspended after a power loss.** Sites reported the failures that they had
+   seen against the previous process at the same address, and a new member counted as idle since
+   time zero. Up to three of four machines lost a process within 3 s of the election, and sites
+   resent the chunks that moved. Idle time now starts at the registration.
+2. **A catching-up replica logged an error for 19 versions** that had left retention during its
+   copy. The alert now considers only versions that are still retained.
+3. **The simulator reported about 100 missed sites in every round after one bad round**, although
+   about 365 sites were counted in each. My first guess was a backlog in the server. In fact a late
+   site learned its outcome before the next round was announced, started the round that had just
+   ended, and stayed one behind. It now skips that round.
+
+## Costs that remain
+
+- One `tuvara-day` version had no update. All workers lost power as an overdue round was closing,
+  and their restart used up its extension, which is 10 s for a 20 s round. The sites resent into the
+  next rounds. The extension does not restart at a void, so that repeated voids cannot stall a round.
+- A round that follows a late commit keeps the schedule, so it can be short: one lasted 3 s and
+  counted 56 sites.
+- The latest commit came 73 s after its deadline, across three power losses of all servers.
+
+## Not covered
+
+Five replicas, an old or full disk and corruption ran only locally. No control run removed `fsync`
+to show that these power losses would expose it. No clock stayed wrong for more than a few seconds.
