@@ -18,12 +18,10 @@ from blockfed.transport.session import (
     RECORD_BYTES,
     TlsError,
     TlsSession,
-    allocate_buffer,
 )
 from blockfed.transport.sockets import configure_socket
 
 TURN_BYTES = 1 << 20
-FRAME_WAIT_SECONDS = 0.25
 
 
 class ConnectionLostError(RequestError):
@@ -72,7 +70,7 @@ class TlsStream:
         buffer[:offset] = self._plaintext[:offset]
         del self._plaintext[:offset]
         while (offset := offset + self._receive_into(buffer[offset:])) < len(buffer):
-            await self._wait_for_size(len(buffer) - offset)
+            await self._wait_for_socket(EVENT_READ, self.timeout)
 
     async def read_until(self, delimiter: bytes, description: str) -> bytes:
         """Return the bytes up to and including `delimiter`, which must come within a record."""
@@ -152,7 +150,7 @@ class TlsStream:
         return size
 
     async def _extend_plaintext(self, timeout: float | None) -> None:
-        buffer = allocate_buffer(1024)
+        buffer = memoryview(bytearray(1024))
         while not (size := self._receive_into(buffer)):
             await self._wait_for_socket(EVENT_READ, timeout)
         self._plaintext += buffer[:size]
@@ -167,23 +165,6 @@ class TlsStream:
                 raise self._create_error(error) from None
             await self._wait_for_socket(EVENT_READ, self.timeout)
 
-    async def _wait_for_size(self, size: int) -> None:
-        """Wait for input: briefly for all `size` bytes, which saves wake-ups, and then for any."""
-        is_ready = False
-        mark = min(size, TURN_BYTES) - 2 * RECORD_BYTES  # the session may hold part of a record
-        if mark > 0 and self.timeout > FRAME_WAIT_SECONDS:
-            self._set_receive_mark(mark)
-            try:
-                descriptor = self._socket.fileno()
-                is_ready = await poll_descriptor(descriptor, EVENT_READ, FRAME_WAIT_SECONDS)
-            finally:
-                self._set_receive_mark(1)
-        await (self._start_turn() if is_ready else self._wait_for_socket(EVENT_READ, self.timeout))
-
-    def _set_receive_mark(self, size: int) -> None:
-        with contextlib.suppress(OSError):
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
-
     async def _send(self, ciphertext: memoryview) -> None:
         while ciphertext:
             with contextlib.suppress(BlockingIOError):
@@ -195,9 +176,6 @@ class TlsStream:
         if not await poll_descriptor(self._socket.fileno(), event, timeout):
             detail = f"{self.label}: no progress for {timeout:g} s"
             raise RequestError(ErrorCode.UNREACHABLE, detail)
-        await self._start_turn()
-
-    async def _start_turn(self) -> None:
         if self.is_low_priority:
             await TRANSFER_QUEUE.wait_for_turn()
         self._turn_size = 0
