@@ -77,9 +77,10 @@ were not run on separate machines again.
 2. **A catching-up replica logged an error for 19 versions** that had left retention during its
    copy. The alert now considers only versions that are still retained.
 3. **The simulator reported about 100 missed sites in every round after one bad round**, although
-   about 365 sites were counted in each. My first guess was a backlog in the server. In fact a late
-   site learned its outcome before the next round was announced, started the round that had just
-   ended, and stayed one behind. It now skips that round.
+   about 365 sites were counted in each. A late site that learned its outcome before the next
+   round was announced started the round that had just ended, and stayed one behind. It now skips
+   that round. A unit test shows this race; I infer that it was the cause, because a run on loopback
+   with 26 late sites did not reproduce the symptom.
 
 ## Costs that remain
 
