@@ -187,3 +187,19 @@ def test_version_that_expires_during_a_catch_up_raises_no_alert():
         run_scenario(scenario, recent_versions=3)
 
     logger.error.assert_not_called()
+
+
+def test_lost_vote_is_repeated_while_a_replica_cannot_catch_up():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        leader = simulation.cluster.find_leader()
+        full_node, voter = (node for node in simulation.cluster.replicas if node is not leader)
+        simulation.injector.fill_disk(full_node, math.inf)
+        simulation.injector.replace_disk(full_node, 0.1)
+        await delay_next_request(simulation, workers.FINALIZE.path, 0)
+        simulation.injector.crash_node(voter, 1)
+
+        await simulation.wait_for_progress()
+        full_node.disk.full_until = 0
+
+    run_scenario(scenario)

@@ -129,6 +129,7 @@ class Replica:
                 await self._synchronize(self.state)
             except (RequestError, OSError) as error:
                 self._raise_alert("synchronize", f"cannot catch up: {error}")
+                self._changed.notify()
             await self._changed.wait_until(
                 lambda: self._is_maintenance_due,
                 REPAIR_INTERVAL_SECONDS if self._is_caught_up else POLL_INTERVAL_SECONDS,
@@ -186,7 +187,11 @@ class Replica:
     ) -> RequestError | None:
         """Sync the candidate and all of its ancestors' records. Returns the reason to decline."""
         await cancel_tasks([previous_task] if previous_task else [])
-        await self._changed.wait_until(lambda: self._is_caught_up)
+        # Without a decline, the coordinator would wait for this vote until the fault ends.
+        await self._changed.wait_until(lambda: self._is_caught_up or "synchronize" in self._alerts)
+        if not self._is_caught_up:
+            detail = f"{self.name} declines: {self._alerts['synchronize']}"
+            return RequestError(ErrorCode.UNAVAILABLE, detail)
         manifest, routing = request.record.manifest, request.routing
         try:
             if manifest.number <= self.history.highest_number and (
