@@ -71,7 +71,8 @@ class Disk:
         """Flip one bit in place."""
         with (self.directory / relative_path).open("r+b") as file:
             content = bytearray(file.read())
-            content[self._scheduler.random.randrange(len(content))] ^= 1
+            if content:  # a power loss can leave an empty file
+                content[self._scheduler.random.randrange(len(content))] ^= 1
             file.seek(0)
             file.write(content)
             self._contents[os.fstat(file.fileno()).st_ino] = bytes(content)

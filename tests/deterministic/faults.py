@@ -260,8 +260,8 @@ class Injector:
     def corrupt_file(self, node, _):
         if self._may_damage(node) and (paths := list(node.disk.read_durable_image())):
             path = self._random.choice(paths)
-            digests = self._auditor.corrupted_digests.setdefault(node, set())
-            digests.update(DIGEST_PATTERN.findall(path))
+            for digests in (self._auditor.corrupted_digests, self._auditor.ever_corrupted_digests):
+                digests.setdefault(node, set()).update(DIGEST_PATTERN.findall(path))
             node.disk.corrupt_file(path)
 
     def fill_disk(self, node, seconds):

@@ -23,6 +23,8 @@ class Auditor:
         # By replica: what an injected fault removed from its disk, until it is whole again.
         self.destroyed_digests = {}
         self.corrupted_digests = {}
+        # By replica. A bit flip may predate a vote, or return with an old disk.
+        self.ever_corrupted_digests = {}
         self._cluster = cluster
         self._workload = workload
         self._fail = cluster.scheduler.fail
@@ -134,7 +136,7 @@ class Auditor:
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)
             contents |= files
-            digests = files.keys() | self.corrupted_digests.get(node, set())
+            digests = files.keys() | self.ever_corrupted_digests.get(node, set())
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())
