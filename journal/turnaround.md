@@ -1,0 +1,77 @@
+# Round turnaround
+
+## Problem
+
+The first full-size `tuvara` round (`baseline`, 2d6acbd) took 228 s and 2,469 server CPU seconds. The
+targets are 1.3x the transfer floor and 900 s.
+
+## Method
+
+Two setups; figures compare only within one table.
+
+- **Idle:** 32 vCPUs of an AMD EPYC (family 25), nothing else running. Its speed varies from day to day.
+- **Loaded:** an AMD EPYC (family 26) with a load average of 60-100 from other work. `tuvara --scale 0.1
+  --sites 60` (6.9 GB each way), 2 workers, 2 site processes, the second round of three alternating runs.
+
+## Full size, idle, 16 workers and 16 site processes
+
+| | Turnaround, s | Upload | Commit | Download | Server CPU | Site CPU |
+|---|---|---|---|---|---|---|
+| `baseline`, one round | 228.0 | 135.2 | 9.4 | 84.4 | 2,469 | 1,904 |
+| 1181320: the [new transport](transport.md), prefetch during the vote, NumPy fold | 127.8, 124.3 | 82 | 10.4 | 32 | 1,616-1,695 | 1,250 |
+
+The floor there was 14.45 s for 110 GB each way, so about 58 s and 750 server CPU seconds at full size. `perf` on
+the workers during the upload: libpython 33%, AES-GCM 20-25%, kernel 17%, memmove 8%, fold 6-8%, xxh3 3%. On the
+sites: kernel 29%, AES-GCM 27%, Python 25%. The machine was 50-70% busy.
+
+## Each change
+
+### Huge pages and an untrimmed heap
+
+A fold frees half of the staging memory at once. Above the trim threshold, glibc returned it, and the next
+uploads faulted it in again. `tune_process` now reserves the heap, advises huge pages for it, and never trims.
+A prototype of that, idle, scale 0.1, single runs: 17.9 s to 14.9 s, server CPU 184 to 174 s, site CPU 147 to 139 s.
+The cost is that a server's resident set stays at its peak.
+
+### The record loops in C
+
+Python called OpenSSL once for each 16 KiB record, and the socket once for each 256 KiB. `_records.c` does both
+for a whole frame. It links nothing and contains no cryptography: it receives the addresses of the bundled
+OpenSSL's functions. The floor's `bundled` engine uses it too, so it also lowers the floor.
+
+| Loaded | Turnaround, s | Commit, s | Server CPU, s | Site CPU, s |
+|---|---|---|---|---|
+| Python loops | 9.8, 10.5, 9.6 | 2.2, 2.0, 2.0 | 21.4, 22.0, 21.5 | 12.4, 11.9, 12.0 |
+| **C loops** | 7.2, 7.6, 7.0 | 1.0, 0.9, 1.0 | 15.3, 16.4, 16.5 | 8.2, 8.6, 8.6 |
+| C loops, and one wake-up per frame with `SO_RCVLOWAT` | 8.5, 8.5, 7.9 | 1.1, 1.0, 1.2 | 18.1, 17.3, 17.2 | 9.2, 8.8, 9.0 |
+
+The commit halved, probably because a replica's writer threads no longer take the GIL between two records.
+`SO_RCVLOWAT` lost for the second time (commit 755ff52 has it), and was removed again.
+
+The tests of the Python loops then crashed in the garbage collector in about half of the runs. A traceback
+kept a `memoryview` that cffi had exported in a reference cycle, which Python 3.11 cannot collect safely. The
+loops now release each export explicitly.
+
+### The order of admission
+
+On limited links an update holds staging space for its whole upload, so the budget and the order decide when
+the last upload ends. `alternatives/admission_order.py` is a fluid model of `tuvara` on `tuvara-day`'s links. It
+prints that time over the slowest site's own 300 s:
+
+| Staging budget, memory and disk | 40 GB | 55 GB | 70 GB | 85 GB | 100 GB |
+|---|---|---|---|---|---|
+| Rarer blocks first, then longer uploads | 1.99 | 1.51 | 1.24 | 1.05 | 1.01 |
+| The same after uploads above half of the longest (a wrong guess) | 2.00 | 1.52 | 1.24 | 1.05 | 1.01 |
+| Longer uploads first | 1.82 | 1.32 | 1.04 | 1.01 | 1.01 |
+| **Blocks of at most a tenth of the sites, then longer uploads** | 1.82 | 1.32 | 1.05 | 1.01 | 1.01 |
+
+Length alone would put a pathology site with a fast link last, where an overloaded round would drop it.
+
+## What did not help
+
+- **Fewer syncs on the replicas.** Three processes writing 1 MiB files with 16 threads each, loaded: 1.25-1.31 GB/s
+  with a sync after each file, 1.19 with all syncs at the end, 0.96-1.02 with `O_DIRECT`, and 1.06 with 4 MiB files.
+  The disk's bandwidth is the limit, and three replicas on one disk write 7.2 GB.
+- **Two streams per site instead of eight,** idle, scale 0.1: 17.6 s against 14.9 s.
+- **Moving every upload older than 10 s to the disk budget** ran away under overload and filled the disk; see
+  [staging-and-admission.md](staging-and-admission.md).
