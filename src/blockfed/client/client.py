@@ -1,5 +1,6 @@
 """The framework-neutral client of one site."""
 
+import operator
 import os
 from collections.abc import Mapping
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 from pydantic import ValidationError
 
 from blockfed.client.counts import validate_count
+from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.session import Session
 from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.upload import ProgressCallback
@@ -73,6 +75,8 @@ class Client(Session):
         `site_blocks_only` leaves out the blocks that need a modality that the site lacks.
         `on_progress(completed_bytes, total_bytes)` is called from the client's thread.
         """
+        if number is not None and (number := operator.index(number)) < 0:
+            raise VersionUnavailableError(f"version {number} does not exist; the first is 0")
         fetch = self._site.fetch_version(
             number=number, site_blocks_only=site_blocks_only, on_progress=on_progress
         )
@@ -88,7 +92,7 @@ class Client(Session):
     ) -> Version:
         """Return the latest version as soon as its number is above `after`."""
         fetch = self._site.fetch_version(
-            after=after, site_blocks_only=site_blocks_only, on_progress=on_progress
+            after=operator.index(after), site_blocks_only=site_blocks_only, on_progress=on_progress
         )
         return self.run(fetch, timeout)
 

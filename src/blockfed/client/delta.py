@@ -69,6 +69,7 @@ class DeltaEncoder:
         for piece, part in zip(chunk.slices, parts, strict=True):
             values[piece.chunk_range] = part
         if chunk.kind is TensorKind.PARAMETER:
+            assert self._base.file is not None
             # Relative to what the site loaded, which is rounded for a 16-bit tensor.
             master = np.frombuffer(self._base.file.read(chunk), np.float32)
             values -= master.astype(get_dtype(chunk.dtype), copy=False)

@@ -87,13 +87,14 @@ class Operator(Session):
 
     def export_version(
         self,
-        path: Path,
+        path: str | Path,
         number: int | None = None,
         *,
         timeout: float | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> int:
         """Write a retained version, by default the latest, as safetensors. Returns its number."""
+        path = Path(path)
         profile = self.run(fetch_profile(self._leader), timeout)
         schema, block_names = profile.layout.schema, list(profile.layout.blocks)
         with tempfile.TemporaryDirectory(dir=path.parent) as directory:

@@ -28,6 +28,7 @@ class Session:
         self._leader = LeaderClient(self._network, self.connection.replicas)
         self._stop_requested = asyncio.Event()
         self._is_closed = False
+        self._process_id = os.getpid()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
             target=lambda: run_event_loop(self._serve(started)), name="blockfed", daemon=True
@@ -49,9 +50,9 @@ class Session:
 
     def run(self, coroutine: Coroutine[Any, Any, Result], timeout: float | None) -> Result:
         """Block until `coroutine` ends. A `TimeoutError` names the last cause of the delay."""
-        if self._is_closed:
+        if problem := self._find_misuse():
             coroutine.close()
-            raise BlockfedError("the client is closed")
+            raise BlockfedError(problem)
         future = asyncio.run_coroutine_threadsafe(self._limit(coroutine, timeout), self._loop)
         try:
             return future.result()
@@ -59,6 +60,16 @@ class Session:
             raise BlockfedError("the client was closed") from None
         finally:
             future.cancel()  # after a KeyboardInterrupt
+
+    def _find_misuse(self) -> str | None:
+        """Return why the event loop could never run a call, nor its timeout."""
+        if self._is_closed:
+            return "the client is closed"
+        if os.getpid() != self._process_id:
+            return "the client was opened before a fork; open a new one in this process"
+        if threading.current_thread() is self._thread:
+            return "a callback such as on_progress cannot call the client that runs it"
+        return None
 
     def _describe_wait(self) -> str | None:
         return None

@@ -145,6 +145,8 @@ class Site:
         on_progress: ProgressCallback | None = None,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
+        if base.file is None:
+            base = await self.reopen_version(base.id)
         encoder = DeltaEncoder((await self.get_profile()).layout, base, tensors, example_counts)
         entry, temporary_path = await asyncio.to_thread(
             self._outbox.encode, base.id, encoder, validate_metrics(metrics or {})

@@ -35,7 +35,11 @@ class Version:
     block_revisions: dict[str, int]
     tensors: dict[str, NDArray[Any]] = field(repr=False)
     # The stored values. They are read by chunk, because a second mapping doubles resident memory.
-    file: ChunkFile = field(repr=False)
+    file: ChunkFile | None = field(repr=False)  # None in a copy
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copied descriptor number could later refer to another version's file."""
+        return vars(self) | {"file": None}
 
     @property
     def id(self) -> VersionId:

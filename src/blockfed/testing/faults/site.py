@@ -77,6 +77,7 @@ class RecordingSite:
         """Record a new update, and save its base so that a later process can submit it again."""
         content = io.BytesIO()
         header = json.dumps([base.number, base.digest, base.block_revisions])
+        assert base.file is not None
         descriptor = base.file.descriptor
         stored = np.frombuffer(os.pread(descriptor, os.fstat(descriptor).st_size, 0), np.uint8)
         np.savez(content, allow_pickle=False, header=header, content=stored, **base.tensors)
