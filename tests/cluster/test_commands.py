@@ -9,7 +9,9 @@ import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
+from blockfed.cli.common import print_json
 from blockfed.cluster.process import NodeProcess
+from blockfed.model.config import RoundConfig
 from blockfed.testing.ports import HOST, PortReservations
 from tests.cluster.federation import build_model, write_inputs
 
@@ -23,6 +25,12 @@ def read_json(*arguments, directory):
     result = run_command(*arguments, "--json", "--timeout=120", directory=directory)
     assert result.returncode == 0, result.stderr
     return json.loads(result.stdout)
+
+
+def test_json_output_has_no_bare_infinity(capsys):
+    print_json({"rounds": RoundConfig(max_norm_ratio=np.inf)})
+
+    assert json.loads(capsys.readouterr().out)["rounds"]["max_norm_ratio"] == "Infinity"
 
 
 def test_init_cluster_up_close_and_export(tmp_path):
@@ -69,6 +77,13 @@ def test_init_cluster_up_close_and_export(tmp_path):
             ),
             "'fusion.bias' has a NaN or an infinity",
             id="non_finite_model",
+        ),
+        pytest.param(
+            lambda _, model: save_file(
+                build_model() | {"xray.norm.running_var": np.float32([-3e38])}, model
+            ),
+            "'xray.norm.running_var' has a magnitude above 1e+24",
+            id="mask_as_buffer",
         ),
     ],
 )

@@ -29,10 +29,11 @@ def test_draft_has_one_block_per_submodule_and_no_wrapper_prefix(tmp_path):
     assert_close(load_file(tmp_path / "model.safetensors"), expected_state)
 
 
-def test_draft_classifies_buffers(tmp_path):
+@pytest.mark.parametrize("mask_value", [-torch.inf, torch.finfo(torch.float32).min])
+def test_draft_classifies_buffers(tmp_path, mask_value):
     model = nn.BatchNorm1d(2)
     model.register_buffer("average[0]", torch.zeros(2))
-    model.register_buffer("mask", torch.tensor([0, -torch.inf]))
+    model.register_buffer("mask", torch.tensor([0, mask_value]))
 
     config = write_draft(model, tmp_path)
 

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 import typer
 from pydantic import ByteSize, TypeAdapter, ValidationError
-from pydantic_core import to_jsonable_python
+from pydantic_core import to_json
 from rich import progress
 from rich.console import Console
 from rich.table import Table
@@ -66,7 +66,8 @@ def parse_host_and_port(text: str) -> tuple[str, int | None]:
 
 
 def print_json(value: Any) -> None:
-    print(json.dumps(to_jsonable_python(value, inf_nan_mode="strings")))
+    # Only `to_json` also turns a record's infinities, which JSON lacks, into strings.
+    print(json.dumps(json.loads(to_json(value, inf_nan_mode="strings"))))
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -20,6 +20,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
 from blockfed.metadata.peers import MemberSpec
 from blockfed.model.config import FederationConfig, parse_config
+from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
 from blockfed.model.layout import Chunk, Layout, get_storage_dtype
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
@@ -177,5 +178,10 @@ def _read_chunk(model: ModelFile, chunk: Chunk) -> memoryview:
             raise ConfigurationError(
                 f"tensor {piece.name!r} has a NaN or an infinity; if it is a mask or another "
                 "fixed value, list it in model.constants"
+            )
+        if chunk.kind is TensorKind.BUFFER and np.abs(stored).max() > MAX_INITIAL_BUFFER_VALUE:
+            raise ConfigurationError(
+                f"buffer {piece.name!r} has a magnitude above {MAX_INITIAL_BUFFER_VALUE:g}, so its "
+                "weighted sum could overflow; if it is a mask, list it in model.constants"
             )
     return payload.data

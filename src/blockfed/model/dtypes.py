@@ -18,6 +18,8 @@ NUMPY_NAMES = {
 }
 # The largest finite value of each trainable dtype.
 MAX_VALUES = {"F32": (2 - 2**-23) * 2.0**127, "F16": 65504.0, "BF16": (2 - 2**-7) * 2.0**127}
+# Buffers are summed with example counts as weights, so a larger value could overflow float32.
+MAX_INITIAL_BUFFER_VALUE = 1e24
 TRAINABLE_DTYPES = tuple(MAX_VALUES)
 
 

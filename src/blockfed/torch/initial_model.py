@@ -12,7 +12,7 @@ from torch import nn
 
 from blockfed.files import write_file_durably
 from blockfed.model.config import parse_config
-from blockfed.model.dtypes import TRAINABLE_DTYPES
+from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, TRAINABLE_DTYPES
 from blockfed.model.schema import (
     DEFAULT_BUFFER_PATTERNS,
     TensorHeader,
@@ -59,7 +59,8 @@ def _draft_config(
     for name, tensor in tensors.items():
         if name in aliases or isinstance(tensor, nn.Parameter) or not tensor.is_floating_point():
             continue
-        if get_dtype_name(tensor.dtype) not in TRAINABLE_DTYPES or not tensor.isfinite().all():
+        is_mask = not (tensor.float().abs() <= MAX_INITIAL_BUFFER_VALUE).all()
+        if is_mask or get_dtype_name(tensor.dtype) not in TRAINABLE_DTYPES:
             constants.append(glob.escape(name))
         elif not any(fnmatch.fnmatchcase(name, pattern) for pattern in DEFAULT_BUFFER_PATTERNS):
             buffers.append(glob.escape(name))
