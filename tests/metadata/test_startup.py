@@ -9,10 +9,10 @@ from blockfed.metadata.startup import StartupAction, StartupView, choose_startup
 
 EMPTY = DiskIdentity(disk_id="empty")
 FOUNDER = DiskIdentity(disk_id="x", founder_disk_ids=("x", "y", "z"))
-USED = FOUNDER.replace_fields(has_started=True, generation=7)
-OUTDATED = USED.replace_fields(seen_generations={"x": 8})
-FOREIGN = USED.replace_fields(founder_disk_ids=("other",))
-UNIDENTIFIED = EMPTY.replace_fields(has_started=True, is_invalid=True)
+USED = FOUNDER.replace(has_started=True, generation=7)
+OUTDATED = USED.replace(seen_generations={"x": 8})
+FOREIGN = USED.replace(founder_disk_ids=("other",))
+UNIDENTIFIED = EMPTY.replace(has_started=True, is_invalid=True)
 
 
 @pytest.mark.parametrize(

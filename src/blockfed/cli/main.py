@@ -37,9 +37,9 @@ def add_group(name: str, description: str) -> typer.Typer:
 
 app.command("demo")(run_demo)
 app.command("simulate")(simulate)
-app.command("init")(nodes.init)
-app.command("replica")(nodes.replica)
-app.command("worker")(nodes.worker)
+app.command("init")(nodes.create_federation)
+app.command("replica")(nodes.start_replica)
+app.command("worker")(nodes.start_worker)
 app.command("fetch")(exchange.fetch_version)
 app.command("submit")(exchange.submit_update)
 app.command("status")(rounds.show_status)
@@ -52,7 +52,7 @@ app.add_typer(topology.app, name="node")
 app.add_typer(sites.app, name="site")
 
 cluster_group = add_group("cluster", "Run the nodes.")
-cluster_group.command("up")(nodes.cluster_up)
+cluster_group.command("up")(nodes.start_cluster)
 
 round_group = add_group("round", "Control the open round.")
 round_group.command("close")(rounds.close_round)

@@ -34,7 +34,7 @@ DataOption = Annotated[
 ]
 
 
-def init(
+def create_federation(
     config: Annotated[Path, typer.Argument(help="The federation.toml file.")],
     model: Annotated[Path, typer.Argument(help="The initial model, as a safetensors file.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
@@ -70,7 +70,7 @@ def init(
     )
 
 
-def cluster_up(
+def start_cluster(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     workers: Annotated[
         int, typer.Option(min=1, help="Worker processes for each worker directory.")
@@ -91,13 +91,13 @@ def cluster_up(
     supervise_processes([NodeProcess(command) for command in commands])
 
 
-def replica(node_directory: NodeArgument, data_directory: DataOption = None) -> None:
+def start_replica(node_directory: NodeArgument, data_directory: DataOption = None) -> None:
     """Run one replica, with its etcd member."""
     configure_logging(node_directory.name)
     run_replica(node_directory, data_directory)
 
 
-def worker(
+def start_worker(
     node_directory: NodeArgument,
     data_directory: DataOption = None,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,

@@ -38,9 +38,6 @@ class DiskIdentity(Record):
     def is_unstarted_founder(self) -> bool:
         return self.disk_id in self.founder_disk_ids and not (self.has_started or self.must_rejoin)
 
-    def replace_fields(self, **changes: object) -> Self:
-        return self.model_copy(update=changes)
-
     def merge_peer(self, peer: "DiskIdentity") -> Self:
         """Return this identity with everything that `peer` knows."""
         generations = dict(self.seen_generations)
@@ -51,16 +48,16 @@ class DiskIdentity(Record):
             if generation > generations.get(disk_id, 0):
                 generations[disk_id] = generation
         founder_disk_ids = self.founder_disk_ids or peer.founder_disk_ids
-        return self.replace_fields(seen_generations=generations, founder_disk_ids=founder_disk_ids)
+        return self.replace(seen_generations=generations, founder_disk_ids=founder_disk_ids)
 
     def join_cluster(self, founder_disk_ids: tuple[str, ...]) -> Self:
         """Return the identity of this disk after its data was discarded."""
         disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self
-        return disk.replace_fields(founder_disk_ids=founder_disk_ids, has_started=True)
+        return disk.replace(founder_disk_ids=founder_disk_ids, has_started=True)
 
     def advance_generation(self) -> Self:
         # An outdated disk must not overtake the generation that exposes it.
-        return self if self.must_rejoin else self.replace_fields(generation=self.generation + 1)
+        return self if self.must_rejoin else self.replace(generation=self.generation + 1)
 
 
 Change = Callable[[DiskIdentity], DiskIdentity]

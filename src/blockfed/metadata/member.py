@@ -134,7 +134,7 @@ class MemberSupervisor:
         self._set_state("restarting")
         self._unexplained_crash_count += cause is ExitCause.UNKNOWN
         if cause is ExitCause.INVALID_LOG:
-            await identity_file.record_observation(lambda own: own.replace_fields(is_invalid=True))
+            await identity_file.record_observation(lambda own: own.replace(is_invalid=True))
 
     def _must_stop(self, identity_file: IdentityFile) -> bool:
         return identity_file.identity.must_rejoin and len(self._peer_urls) > 1
@@ -181,9 +181,7 @@ class MemberSupervisor:
             case StartupAction.RECORD_FOUNDERS:
                 disk_ids = tuple(disk.disk_id for disk in (view.identity, *view.peers.values()))
                 await identity_file.commit_change(
-                    lambda own: own.replace_fields(
-                        founder_disk_ids=own.founder_disk_ids or disk_ids
-                    )
+                    lambda own: own.replace(founder_disk_ids=own.founder_disk_ids or disk_ids)
                 )
             case StartupAction.REJOIN:
                 return await self._rejoin_cluster(identity_file)
@@ -213,7 +211,7 @@ class MemberSupervisor:
         """Advance the generation for ever. Return only if a peer exposes the disk as outdated."""
         while not self._launcher.has_log():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        await identity_file.record_observation(lambda own: own.replace_fields(has_started=True))
+        await identity_file.record_observation(lambda own: own.replace(has_started=True))
         while not self._must_stop(identity_file):
             await asyncio.sleep(GENERATION_INTERVAL_SECONDS)
             # On a full disk etcd continues in its preallocated files, or exits by itself.

@@ -55,7 +55,6 @@ class ErrorCode(StrEnum):
     NO_QUORUM = "no_quorum"
     STALE_COMMAND = "stale_command"
     STALE_GRANT = "stale_grant"
-    CHECKSUM_MISMATCH = "checksum_mismatch"
     MISSING_STATE = "missing_state"
     PEER_UNREACHABLE = "peer_unreachable"  # `node` names the worker that the callee cannot reach
     STORAGE_FULL = "storage_full"

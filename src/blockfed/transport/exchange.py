@@ -25,7 +25,6 @@ JSON_TYPE = "application/json"
 PAGE_TYPE = "text/plain; version=0.0.4; charset=utf-8"  # the version of Prometheus's text format
 HTTP_STATUSES = {
     ErrorCode.BAD_REQUEST: 400,
-    ErrorCode.CHECKSUM_MISMATCH: 400,
     ErrorCode.FORBIDDEN: 403,
     ErrorCode.NOT_FOUND: 404,
     ErrorCode.FORKED_HISTORY: 409,
