@@ -54,14 +54,21 @@ All hangs in the first runs were defects of the relay, not of the servers (`part
 A real full disk, a 300 MB tmpfs under the leader and its etcd member, was tried once. Another
 replica took over, 12 rounds committed, and the replica caught up 4 s after space was freed.
 
+## A silent machine with both the leader and a worker
+
+This added 9, 15 and 17 s. It had two independent causes, so each fix alone looked useless.
+
+| Change | Seconds added |
+|---|---|
+| Workers read last from a replica that ignores their registration | 17-19 (5 trials) |
+| A stalled upload asks the leader for a new plan, so that its 10 s timeout overlaps the 8 s call to the old leader | 9.5, then about 15 three times |
+| Both | 9.2-12.8 (8 trials) |
+
+With only the second, the logs showed exactly one worker timeout between the new placement and the
+commit: the new owners read their chunks from the silent replica first.
+
 ## Slow recoveries that remain
 
-- A silent machine with both the leader and a worker added 9, 15 and 17 s. The first guess was that
-  workers read their new chunks from the silent replica and waited 6 s more. Trying that replica
-  last (`alternatives/silent-replica-last.patch`) gained nothing: 17-19 s in five trials. The record then
-  showed the cause: the last sites were accepted 18 s after the fault, which is a 10 s transfer
-  timeout followed by an 8 s call to the old leader. Not built: polling the leader during a stalled
-  upload, which would overlap the two and could also end the transfer at the 6 s eviction.
 - A replica that restarts while the majority depends on it waits out the 30 s grace period. That
   gave gaps of 36 s and 50 s between commits when one fault followed another within two seconds.
 - A lagging replica whose vote is needed tries unreachable peers in turn, which once took 12 s.

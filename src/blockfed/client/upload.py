@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Protocol
 
 from blockfed.client.threads import short_switch_interval
-from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.concurrency import get_monotonic_time, run_all, run_until_first
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.layout import Chunk, Layout
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
@@ -28,6 +28,8 @@ from blockfed.transport.download import MAX_PARALLEL_STREAMS
 from blockfed.transport.leader import Backoff, LeaderClient
 
 TRANSFER_TIMEOUT_SECONDS = 10  # without progress
+STALL_CHECK_SECONDS = 2
+STALL_CHECK_TIMEOUT_SECONDS = 3
 
 ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
 
@@ -100,7 +102,10 @@ class UpdateSender:
                 return
             if status.plan:
                 with short_switch_interval:
-                    completion = await self._upload(status.plan, unreachable_workers)
+                    completion = await run_until_first(
+                        self._upload(status.plan, unreachable_workers),
+                        self._wait_until_obsolete(status.plan),
+                    )
                 if completion is None:
                     await backoff.sleep()
                 elif self._before_completion:
@@ -137,6 +142,25 @@ class UpdateSender:
             self.bytes_per_second = self._total_bytes / elapsed_seconds
         checksum = add_checksums(self._checksums.values())
         return Completion(upload_id=plan.grant.upload_id, checksum=checksum)
+
+    async def _wait_until_obsolete(self, plan: UploadPlan) -> None:
+        """Ask the leader while no chunk moves, and return once it has another plan.
+
+        A machine may fail with both a worker and the leader. This overlaps their timeouts.
+        """
+        request = SubmitRequest(
+            declaration=self._source.declaration, upload_bytes_per_second=self.bytes_per_second
+        )
+        while True:
+            sent_bytes = self._sent_bytes
+            await asyncio.sleep(STALL_CHECK_SECONDS)
+            if self._sent_bytes == sent_bytes:
+                status = await self._leader.call(
+                    SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS
+                )
+                new_plan = status.plan or plan
+                if (new_plan.grant, new_plan.routing) != (plan.grant, plan.routing):
+                    return
 
     async def _send_chunks(self, address: Address, plan: UploadPlan, chunks: list[Chunk]) -> None:
         network = self._leader.network

@@ -34,6 +34,7 @@ class ChunkDownloader:
         self._timeout = timeout
         self._hash_chunk = hash_chunk
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
+        self.silent_replicas: set[Address] = set()  # not answering other calls; tried last
 
     async def download(
         self,
@@ -71,7 +72,7 @@ class ChunkDownloader:
         self, remaining: dict[Digest, None], store: StoreChunk
     ) -> RequestError | None:
         last_error = None
-        for address in list(self._replicas):
+        for address in sorted(self._replicas, key=self.silent_replicas.__contains__):
             if error := await self._read(address, list(remaining), remaining, store):
                 last_error = error
                 self._replicas.remove(address)

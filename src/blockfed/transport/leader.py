@@ -33,9 +33,15 @@ class LeaderClient:
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
 
-    async def call(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
-        """Return the leader's reply. Raises permanent errors only, and retries all others."""
-        backoff, timeout = Backoff(max_seconds=1), self.poll_seconds * CALL_TIMEOUT_FACTOR
+    async def call(
+        self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
+    ) -> Reply:
+        """Return the leader's reply. Raises permanent errors only, and retries all others.
+
+        `timeout` is for each attempt. The default allows for a request that waits.
+        """
+        backoff = Backoff(max_seconds=1)
+        timeout = timeout or self.poll_seconds * CALL_TIMEOUT_FACTOR
         while True:
             for _ in self.replicas:
                 address = self._candidates[0]

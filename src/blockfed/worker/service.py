@@ -56,7 +56,8 @@ class Worker:
         self._timeout = federation.cluster.worker_timeout_seconds
         self._staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
         self._accumulators = Accumulators(self._layout)
-        self._cache = ChunkCache(ChunkDownloader(network, replicas, self._timeout))
+        self._downloader = ChunkDownloader(network, replicas, self._timeout)
+        self._cache = ChunkCache(self._downloader)
         self._shard: Shard | None = None
         self._epoch = 0
         self._reconcile: Reconcile | None = None  # the newest one
@@ -104,11 +105,18 @@ class Worker:
     async def _stay_registered(self, replica: Address) -> NoReturn:
         while True:
             if not self.has_leader():
-                with contextlib.suppress(RequestError):
-                    await self._network.call(
-                        replica, workers.REGISTER_WORKER, self.info, self._timeout
-                    )
+                await self._register(replica)
             await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
+
+    async def _register(self, replica: Address) -> None:
+        """Also notes whether `replica` answers, so that a lost leader costs no second timeout."""
+        self._downloader.silent_replicas.add(replica)
+        try:
+            await self._network.call(replica, workers.REGISTER_WORKER, self.info, self._timeout)
+        except RequestError as error:
+            if error.code is ErrorCode.UNREACHABLE:
+                return
+        self._downloader.silent_replicas.discard(replica)
 
     async def _warm_cache(self) -> NoReturn:
         """Read newly owned chunks before a site or `finalize` needs them."""

@@ -1,0 +1,52 @@
+import asyncio
+from types import SimpleNamespace
+
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, UpdateSender
+from blockfed.model.config import parse_config
+from blockfed.model.layout import Layout
+from blockfed.model.manifest import VersionId
+from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import Declaration, Grant, Routing, UpdateStatus, UploadPlan
+from blockfed.transport.leader import LeaderClient
+
+SILENT, REPLACEMENT, REPLICA = (Address(node=name, host=name, port=1) for name in "abc")
+
+
+class ReplacingNetwork:
+    """The first plan names a worker that never answers, and every later one its replacement."""
+
+    def __init__(self):
+        self.receivers = []
+
+    async def call(self, address, endpoint, request, timeout):
+        if request.completion:
+            return UpdateStatus(state="accepted")
+        grant = Grant(upload_id=(1, 1), site="site", declaration=request.declaration)
+        routing = Routing(addresses=(REPLACEMENT if self.receivers else SILENT,), owners=(0,))
+        return UpdateStatus(
+            state="uploading", plan=UploadPlan(grant=grant, routing=routing, is_resumed=False)
+        )
+
+    async def upload(self, address, endpoint, request, frames, timeout):
+        self.receivers.append(address)
+        if address == SILENT:
+            await asyncio.Event().wait()
+        async for _ in frames:
+            pass
+
+
+def test_stalled_upload_follows_a_new_plan_before_its_transfer_times_out():
+    config = parse_config('name = "x"\nblocks = [{ name = "all", tensors = ["*"] }]')
+    layout = Layout(build_schema(config, {"weight": TensorHeader(dtype="F32", shape=(4,))}))
+    base = VersionId(number=0, digest="0" * 64)
+    source = SimpleNamespace(
+        declaration=Declaration(update_id="0" * 32, base=base, example_counts={"all": 1}),
+        read_chunk=lambda chunk: asyncio.sleep(0, memoryview(bytes(chunk.size))),
+    )
+    network = ReplacingNetwork()
+    sender = UpdateSender(LeaderClient(network, [REPLICA]), layout, source)
+
+    asyncio.run(asyncio.wait_for(sender.wait_until_accepted(), TRANSFER_TIMEOUT_SECONDS))
+
+    assert network.receivers == [SILENT, REPLACEMENT]
