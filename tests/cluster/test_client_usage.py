@@ -66,3 +66,11 @@ def test_version_numbers_may_be_numpy_integers(federation):
     assert client.fetch_version(number, timeout=TIMEOUT).number == number
     with pytest.raises(VersionUnavailableError, match="version -1 does not exist"):
         client.fetch_version(-1)
+
+
+def test_timeout_without_an_error_names_the_awaited_replica(federation):
+    (client,) = federation.add_clients(1)
+    number = client.fetch_version(timeout=TIMEOUT).number
+
+    with pytest.raises(TimeoutError, match=r"replica-\d"):
+        client.wait_for_version(after=number, timeout=0.5)

@@ -87,7 +87,8 @@ class Session:
         except TimeoutError:
             if not limit.expired():
                 raise
-            cause = self._leader.describe_errors() or self._describe_wait() or "no result yet"
+            cause = self._leader.describe_errors() or self._describe_wait()
+            cause = cause or f"no result yet from {self._leader.presumed_leader}"
             raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
 
     async def _serve(self, started: Future[asyncio.AbstractEventLoop]) -> None:

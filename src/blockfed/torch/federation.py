@@ -10,7 +10,7 @@ from collections.abc import Generator, Iterator, Mapping
 from pathlib import Path
 from typing import SupportsFloat
 
-from torch import nn
+from torch import Tensor, nn
 
 from blockfed.client.client import Client, Submission
 from blockfed.client.counts import compute_block_counts
@@ -214,7 +214,10 @@ def _close_when_final(client: Client, timeout: float | None) -> None:
 
 def _convert_metrics(metrics: Mapping[str, SupportsFloat]) -> dict[str, float]:
     """Return the finite metrics. An undefined one, such as AUC of one class, stops no site."""
-    values = {name: float(value) for name, value in metrics.items()}
+    values = {
+        name: float(value.detach() if isinstance(value, Tensor) else value)
+        for name, value in metrics.items()
+    }
     if names := [name for name, value in values.items() if not math.isfinite(value)]:
         logger.warning("metrics %s are not finite and are not reported", format_names(names))
     return {name: value for name, value in values.items() if name not in names}

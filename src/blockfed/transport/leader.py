@@ -33,6 +33,10 @@ class LeaderClient:
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
 
+    @property
+    def presumed_leader(self) -> Address:
+        return self._candidates[0]
+
     async def call(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
     ) -> Reply:
@@ -44,14 +48,14 @@ class LeaderClient:
         timeout = timeout or self.poll_seconds * CALL_TIMEOUT_FACTOR
         while True:
             for _ in self.replicas:
-                address = self._candidates[0]
+                address = self.presumed_leader
                 try:
                     reply = await self.network.call(address, endpoint, request, timeout)
                 except RequestError as error:
                     if error.is_permanent:
                         raise
                     self._errors[address.node] = error
-                    if self._candidates[0] is address:  # else a concurrent call has moved on
+                    if self.presumed_leader is address:  # else a concurrent call has moved on
                         self._advance(error)
                 else:
                     self._errors.clear()
