@@ -110,13 +110,20 @@ class VersionCache:
 
     def _read_16_bit_tensors(self, blocks: Sequence[Block]) -> dict[str, NDArray[Any]]:
         """Round the float32 master values, without making them all resident."""
-        tensors = {
-            name: np.empty(tensor.shape, get_dtype(tensor.dtype))
+        headers = {
+            name: tensor
             for block in blocks
             for name in block.tensor_names
             if (tensor := self._layout.schema.tensors[name]).kind is not TensorKind.CONSTANT
             and tensor.dtype != "F32"
         }
+        # A mapping is returned to the system whole. malloc would keep a copy for each thread.
+        size = sum(2 * header.element_count for header in headers.values())
+        mapping, tensors, offset = mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE), {}, 0
+        for name, header in headers.items():
+            values = np.frombuffer(mapping, get_dtype(header.dtype), header.element_count, offset)
+            tensors[name] = values.reshape(header.shape)
+            offset += values.nbytes
 
         def convert_chunk(chunk: Chunk) -> None:
             master = np.frombuffer(self._file.read(chunk), np.float32)
