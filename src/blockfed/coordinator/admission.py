@@ -30,6 +30,7 @@ class _Demand(NamedTuple):
     total_bytes: int
     exceeds_memory: bool
     min_site_count: int  # of its rarest block
+    declared_second: int
 
 
 class Admission:
@@ -55,7 +56,7 @@ class Admission:
         ingest_bytes_per_second: float,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
-        self._demands = {u: self._demands.get(u) or self._compute_demand(u) for u in uploads}
+        self._demands = {u: self._demands.get(u) or self._compute_demand(u, now) for u in uploads}
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
         free_late_disk = self._disk_budget // 2
         are_workers_idle = ingest_bytes_per_second < BUSY_BYTES_PER_SECOND * len(free_memory)
@@ -74,7 +75,8 @@ class Admission:
 
         selected: list[PendingUpload] = []
         is_memory_full = False  # later, smaller uploads must not starve a large one
-        for upload in sorted((u for u in uploads if not u.grant), key=self._get_priority):
+        waiting = sorted((u for u in uploads if not u.grant), key=self._get_arrival_order)
+        for upload in sorted(waiting, key=self._get_priority):
             demand, seconds = self._demands[upload], self._estimate_seconds(upload)
             size = demand.size
             if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
@@ -97,16 +99,20 @@ class Admission:
                 selected.append(upload)
         return selected
 
-    def _compute_demand(self, upload: PendingUpload) -> _Demand:
+    def _compute_demand(self, upload: PendingUpload, now: float) -> _Demand:
         blocks = upload.declaration.example_counts
         size = np.sum([self._block_sizes[block] for block in blocks], axis=0)
         exceeds_memory = bool((size > self._memory_budget).any())
         min_site_count = min(self._site_counts[block] for block in blocks)
-        return _Demand(size, int(size.sum()), exceeds_memory, min_site_count)
+        return _Demand(size, int(size.sum()), exceeds_memory, min_site_count, int(now))
 
     def _estimate_seconds(self, upload: PendingUpload) -> float:
         rate = upload.bytes_per_second
         return self._demands[upload].total_bytes / rate if rate else 0
+
+    def _get_arrival_order(self, upload: PendingUpload) -> tuple[int, str]:
+        """Shuffle each second's arrivals: sites that declare back to back may share one link."""
+        return self._demands[upload].declared_second, upload.declaration.update_id
 
     def _get_priority(self, upload: PendingUpload) -> tuple[float, float, int]:
         """Rare blocks go first, then long transfers, which decide when the last upload ends."""
