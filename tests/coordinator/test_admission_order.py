@@ -22,7 +22,7 @@ def test_rare_blocks_are_admitted_first_and_then_long_transfers():
         build_upload("fast-pathology", "pathology", 1e9),
     ]
 
-    selected = Admission(layout, placement, SITE_COUNTS).select_uploads(uploads, 0, 600, 0)
+    selected = Admission(layout, placement, SITE_COUNTS).select_uploads(uploads, 0, 600, [])
 
     expected_sites = ["fast-pathology", "slow-report", "fast-mri", "fast-report"]
     assert [upload.site for upload in selected] == expected_sites

@@ -4,6 +4,7 @@ import logging
 import os
 import secrets
 import shutil
+import time
 from functools import partial
 from pathlib import Path
 
@@ -103,7 +104,9 @@ async def _serve(
     info: WorkerInfo,
 ) -> None:
     async with HttpNetwork(credentials) as network:
-        worker = Worker(info, federation, config.replicas, network, data_directory)
+        worker = Worker(
+            info, federation, config.replicas, network, data_directory, time.process_time
+        )
         monitor_worker(worker, credentials)
         leader, directory = LeaderClient(network, config.replicas), credentials.directory
         renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)

@@ -5,6 +5,7 @@ would occupy that memory for minutes, so they draw on the disk budget, and those
 the deadline on half of it at most.
 """
 
+import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -15,10 +16,13 @@ from blockfed.coordinator.placement import Placement
 from blockfed.coordinator.uploads import PendingUpload
 from blockfed.model.layout import Layout
 from blockfed.protocol.sites import POLL_SECONDS, UpdateState
+from blockfed.protocol.workers import WorkerReport
 
 SLOW_UPLOAD_SECONDS = 10
-# Above this ingest rate per worker, a long upload may be the workers' fault, not its link's.
+# Above either mean for each worker, a long upload may be the workers' fault, not its link's.
 BUSY_BYTES_PER_SECOND = 100e6
+BUSY_CPU_UTILIZATION = 0.25  # the kernel's network stack can use several times as much
+MIN_IDLE_SECONDS = 5  # longer than the gap between two waves of uploads
 ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
 RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 
@@ -47,19 +51,20 @@ class Admission:
         for chunk in layout.get_trainable_chunks(layout.blocks):
             self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.upload_size
         self._demands: dict[PendingUpload, _Demand] = {}
+        self._busy_at = -math.inf
 
     def select_uploads(
         self,
         uploads: Collection[PendingUpload],
         now: float,
         seconds_to_deadline: float,
-        ingest_bytes_per_second: float,
+        reports: Collection[WorkerReport],
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
         self._demands = {u: self._demands.get(u) or self._compute_demand(u, now) for u in uploads}
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
         free_late_disk = self._disk_budget // 2
-        are_workers_idle = ingest_bytes_per_second < BUSY_BYTES_PER_SECOND * len(free_memory)
+        are_workers_idle = self._check_idleness(reports, now)
         admitted = [upload for upload in uploads if upload.grant]
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
             size = self._demands[upload].size
@@ -98,6 +103,15 @@ class Admission:
                 free_memory -= size
                 selected.append(upload)
         return selected
+
+    def _check_idleness(self, reports: Collection[WorkerReport], now: float) -> bool:
+        worker_count = len(self._memory_budget)
+        if (
+            sum(r.ingest_bytes_per_second for r in reports) >= BUSY_BYTES_PER_SECOND * worker_count
+            or sum(r.cpu_utilization for r in reports) >= BUSY_CPU_UTILIZATION * worker_count
+        ):
+            self._busy_at = now
+        return now - self._busy_at >= MIN_IDLE_SECONDS
 
     def _compute_demand(self, upload: PendingUpload, now: float) -> _Demand:
         blocks = upload.declaration.example_counts

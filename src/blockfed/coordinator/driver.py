@@ -152,10 +152,9 @@ class Driver:
     def _admit_uploads(self, assignment: Assignment) -> None:
         term, now, state = self._term, get_monotonic_time(), self._term.recorder.state
         uploads = term.uploads.by_site.values()
-        reports = filter(None, (member.report for member in term.pool.members.values()))
-        ingest_rate = sum(report.ingest_bytes_per_second for report in reports)
+        reports = [member.report for member in term.pool.members.values() if member.report]
         for upload in assignment.admission.select_uploads(
-            uploads, now, term.schedule.deadline - now, ingest_rate
+            uploads, now, term.schedule.deadline - now, reports
         ):
             grant = Grant(
                 upload_id=term.issue_stamp(), site=upload.site, declaration=upload.declaration

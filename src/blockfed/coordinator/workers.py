@@ -26,9 +26,9 @@ logger = logging.getLogger(__name__)
 class Member:
     info: WorkerInfo
     report: WorkerReport | None = None  # None until its first reply
-    # The last time that it reported a staged chunk. It starts at the registration, because sites'
-    # first reports may concern the previous process at this address.
-    staged_at: float = field(default_factory=get_monotonic_time)
+    # The last time that it reported a chunk from or to a site. It starts at the registration,
+    # because sites' first reports may concern the previous process at this address.
+    active_at: float = field(default_factory=get_monotonic_time)
     link_failure_count: int = 0  # failed transfers to or from other workers
     reporting_sites: set[str] = field(default_factory=set)  # those that cannot reach it
     lost: asyncio.Event = field(default_factory=asyncio.Event)
@@ -102,14 +102,14 @@ class WorkerPool:
             raise
 
     def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
-        """Suspend a worker that several sites cannot reach and that no site uploads to."""
+        """Suspend a worker that several sites cannot reach and that exchanges chunks with none."""
         unreachable = set(addresses)
         members = [m for m in self.members.values() if m.info.address in unreachable]
         if len(members) >= max(len(self.list_eligible()), 2):
             return  # the fault is the site's
         for member in members:
             member.reporting_sites.add(site)
-            is_idle = get_monotonic_time() - member.staged_at > self._timeout
+            is_idle = get_monotonic_time() - member.active_at > self._timeout
             if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
                 cause = f"unreachable for {len(member.reporting_sites)} sites"
                 self._suspend(member, cause, MIN_REPORTED_SUSPENSION_SECONDS)
@@ -140,8 +140,8 @@ class WorkerPool:
 
     def _note_report(self, member: Member, report: WorkerReport) -> None:
         previous, member.report = member.report, report
-        if report.active_upload_ids:
-            member.staged_at = get_monotonic_time()
+        if report.active_upload_ids or report.has_served_sites:
+            member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
         self._on_report(report)
         if previous is None or previous.is_draining != report.is_draining:

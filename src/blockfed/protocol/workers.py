@@ -42,6 +42,8 @@ class WorkerReport(Record):
     active_upload_ids: tuple[Stamp, ...]  # those that staged a chunk since the last report
     grants: tuple[Grant, ...]
     ingest_bytes_per_second: float  # since the last report
+    cpu_utilization: float = 0  # likewise; 1 is one core
+    has_served_sites: bool = False  # whether a site has received a chunk since the last report
     staged_memory_bytes: int
     staged_disk_bytes: int
 

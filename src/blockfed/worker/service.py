@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,6 +22,7 @@ from blockfed.protocol.rpc import (
     FrameReader,
     Network,
     Peer,
+    Role,
     Router,
 )
 from blockfed.protocol.sites import ChunkIndexes, ChunkRequest, Grant, Stamp
@@ -48,6 +49,7 @@ class Worker:
         replicas: Sequence[Address],
         network: Network,
         spill_directory: Path,
+        get_cpu_seconds: Callable[[], float] = lambda: 0,
     ) -> None:
         self.info = info
         self._layout = federation.layout
@@ -67,6 +69,9 @@ class Worker:
         self._live_upload_ids: frozenset[Stamp] = frozenset()
         self._active_upload_ids: set[Stamp] = set()
         self._ingested_bytes = 0
+        self._has_served_sites = False
+        self._get_cpu_seconds = get_cpu_seconds
+        self._reported_cpu_seconds = 0.0
         self._reported_at = -math.inf
         self._is_draining = False
         self._changed = Signal()
@@ -194,8 +199,10 @@ class Worker:
     def _is_upload_obsolete(self, upload_id: Stamp) -> bool:
         return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
 
-    def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
-        return self._cache.stream(request.digests)
+    async def _read_chunks(self, peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
+        async for frame in self._cache.stream(request.digests):
+            yield frame
+            self._has_served_sites |= peer.role is Role.SITE
 
     # Commands from the coordinator, and from other workers on its behalf.
 
@@ -228,7 +235,11 @@ class Worker:
 
     def _build_report(self, *, with_grants: bool) -> workers.WorkerReport:
         now = get_monotonic_time()
-        ingest_rate = self._ingested_bytes / max(now - self._reported_at, 1e-3)
+        elapsed_seconds, cpu_seconds = max(now - self._reported_at, 1e-3), self._get_cpu_seconds()
+        ingest_rate = self._ingested_bytes / elapsed_seconds
+        cpu_utilization = (cpu_seconds - self._reported_cpu_seconds) / elapsed_seconds
+        has_served_sites, self._has_served_sites = self._has_served_sites, False
+        self._reported_cpu_seconds = cpu_seconds
         self._ingested_bytes, self._reported_at = 0, now
         active_upload_ids, self._active_upload_ids = self._active_upload_ids, set()
         uploads = self._staging.uploads.values() if with_grants else ()
@@ -237,6 +248,8 @@ class Worker:
             active_upload_ids=tuple(sorted(active_upload_ids)),
             grants=tuple(upload.grant for upload in uploads),
             ingest_bytes_per_second=ingest_rate,
+            cpu_utilization=cpu_utilization,
+            has_served_sites=has_served_sites,
             staged_memory_bytes=self._staging.memory_bytes,
             staged_disk_bytes=self._staging.disk_bytes,
         )
