@@ -76,7 +76,7 @@ only after the commit.
   and 11 on-time sites were not counted.
 - **Double write** nearly doubled the upload time, so one on-time site missed the deadline with no
   fault at all. Its loss was no cheaper either, because re-placement changes both owners and backups.
-  Promoting the backups instead would save those 17% of resent bytes, but not the doubling.
+  Promoting the backups instead might avoid some of that resending, but not the doubling.
 
 ## A wrong guess
 
