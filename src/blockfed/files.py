@@ -27,9 +27,11 @@ def create_directory(directory: Path) -> Path:
     return directory
 
 
-def replace_file(path: Path, content: bytes | memoryview) -> None:
+def replace_file(path: str | Path, content: bytes | memoryview) -> None:
     """Replace `path` atomically with a synced file of mode 0600. The rename is not synced."""
-    descriptor, temporary_path = tempfile.mkstemp(suffix=TEMPORARY_SUFFIX, dir=path.parent)
+    descriptor, temporary_path = tempfile.mkstemp(
+        suffix=TEMPORARY_SUFFIX, dir=os.path.dirname(path)
+    )
     try:
         with open(descriptor, "wb") as file:
             file.write(content)

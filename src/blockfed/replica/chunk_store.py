@@ -1,5 +1,6 @@
 """Immutable chunks on disk, one file each, named by digest. Every method blocks."""
 
+import contextlib
 import logging
 import os
 from collections.abc import Container, Iterable
@@ -20,22 +21,23 @@ class ChunkStore:
 
     def write(self, digest: Digest, payload: memoryview) -> None:
         """Store a chunk. It is durable after the next `sync`."""
-        replace_file(self.directory / digest, payload)
+        replace_file(self._get_path(digest), payload)
 
     def sync(self) -> None:
         sync_directory(self.directory)
 
     def read(self, digest: Digest) -> memoryview | None:
         """Return the chunk if it is intact. A corrupt one is deleted, so that it gets repaired."""
-        path = self.directory / digest
+        path = self._get_path(digest)
         try:
-            payload = memoryview(path.read_bytes())
+            with open(path, "rb") as file:
+                payload = memoryview(file.read())
         except FileNotFoundError:
             return None
         if compute_digest(payload) == digest:
             return payload
         logger.error("chunk %s is corrupt", path)
-        path.unlink(missing_ok=True)
+        self._remove_chunk(digest)
         self.corrupt_count += 1
         return None
 
@@ -48,4 +50,12 @@ class ChunkStore:
     def remove_except(self, kept_digests: Container[Digest]) -> None:
         for digest in self.list_digests():
             if digest not in kept_digests:
-                (self.directory / digest).unlink(missing_ok=True)
+                self._remove_chunk(digest)
+
+    def _remove_chunk(self, digest: Digest) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._get_path(digest))
+
+    def _get_path(self, digest: Digest) -> str:
+        """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
+        return os.path.join(self.directory, digest)
