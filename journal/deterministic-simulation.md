@@ -50,7 +50,7 @@ against an aim of 0.3. The profile is flat: polling loops, JSON and file operati
 | Seeds | Cause |
 |---|---|
 | 8 | The vote that never ends, above. |
-| 11 | The disk audit blamed the system for a bit flip that the schedule had injected: it forgot the flip once the committed versions were intact. The traces suggest flips in a candidate or in a restored old disk. It now excuses each file that was ever corrupted on that replica. |
+| 11 | The disk audit blamed the system for a bit flip that the schedule had injected: it forgot the flip once the committed versions were intact. The traces suggest flips in a candidate or in a restored old disk. It now excuses a flipped file that was on that replica's disk during the vote. |
 | 2 | The injector tried to corrupt an empty file. |
 
 All 21 pass on that commit with these three fixes. The other seeds were not run again.
@@ -71,5 +71,4 @@ silently corrupt chunk counts until a read or the scrub finds it.
 ## Not covered
 
 etcd's own membership and recovery, TLS and HTTP, revocation, changes of settings, and a site's full
-disk. No mutation removes a worker's or a replica's refusal of an older leader. With int8 downloads,
-weights are checked to 1/127 only.
+disk. With int8 downloads, weights are checked to 1/127 only.

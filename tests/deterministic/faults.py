@@ -13,7 +13,6 @@ from blockfed.protocol.rpc import Frame, Role
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 from tests.deterministic.cluster import SYNC_STEP
-from tests.deterministic.invariants import DIGEST_PATTERN
 from tests.deterministic.network import MessageFaults
 from tests.deterministic.store import BATCH_STEP, PLACEMENT_STEP, STATE_STEP
 
@@ -260,8 +259,7 @@ class Injector:
     def corrupt_file(self, node, _):
         if self._may_damage(node) and (paths := list(node.disk.read_durable_image())):
             path = self._random.choice(paths)
-            for digests in (self._auditor.corrupted_digests, self._auditor.ever_corrupted_digests):
-                digests.setdefault(node, set()).update(DIGEST_PATTERN.findall(path))
+            self._auditor.note_corruption(node, path)
             node.disk.corrupt_file(path)
 
     def fill_disk(self, node, seconds):

@@ -23,8 +23,9 @@ class Auditor:
         # By replica: what an injected fault removed from its disk, until it is whole again.
         self.destroyed_digests = {}
         self.corrupted_digests = {}
-        # By replica. A bit flip may predate a vote, or return with an old disk.
-        self.ever_corrupted_digests = {}
+        self._flipped_digests = {}  # by replica, forever: a flip may return with an old disk
+        # By replica and candidate: the flipped files that were on the disk during the vote.
+        self._excused_digests = {}
         self._cluster = cluster
         self._workload = workload
         self._fail = cluster.scheduler.fail
@@ -33,6 +34,13 @@ class Auditor:
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
+
+    def note_corruption(self, node, path):
+        digests = DIGEST_PATTERN.findall(path)
+        self.corrupted_digests.setdefault(node, set()).update(digests)
+        self._flipped_digests.setdefault(node, set()).update(digests)
+        for excused_digests in self._excused_digests.get(node, {}).values():
+            excused_digests.update(digests)
 
     def list_damaged_replicas(self):
         """Return the replicas that have not yet recovered from an injected loss of data."""
@@ -89,8 +97,16 @@ class Auditor:
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
+            self._excuse_flipped_files(callee, message.record.digest)
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
+
+    def _excuse_flipped_files(self, node, candidate_digest):
+        """A vote does not read existing files back. It must copy those that were deleted."""
+        excused = self._excused_digests.setdefault(node, {}).setdefault(candidate_digest, set())
+        if flipped := self._flipped_digests.get(node):
+            present = DIGEST_PATTERN.findall(" ".join(node.disk.read_durable_image()))
+            excused |= flipped.intersection(present) - self.read_intact_files(node).keys()
 
     def _check_accumulators(self, node):
         """A running worker never deletes an accumulator that the store names as a head."""
@@ -136,7 +152,7 @@ class Auditor:
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)
             contents |= files
-            digests = files.keys() | self.ever_corrupted_digests.get(node, set())
+            digests = files.keys() | self._excused_digests.get(node, {}).get(record.digest, set())
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())

@@ -15,8 +15,8 @@ from blockfed.model.config import (
     RoundConfig,
     Settings,
 )
-from blockfed.protocol import operators, sites, workers
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol import operators, replicas, sites, workers
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
@@ -201,5 +201,36 @@ def test_lost_vote_is_repeated_while_a_replica_cannot_catch_up():
 
         await simulation.wait_for_progress()
         full_node.disk.full_until = 0
+
+    run_scenario(scenario)
+
+
+def test_workers_and_replicas_refuse_every_command_of_an_older_leader():
+    worker_endpoints = [workers.RECONCILE, workers.ASSIGN, workers.PREPARE, workers.FOLD]
+    endpoints = {e.path: e for e in [*worker_endpoints, workers.FINALIZE, replicas.VOTE]}
+
+    async def scenario(simulation):
+        cluster, commands = simulation.cluster, {}
+
+        def record_command(path, is_reply, _caller, callee, message):
+            if path in endpoints and not is_reply:
+                commands[path, callee] = message
+
+        cluster.fabric.step_observers.append(record_command)
+        await simulation.wait_for_progress()
+        cluster.fabric.step_observers.remove(record_command)
+        old_leader = cluster.find_leader()
+        old_leader.crash()
+        await simulation.wait_for_progress()
+
+        network = simulation.node.network
+        assert {path for path, _ in commands} == endpoints.keys()
+        with mock.patch.object(simulation.node, "peer", old_leader.peer):
+            for (path, node), command in commands.items():
+                if node is not old_leader:
+                    with pytest.raises(RequestError) as error:
+                        await network.call(node.address, endpoints[path], command, 5)
+                    assert error.value.code is ErrorCode.STALE_COMMAND, path
+        old_leader.start()
 
     run_scenario(scenario)
