@@ -14,10 +14,14 @@ from cryptography import x509
 from blockfed import Client
 from blockfed.client.handshake import fetch_certificate
 from blockfed.client.operator import Operator
+from blockfed.cluster.expansion import reissue_node
+from blockfed.cluster.initialize import initialize_federation
 from blockfed.cluster.process import NodeProcess
 from blockfed.deployment.connection import read_record
 from blockfed.deployment.nodes import ReplicaConfig
+from blockfed.metadata.peers import MemberSpec
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Address
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
 from blockfed.security.renewal import RENEWAL_MARGIN, get_seconds_to_renewal, request_certificate
@@ -25,6 +29,7 @@ from blockfed.testing.ports import PortReservations
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
+from tests.cluster.federation import write_inputs
 from tests.operations.harness import run_command, start_cluster, submit_delta, wait_until
 
 
@@ -162,3 +167,20 @@ def test_revoked_worker_loses_its_chunks_and_can_neither_return_nor_renew(tmp_pa
 
         with pytest.raises(RequestError, match="revoked"):
             asyncio.run(renew())
+
+
+def test_reissue_keeps_the_credential_id_so_that_the_old_key_stays_revocable(tmp_path):
+    member = MemberSpec(
+        address=Address(node="replica-0", host="localhost", port=1),
+        etcd_peer_port=2,
+        etcd_client_port=3,
+    )
+    worker, directory = Address(node="worker-0", host="localhost", port=4), tmp_path / "federation"
+    initialize_federation(*write_inputs(tmp_path), directory, [member], [worker])
+    old = Credentials(directory / "nodes" / worker.node)
+
+    reissue_node(directory, worker.node, None, None)
+
+    new = Credentials(directory / "nodes" / worker.node)
+    assert new.peer == old.peer
+    assert new.certificate.public_key() != old.certificate.public_key()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from blockfed.deployment import nodes
 from blockfed.deployment.nodes import ReplicaConfig, WorkerConfig
+from blockfed.errors import ConfigurationError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
 from blockfed.security.renewal import Renewer
@@ -18,7 +19,11 @@ def issue_node_credentials(
     """Write a node's keys, from the authorities in the federation's `directory`."""
     role = Role.REPLICA if isinstance(config, ReplicaConfig) else Role.WORKER
     authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
-    peer = Peer(role, config.address.node, generate_credential_id())
+    try:  # a reissue keeps the ID; otherwise no directory would remain to revoke the old key by
+        credential_id = Credentials(node_directory).peer.credential_id
+    except ConfigurationError:
+        credential_id = generate_credential_id()
+    peer = Peer(role, config.address.node, credential_id)
     authority.issue_credentials(peer, node_directory)
     if isinstance(config, ReplicaConfig):
         for name in (nodes.AUTHORITY_DIRECTORY_NAME, nodes.ETCD_AUTHORITY_DIRECTORY_NAME):
