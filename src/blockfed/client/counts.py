@@ -4,7 +4,7 @@ import operator
 from collections.abc import Mapping
 
 from blockfed.errors import BlockfedError
-from blockfed.model.config import BlockConfig
+from blockfed.model.config import BlockConfig, list_modalities
 from blockfed.model.schema import Schema, format_names
 
 
@@ -23,7 +23,7 @@ def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> d
             "example_counts is empty; give the number of examples of each modality"
         )
     block_names = {block.name for block in schema.blocks}
-    modalities = {name for block in schema.blocks for name in block.modalities}
+    modalities = set(list_modalities(schema.blocks))
     # A federation without modalities has no names to check against.
     modalities = modalities or counts.keys() - block_names
     if unknown_keys := counts.keys() - modalities - block_names:

@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass
 class _Screening:
-    """The fate of a batch's whole uploads, by site."""
+    """The decision on each whole upload of a batch, by site."""
 
     accepted: dict[str, AcceptedUpdate] = field(default_factory=dict)
     refusals: dict[str, Refusal] = field(default_factory=dict)

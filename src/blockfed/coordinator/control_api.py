@@ -11,7 +11,7 @@ from blockfed.coordinator.state import ClusterState
 from blockfed.coordinator.term import Term
 from blockfed.metadata.leadership import LEADER_KEY
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError
-from blockfed.model.config import Settings
+from blockfed.model.config import Settings, list_modalities
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.control import (
     PauseRequest,
@@ -57,12 +57,12 @@ async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
 
 async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Settings:
     """Apply the change to the open round too. Its deadline moves with the round's duration."""
-    known_modalities = {name for block in term.layout.schema.blocks for name in block.modalities}
+    known_modalities = list_modalities(term.layout.schema.blocks)
 
     def change(state: ClusterState) -> ClusterState:
         old, new = state.settings, apply_change(state.settings, request)
         if unknown := sorted(new.modalities.keys() - known_modalities):
-            detail = f"the modalities {unknown} are not among {sorted(known_modalities)}"
+            detail = f"the modalities {unknown} are not among {known_modalities}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
         return state.replace(settings=new, deadline=state.deadline + added_seconds)

@@ -1,7 +1,6 @@
 """The coordinator's handlers for the registry of sites, and the certificates that it issues."""
 
 import time
-from collections.abc import Sequence
 from dataclasses import replace
 
 from cryptography.exceptions import UnsupportedAlgorithm
@@ -12,6 +11,7 @@ from blockfed.coordinator.audit import build_action
 from blockfed.coordinator.site_api import get_enrolled_site
 from blockfed.coordinator.state import ClusterState
 from blockfed.coordinator.term import Term
+from blockfed.model.config import list_modalities
 from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
@@ -36,7 +36,7 @@ REVOCATION_POLL_SECONDS = 0.05
 async def list_sites(term: Term, _peer: Peer, _request: Empty) -> Registry:
     await term.confirm_leadership()
     sites = tuple(site for _, site in sorted(term.recorder.registry.items()))
-    return Registry(sites=sites, modalities=tuple(_list_modalities(term)))
+    return Registry(sites=sites, modalities=tuple(list_modalities(term.layout.schema.blocks)))
 
 
 async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
@@ -177,12 +177,8 @@ def _get_record(term: Term, name: str) -> SiteRecord:
     raise RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
 
 
-def _list_modalities(term: Term) -> Sequence[str]:
-    return sorted({name for block in term.layout.schema.blocks for name in block.modalities})
-
-
 def _check_modalities(term: Term, site: SiteRecord) -> None:
-    known_names = _list_modalities(term)
+    known_names = list_modalities(term.layout.schema.blocks)
     if unknown_names := sorted(set(site.modalities).difference(known_names)):
         detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"
         raise RequestError(ErrorCode.BAD_REQUEST, detail)

@@ -1,7 +1,5 @@
 """The demo: block-wise training on a cluster beside whole-model FedAvg on the same sites."""
 
-import os
-import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Generator
@@ -11,6 +9,7 @@ from functools import partial
 
 import psutil
 
+from blockfed.cluster.worker_node import count_cores
 from blockfed.demo.child_process import ChildProcess
 from blockfed.demo.evaluation import TaskAucs, get_common_auc, get_pathology_auc
 from blockfed.demo.federation import Federation
@@ -77,17 +76,13 @@ def compare_methods(federation: Federation) -> Generator[Comparison, None, None]
 
 
 def choose_site_count() -> int:
-    return min(FULL_SITE_COUNT, SITES_PER_CORE * max(2, _count_cores()))
+    return min(FULL_SITE_COUNT, SITES_PER_CORE * max(2, count_cores()))
 
 
 def choose_process_count(site_count: int) -> int:
     """Return how many site processes fit the machine, leaving cores for the cluster and FedAvg."""
     memory_limit = (psutil.virtual_memory().available - FIXED_MEMORY_BYTES) // PROCESS_MEMORY_BYTES
-    return max(1, min(MAX_PROCESS_COUNT, _count_cores() // 2, memory_limit, site_count // 25))
-
-
-def _count_cores() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    return max(1, min(MAX_PROCESS_COUNT, count_cores() // 2, memory_limit, site_count // 25))
 
 
 def _start_fedavg(federation: Federation) -> Callable[[None], TaskAucs]:

@@ -2,6 +2,7 @@
 
 import tomllib
 from collections import Counter
+from collections.abc import Iterable
 from typing import Annotated, Literal, Self
 
 from pydantic import Field, ValidationError, model_validator
@@ -76,6 +77,10 @@ class BlockConfig(Record):
         return self
 
 
+def list_modalities(blocks: Iterable[BlockConfig]) -> list[str]:
+    return sorted({name for block in blocks for name in block.modalities})
+
+
 class ModelConfig(Record):
     """Glob patterns for the floating-point tensors that are not parameters."""
 
@@ -112,7 +117,7 @@ class FederationConfig(Settings):
 
     @property
     def modality_names(self) -> list[str]:
-        return sorted({name for block in self.blocks for name in block.modalities})
+        return list_modalities(self.blocks)
 
     @model_validator(mode="after")
     def validate_names(self) -> Self:

@@ -5,7 +5,6 @@ from typing import Annotated, Any, Self
 from blake3 import blake3
 from pydantic import BaseModel, ConfigDict, Field, StringConstraints, ValidationError
 
-FORMAT_VERSION = 1
 MAX_DESCRIBED_ERROR_COUNT = 1000
 
 Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
