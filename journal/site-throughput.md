@@ -1,7 +1,7 @@
 # The speed of a site and of the commands
 
-`benchmarks/interfaces.py` times every interface. The goal for one site is 1 GB/s each way. **It was
-missed**: 0.16-0.37 GB/s for a submit until acceptance, and 0.3-0.8 GB/s for a fetch.
+`benchmarks/interfaces.py` times every interface. The goal for one site is 1 GB/s each way. A fetch
+reaches it, and so does the upload itself. **A whole submit, until acceptance, misses it** at 0.7 GB/s.
 
 ## Gaps in order of size
 
@@ -23,7 +23,7 @@ GB/s, as the median and range of six transfers:
 
 | Variant | Submit | Fetch | Fetch, CPU s |
 |---|---|---|---|
-| Current | 0.26 (0.16-0.37) | 0.41 (0.30-0.79) | 1.6 |
+| A thread for each chunk | 0.26 (0.16-0.37) | 0.41 (0.30-0.79) | 1.6 |
 | Hashing on the event loop, and one encoding thread | 0.38 (0.33-0.50) | 0.55 (0.49-0.86) | 1.3 |
 | Hashing, reads and writes on the event loop | 0.36 (0.17-0.53) | 0.68 (0.53-0.83) | 0.9 |
 | No `fallocate` | 0.30 (0.23-0.45) | 0.69 (0.65-0.73) | 1.4 |
@@ -36,6 +36,20 @@ GIL for every 16 KiB record, so each helper thread forces hand-overs. Work on th
 takes about 1.5 CPU s per GB here, so 1 GB/s needs parallelism without that contention, such as a
 native record loop. A submit also waits for the disk, which wrote and synced 1.1-1.5 GB/s, and for the
 fold and its backup. In isolation, `fallocate` cut a write from 0.33 to 0.21 CPU s per GB.
+
+### Removing the threads
+
+A second comparison alternated the two variants four times: a new process each time, 1 GB in 100
+tensors, 1 replica and 4 workers on 18 cores, with other work on the remaining ones.
+
+| Variant | Fetch, GB/s | Fetch, CPU s | Submit, GB/s | Sending alone, s |
+|---|---|---|---|---|
+| A thread for each chunk (commit 9a69f2f) | 0.93, 0.20, 0.82, 0.89 | 1.7-8.9 | 0.54, 0.20, 0.57, 0.52 | 0.90-1.03 |
+| **On the event loop** | 1.37, 0.97, 1.31, 1.12 | 0.7-0.9 | 0.31, 0.70, 0.75, 0.70 | 0.54-0.56 |
+
+The threads were removed. A submit is now three serial phases: 0.45 s to encode into the outbox, 0.55 s
+to send, and about 0.4 s for the sync, the fold and its backup (2.2 s once). The first cannot overlap the
+second while the update's ID is a digest of its content, because the declaration needs that ID.
 
 ## A busy training thread
 

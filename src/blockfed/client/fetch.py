@@ -17,7 +17,7 @@ from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
-from blockfed.transport.download import ChunkDownloader, HashChunk, hash_inline
+from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.leader import Backoff, LeaderClient
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
@@ -84,7 +84,6 @@ class VersionFetcher:
         leader: LeaderClient,
         profile: Profile,
         highest_seen: VersionId | None = None,
-        hash_chunk: HashChunk = hash_inline,
     ) -> None:
         self.highest_seen = highest_seen
         self.modalities = profile.modalities  # the site's, as of the last offer
@@ -92,7 +91,7 @@ class VersionFetcher:
         self._leader = leader
         self._profile = profile
         self._downloader = ChunkDownloader(
-            leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS, hash_chunk
+            leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS
         )
 
     async def fetch(

@@ -8,7 +8,6 @@ from pydantic import ValidationError
 
 from blockfed.client.fetch import VersionFetcher, fetch_profile
 from blockfed.client.session import Session
-from blockfed.client.threads import hash_in_thread
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
 from blockfed.client.version_cache import VersionCache
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
@@ -99,7 +98,7 @@ class Operator(Session):
         schema, block_names = profile.layout.schema, list(profile.layout.blocks)
         with tempfile.TemporaryDirectory(dir=path.parent) as directory:
             cache = VersionCache(Path(directory), profile.layout)
-            fetch = VersionFetcher(self._leader, profile, hash_chunk=hash_in_thread).fetch(
+            fetch = VersionFetcher(self._leader, profile).fetch(
                 cache, block_names, number=number, on_progress=on_progress
             )
             version = cache.open_version(*self.run(fetch, timeout), block_names)

@@ -13,7 +13,7 @@ from typing import Literal
 
 from blockfed.chunk_file import ChunkFile
 from blockfed.client.delta import DeltaEncoder
-from blockfed.client.threads import run_chunk_work, short_switch_interval
+from blockfed.client.threads import short_switch_interval
 from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
@@ -45,9 +45,6 @@ class OutboxEntry:
         self.file = file
 
     async def read_chunk(self, chunk: Chunk) -> memoryview:
-        return await run_chunk_work(chunk.upload_size, lambda: self._read_verified(chunk))
-
-    def _read_verified(self, chunk: Chunk) -> memoryview:
         payload = self.file.read_upload(chunk)
         if compute_chunk_checksum(chunk.index, payload) != self.record.checksums[chunk.index]:
             detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"

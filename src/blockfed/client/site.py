@@ -14,7 +14,6 @@ from pydantic import TypeAdapter, ValidationError
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
-from blockfed.client.threads import hash_in_thread
 from blockfed.client.upload import ProgressCallback, UpdateSender
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.concurrency import cancel_tasks
@@ -88,9 +87,7 @@ class Site:
     ) -> Version:
         profile = await self.get_profile()
         layout = profile.layout
-        self._fetcher = fetcher = self._fetcher or VersionFetcher(
-            self._leader, profile, hash_chunk=hash_in_thread
-        )
+        self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
         while True:
             block_names = list(layout.blocks)
             if site_blocks_only:

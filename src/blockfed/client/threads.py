@@ -1,6 +1,5 @@
 """How the client shares work between threads. See journal/site-throughput.md."""
 
-import asyncio
 import operator
 import sys
 import threading
@@ -9,24 +8,12 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from blockfed.model.record import Digest, compute_digest
-
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 THREAD_COUNT = 4
 BATCH_BYTES = 4 << 20  # for one thread; less work than this starts no thread
-MIN_THREADED_BYTES = 128 << 10  # below this, the hand-over costs more than the work
 SWITCH_INTERVAL_SECONDS = 1e-4
-
-
-async def run_chunk_work(size: int, function: Callable[[], Result]) -> Result:
-    """Run `function`, which touches `size` bytes, while the event loop serves other streams."""
-    return function() if size < MIN_THREADED_BYTES else await asyncio.to_thread(function)
-
-
-async def hash_in_thread(payload: memoryview) -> Digest:
-    return await run_chunk_work(len(payload), lambda: compute_digest(payload))
 
 
 def map_chunks(

@@ -8,7 +8,6 @@ import os
 import threading
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +16,7 @@ from numpy.typing import NDArray
 
 from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.chunk_file import ChunkFile
-from blockfed.client.threads import map_chunks, run_chunk_work
+from blockfed.client.threads import map_chunks
 from blockfed.files import create_directory
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
@@ -64,23 +63,17 @@ class VersionCache:
         return self._missing.values()
 
     async def store(self, chunk: Chunk, payload: memoryview) -> None:
-        await run_chunk_work(chunk.size, partial(self._file.write, chunk, payload))
+        self._file.write(chunk, payload)
         del self._missing[chunk.index]
 
     def has_step_base(self, chunk: Chunk) -> bool:
         return chunk.index in self._step_bases
 
     async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
-        target, digest = self._file, self._expected[chunk.index].digest
-
-        def rebuild(base_file: ChunkFile) -> bool:
+        digest = self._expected[chunk.index].digest
+        for base_file in self._step_bases.pop(chunk.index):
             if payload := rebuild_chunk(base_file.read(chunk), step, digest):
-                target.write(chunk, payload)
-            return payload is not None
-
-        for file in self._step_bases.pop(chunk.index):
-            if await run_chunk_work(chunk.size, partial(rebuild, file)):
-                del self._missing[chunk.index]
+                await self.store(chunk, payload)
                 return True
         return False
 

@@ -14,25 +14,13 @@ from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequ
 MAX_PARALLEL_STREAMS = 8
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
-HashChunk = Callable[[memoryview], Awaitable[Digest]]
-
-
-async def hash_inline(payload: memoryview) -> Digest:
-    return compute_digest(payload)
 
 
 class ChunkDownloader:
-    def __init__(
-        self,
-        network: Network,
-        replicas: Sequence[Address],
-        timeout: float,
-        hash_chunk: HashChunk = hash_inline,
-    ) -> None:
+    def __init__(self, network: Network, replicas: Sequence[Address], timeout: float) -> None:
         """`timeout` is the time without progress after which a source counts as failed."""
         self._network = network
         self._timeout = timeout
-        self._hash_chunk = hash_chunk
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
         self.silent_replicas: set[Address] = set()  # not answering other calls; tried last
 
@@ -94,7 +82,7 @@ class ChunkDownloader:
                 async with stream as frames:
                     while await frames.read_header():
                         payload = await frames.read_payload()
-                        if (digest := await self._hash_chunk(payload)) in remaining:
+                        if (digest := compute_digest(payload)) in remaining:
                             await store(digest, payload)
                             del remaining[digest]
         except RequestError as error:
