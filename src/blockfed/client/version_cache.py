@@ -73,7 +73,8 @@ class VersionCache:
         digest = self._expected[chunk.index].digest
         for base_file in self._step_bases.pop(chunk.index):
             if payload := rebuild_chunk(base_file.read(chunk), step, digest):
-                await self.store(chunk, payload)
+                self._file.write(chunk, payload)
+                del self._missing[chunk.index]
                 return True
         return False
 
