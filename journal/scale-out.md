@@ -50,3 +50,77 @@ With 1 and 2 in place, the round still did not finish within 80 s.
 A reconcile also listed all eligible workers, which is quadratic in the workers; that was found by
 reading, and was not measured. After these changes, rounds of 4,000 sites at scale 0.002 took 38 s
 and 29 s with 2 workers, with one leader throughout. The gain of each change by itself was not measured.
+
+## On separate machines
+
+These were small virtual machines whose traffic passes through a user-space tunnel. The first wrong
+guess was about them: we expected 0.3-0.4 GB/s for each core. The tunnel's processes are
+single-threaded, so 4- and 8-core machines moved little more than 2-core ones, and the servers
+became 2-core machines. [docs/scaling.md](../docs/scaling.md#the-machines) has their limits.
+
+### 4. The admitted sites shared a few links
+
+`tuvara-dense` on 16 machines fell from about 350 MB/s for each to 160, with half of their CPU idle,
+while one site machine sent almost nothing for four minutes. Each site machine declares its 25 updates
+back to back, and admission was first come, first served, so about four links carried all admitted
+uploads. Hospitals behind one regional link would do the same. Arrivals of the same second are now
+ordered by update ID, which is a hash. Afterwards all sampled site machines sent at once. The total
+did not rise, because of 5; the gain of this change by itself is not known.
+
+### 5. Busy workers were taken for idle ones
+
+An upload that lasts over 10 s while the workers ingest less than 100 MB/s each is blamed on its
+link. It moves to the disk budget, which admits another one. On slow machines this fed itself: more
+uploads, each slower, until 146 GB of a `tuvara` round were on disk. `tuvara-dense` had accepted 1
+update after 110 s. The rate was also instantaneous, so one dip between two waves moved every upload.
+
+| Option | Verdict |
+|---|---|
+| A lower rate | Not built: it would cap fast workers that serve slow links |
+| Admit more only while the total rate grows | Not built: the most general, but it needs a controller and a test bed with real links |
+| **Idle means 5 s below both 100 MB/s and 25% of a core** | Chosen. The sampled workers' disks stayed empty. |
+
+| Worker cores | First round before, s | After, s | Upload phase before, s | After, s |
+|---|---|---|---|---|
+| 16 | 199 | 173 | 109 | 107 |
+| 32 | 166 | 159 | 106 | 96 |
+
+These are single runs, and the staging memory also went from 3 to 2.25 GiB. A server whose network
+card is the limit, below 100 MB/s for each process and with an idle CPU, is still misjudged.
+
+### 6. The first touch of memory
+
+In a profile of a worker's first 20 s, 76% of the samples were in the allocation of payload buffers.
+These virtual machines fault in fresh memory at roughly 100-150 MB/s, and the page cache is fresh
+memory too. That probably explains why spilling cost so much, and why a replica stores a version at
+only 120 MB/s, with 65% of its CPU in the kernel. Nothing was changed: the heap keeps its pages, so a
+worker pays once. Dropping written chunks from the page cache might help replicas; not tried.
+
+### 7. A worker that served downloads was suspended
+
+In `tuvara-day`, two workers were suspended within 30 s of a commit as "unreachable for 2 sites". The
+guard against that, a recently staged chunk, covered only uploads, while these machines were busy with
+the downloads. A chunk served to a site now counts too. This is covered by a test, but `tuvara-day`
+was not run again.
+
+Three times, all before the change in 5, a fold or its backup transfer timed out and a worker
+was suspended for 5 s.
+
+### 8. The slowest machine sets the pace
+
+Every site needs every worker, so each phase lasts as long as on the slowest one. In the transfer
+floor, 32 machines of the same type were busy for between 78 and 172 s with equal shares. In one
+download phase, three workers served 400-500 MB/s and then idled for 20 s while a fourth served 280.
+
+`blockfed worker --weight` now sets a machine's share. Weights measured by the coordinator were not
+built: a change moves chunks and accumulators, and between a commit and the next uploads there is no
+idle period for that. The 64-core run used the square root of each machine's speed in the floor,
+because one measurement is noisy. There was no time for an unweighted run on the same machines, so
+the gain of weights is not measured.
+
+### 9. The commit is serial, and competes with the prefetch
+
+Each replica must receive the whole model, whatever the worker count: 20 s at these machines' 120
+MB/s. It took 36-60 s, because the last chunks come from the slowest worker, where a replica's one
+connection competes in the tunnel with hundreds of sites that prefetch the same version. The prefetch
+hides most of this up to 64 cores. Beyond that it needs faster replicas. Not changed.
