@@ -74,9 +74,9 @@ class TlsSession:
         certificate: x509.Certificate = self._connection.get_peer_certificate(as_cryptography=True)
         return certificate
 
-    def receive_ciphertext(self, connection: socket.socket) -> bytes:
+    def receive_ciphertext(self, connection: socket.socket, max_size: int) -> bytes:
         """Replace the input, without a copy. Call this only after the last input ran out."""
-        if not (ciphertext := connection.recv(IO_BYTES)):
+        if not (ciphertext := connection.recv(max_size)):
             raise ConnectionError(CLOSED_MESSAGE)
         self._ciphertext = ffi.from_buffer(ciphertext)
         bio = lib.BIO_new_mem_buf(self._ciphertext, len(ciphertext))
@@ -134,7 +134,7 @@ class TlsSession:
                     continue
                 self._check_read_failure(result, offset)
                 try:
-                    self.receive_ciphertext(connection)
+                    self.receive_ciphertext(connection, IO_BYTES)
                 except OSError as error:
                     if offset or isinstance(error, BlockingIOError):
                         break

@@ -158,7 +158,8 @@ class TlsStream:
     async def _receive_handshake(self) -> bytes:
         while True:
             try:
-                return self._session.receive_ciphertext(self._socket)
+                # `recv` allocates the limit and shrinks it. A large one fragments the heap.
+                return self._session.receive_ciphertext(self._socket, RECORD_BYTES)
             except BlockingIOError:
                 pass
             except OSError as error:
