@@ -1,14 +1,17 @@
 """The client under copies, forks, callbacks and NumPy arguments."""
 
+import asyncio
 import copy
 import gc
 import multiprocessing
 import pickle
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from blockfed import BlockfedError, VersionUnavailableError
+from blockfed.client.fetch import VersionFetcher
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 
 
@@ -74,3 +77,23 @@ def test_timeout_without_an_error_names_the_awaited_replica(federation):
 
     with pytest.raises(TimeoutError, match=r"replica-\d"):
         client.wait_for_version(after=number, timeout=0.5)
+
+
+def test_fetch_whose_reply_is_overtaken_by_another_thread_returns_the_newer_version(federation):
+    (client,) = federation.add_clients(1)
+    poll_version, newer_versions = VersionFetcher._poll_version, []
+
+    def fetch_newer_version():
+        federation.close_round()
+        newer_versions.append(client.fetch_version(timeout=TIMEOUT))
+
+    async def delay_first_reply(fetcher, request):
+        reply = await poll_version(fetcher, request)
+        patch.stop()
+        await asyncio.to_thread(fetch_newer_version)
+        return reply
+
+    patch = mock.patch.object(VersionFetcher, "_poll_version", delay_first_reply)
+    patch.start()
+
+    assert client.fetch_version(timeout=TIMEOUT).number == newer_versions[0].number

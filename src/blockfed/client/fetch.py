@@ -159,7 +159,8 @@ class VersionFetcher:
         else:
             version, manifest = _parse_manifest(reply.manifest_json or "")
         if reply.is_committed:
-            self._check_history(version, manifest)
+            # Not `self.highest_seen`, which a concurrent fetch may have raised since the request.
+            self._check_history(version, manifest, request.highest_seen)
         return _Offer(version, manifest, reply.is_committed, reply.routing)
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:
@@ -168,10 +169,12 @@ class VersionFetcher:
         leader.poll_seconds = reply.poll_seconds
         return reply
 
-    def _check_history(self, version: VersionId, manifest: Manifest) -> None:
+    def _check_history(
+        self, version: VersionId, manifest: Manifest, seen: VersionId | None
+    ) -> None:
         """Refuse a version below the highest one seen, or one that does not descend from it."""
         is_forked = manifest.schema_digest != self._profile.schema_digest
-        if seen := self.highest_seen:
+        if seen:
             if version.number < seen.number:
                 raise VersionUnavailableError(
                     f"version {version.number} is below version {seen.number}, which this site "
