@@ -22,6 +22,7 @@ from blockfed.simulation.launcher import Shard
 from blockfed.simulation.population import build_sites, partition_sites
 from blockfed.simulation.report import Report
 from blockfed.simulation.resources import (
+    SHARED_MACHINE_FRACTION,
     choose_process_count,
     choose_staging_memory_bytes,
 )
@@ -121,7 +122,7 @@ def simulate(
     own_sites = partition_sites(all_sites, shard_count)[shard_index]
     round_bytes = sum(site.update_bytes for site in own_sites)
     cores = _parse_cores("--site-cores", site_cores)
-    machine_fraction = 1 if federation else 0.5
+    machine_fraction = 1 if federation else SHARED_MACHINE_FRACTION
     process_count = site_processes or choose_process_count(round_bytes, cores, machine_fraction)
 
     tune_process()
@@ -173,7 +174,9 @@ def _start_cluster(
     staging_disk_bytes: int | None,
 ) -> Iterator[LocalCluster]:
     # Two workers at least, so that every accumulator has a backup.
-    worker_count = worker_count or max(2, choose_process_count(round_bytes, cores, 0.5))
+    worker_count = worker_count or max(
+        2, choose_process_count(round_bytes, cores, SHARED_MACHINE_FRACTION)
+    )
     typer.echo(f"Starting {replica_count} replicas and {worker_count} workers", err=True)
     with tempfile.TemporaryDirectory(prefix="blockfed-simulate-") as directory:
         config_path, model_path = write_federation(workload, Path(directory))
