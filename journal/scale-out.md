@@ -124,3 +124,13 @@ Each replica must receive the whole model, whatever the worker count: 20 s at th
 MB/s. It took 36-60 s, because the last chunks come from the slowest worker, where a replica's one
 connection competes in the tunnel with hundreds of sites that prefetch the same version. The prefetch
 hides most of this up to 64 cores. Beyond that it needs faster replicas. Not changed.
+
+### Open
+
+- Twice, a few sites finished 94 s and 132 s after the 99th percentile, both times in a second round.
+  In the first case the replicas were idle meanwhile and logged no warning, so it was no fallback to
+  them. The simulator does not keep the sites' retry logs, which is the next thing to add.
+- `tuvara-day` on 8 worker machines of 4 cores, with 20-30 ms between three regions, counted 331 sites
+  where 359 were on time, and committed 22 s after the deadline. Sites waited for staging space while
+  the machines moved about 1.3 GB/s. It ran before the changes in 4, 5 and 7, and without faults.
+- Groups of sites were not built. 64 workers and 400 sites, and 6 workers and 4,000 sites, needed none.
