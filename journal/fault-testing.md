@@ -89,4 +89,4 @@ Resident MB in the workload of `test_endurance.py`, with one refusal in each rou
 
 The leader gained 14 kB per round, and 8 kB after round 1,000, when refusals begin to expire.
 `tracemalloc` attributes only about 1 kB per round to Python objects, mostly those refusals. The
-rest is allocator fragmentation or native memory; which of the two was not determined.
+rest is mostly allocator fragmentation; see [promise-check.md](promise-check.md#memory).
