@@ -5,6 +5,7 @@ import collections
 import contextlib
 import functools
 import json
+import math
 import os
 import signal
 import statistics
@@ -36,6 +37,7 @@ def parse_arguments():
     parser.add_argument("--sites", type=int, default=32)
     parser.add_argument("--parameters", type=int, default=60_000_000)
     parser.add_argument("--server-core-count", type=int, default=4, help="sites get the others")
+    parser.add_argument("--memory-limit-gb", type=float, default=math.inf, help="on the total RSS")
     arguments = parser.parse_args()
     if min(arguments.alternations, arguments.rounds) < 1 or arguments.sites < 2:
         parser.error("--alternations and --rounds must be at least 1, and --sites at least 2")
@@ -52,7 +54,8 @@ def measure_system(name, arguments, server_cores, site_cores):
         settings = workload.Settings(
             arguments.sites, arguments.parameters, arguments.rounds + 1, f"{directory}/events.jsonl"
         )
-        with contextlib.closing(Run(settings, Path(directory), server_cores, site_cores)) as run:
+        run = Run(settings, Path(directory), server_cores, site_cores, arguments.memory_limit_gb)
+        with contextlib.closing(run):
             return SYSTEMS[name](run)
 
 

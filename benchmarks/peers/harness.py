@@ -17,7 +17,7 @@ from blockfed.testing.ports import HOST, PortReservations
 
 SAMPLE_INTERVAL_SECONDS = 0.1
 TIMEOUT_SECONDS = 900
-MIN_AVAILABLE_MEMORY_BYTES = 2 << 30
+MIN_AVAILABLE_MEMORY_BYTES = 8 << 30
 LOG_TAIL_CHARACTERS = 1500
 
 
@@ -33,7 +33,7 @@ def is_port_open(port):
 class Run:
     """Tracks every descendant of this process. One that runs on `server_cores` is a server."""
 
-    def __init__(self, settings, directory, server_cores, site_cores):
+    def __init__(self, settings, directory, server_cores, site_cores, memory_limit_gb):
         self.settings = settings
         self.directory = directory
         self.server_cores = server_cores
@@ -48,6 +48,7 @@ class Run:
             "no_proxy": f"{HOST},localhost",
             workload.SETTINGS_VARIABLE: json.dumps(dataclasses.asdict(settings)),
         }
+        self._memory_limit_gb = memory_limit_gb
         self._deadline = time.monotonic() + TIMEOUT_SECONDS
         self._children = {}  # by log name
         self._cpu_seconds = {}  # (role, last reading) by process; an exited process stays
@@ -76,11 +77,15 @@ class Run:
 
     def wait_until(self, condition, description):
         while not condition():
-            self._record_sample()
+            sample = self._record_sample()
             for log_name, child in self._children.items():
                 if child.poll():
                     log_tail = self.read_log(log_name)[-LOG_TAIL_CHARACTERS:]
                     raise BenchmarkError(f"{log_name} exited with {child.returncode}:\n{log_tail}")
+            if sample["server_rss"] + sample["site_rss"] > self._memory_limit_gb * 1e9:
+                server_gb = sample["server_rss"] / 1e9
+                detail = f"--memory-limit-gb={self._memory_limit_gb}, with {server_gb=:.1f}"
+                raise BenchmarkError(f"the total RSS exceeded {detail}")
             if psutil.virtual_memory().available < MIN_AVAILABLE_MEMORY_BYTES:
                 raise BenchmarkError(f"out of memory while waiting for {description}")
             if time.monotonic() > self._deadline:
@@ -117,6 +122,7 @@ class Run:
             "server_cpu_seconds_per_gb": np.divide(server_cpu_seconds, gigabytes),
             "site_cpu_seconds_per_gb": np.divide(site_cpu_seconds, gigabytes),
             "server_peak_rss_gb": [max(sample["server_rss"] for sample in self._samples) / 1e9],
+            "load_average": [os.getloadavg()[0]],
         }
         return {name: np.round(values, 2).tolist() for name, values in figures.items()}
 
@@ -148,6 +154,7 @@ class Run:
         for role, seconds in self._cpu_seconds.values():
             sample[f"{role}_cpu"] += seconds
         self._samples.append(sample)
+        return sample
 
     def _read_events(self, kind):
         with open(self.settings.event_path, "a+") as event_file:
