@@ -125,6 +125,13 @@ MB/s. It took 36-60 s, because the last chunks come from the slowest worker, whe
 connection competes in the tunnel with hundreds of sites that prefetch the same version. The prefetch
 hides most of this up to 64 cores. Beyond that it needs faster replicas. Not changed.
 
+### 1,000 machines: nothing new gave way
+
+The run passed at the first attempt. The feared storm of placements did not occur: they run one at a
+time, so 64 joining workers caused 10. The last three came 5-7 s apart, while 933 site machines were
+starting. In one snapshot 303 complete uploads waited for a batch, so with updates of 0.1 GB the serial
+batches of at most 100 are the next limit; that was not profiled.
+
 ### Open
 
 - Twice, a few sites finished 94 s and 132 s after the 99th percentile, both times in a second round.
