@@ -9,7 +9,7 @@ targets are 1.3x the transfer floor and 900 s.
 
 Two setups; figures compare only within one table.
 
-- **Idle:** 32 vCPUs of an AMD EPYC (family 25), nothing else running. Its speed varies from day to day.
+- **Idle:** 32 vCPUs of an AMD EPYC (family 25), nothing else running. Its speed varies with its host's load.
 - **Loaded:** an AMD EPYC (family 26) with a load average of 60-100 from other work. `tuvara --scale 0.1
   --sites 60` (6.9 GB each way), 2 workers, 2 site processes, the second round of three alternating runs.
 
@@ -23,6 +23,9 @@ Two setups; figures compare only within one table.
 The floor there was 14.45 s for 110 GB each way, so about 58 s and 750 server CPU seconds at full size. `perf` on
 the workers during the upload: libpython 33%, AES-GCM 20-25%, kernel 17%, memmove 8%, fold 6-8%, xxh3 3%. On the
 sites: kernel 29%, AES-GCM 27%, Python 25%. The machine was 50-70% busy.
+
+The last full-size run, on 37ad0f7, is in [docs/performance.md](../docs/performance.md): 89.2 s and 1,456 server CPU
+seconds, 1.70x the floor. Both targets are missed.
 
 ## Each change
 
@@ -52,6 +55,24 @@ The tests of the Python loops then crashed in the garbage collector in about hal
 kept a `memoryview` that cffi had exported in a reference cycle, which Python 3.11 cannot collect safely. The
 loops now release each export explicitly.
 
+### Process counts, prefetch, batches and chunks
+
+Idle, scale 0.2, 8 GB of staging, the second round of one run each. The floor was 11.15 s and 152 server CPU seconds.
+"Steal" is the time for which the host withheld CPUs over the whole run. It confounds the first rows.
+
+| | Turnaround, s | Upload | Server CPU | Site CPU | Steal |
+|---|---|---|---|---|---|
+| 16 workers and 16 site processes | 26.2 | 15.0 | 306 | 247 | 150 |
+| **24 and 24** | 22.9 | 13.2 | 321 | 254 | 54 |
+| 32 and 32 | 23.1 | 13.9 | 321 | 244 | 1 |
+| 24 and 24, no prefetch during the vote | 24.6 | 13.9 | 325 | 250 | 52 |
+| 24 and 24, fold when three quarters of the admitted are complete, not half | 24.5 | 14.6 | 312 | 248 | 3 |
+| 24 and 24, chunks of 4 MiB | 23.1 | 14.2 | 291 | 232 | 1 |
+
+The simulator now starts 24 and 24, on weak evidence. Without prefetch, commit and download took 10.7 s against 9.8 s.
+Prefetch also slows the commit itself, from 1.1 s to 2.9 s, because the replicas compete with the sites. Chunks of 4 MiB
+saved 9% of the CPU here and nothing on the loaded setup, and they balance worse over 128 workers, so 1 MiB stays.
+
 ### The order of admission
 
 On limited links an update holds staging space for its whole upload, so the budget and the order decide when
@@ -73,5 +94,16 @@ Length alone would put a pathology site with a fast link last, where an overload
   with a sync after each file, 1.19 with all syncs at the end, 0.96-1.02 with `O_DIRECT`, and 1.06 with 4 MiB files.
   The disk's bandwidth is the limit, and three replicas on one disk write 7.2 GB.
 - **Two streams per site instead of eight,** idle, scale 0.1: 17.6 s against 14.9 s.
+- **A send queue (`TCP_NOTSENT_LOWAT`) of 1 MiB,** loaded: site CPU 9.8-10.8 s against 8.9-9.4 s.
+- **A receive window of 300 KiB,** scale 0.2: server CPU 410 s against 351 s.
+- **One download stream per site, or twice the staging memory,** scale 0.2: 26.9 s and 26.6 s against 32.5 s, but
+  with 168, 107 and 304 s of steal, and no less CPU time. Undecided; both deserve another run.
 - **Moving every upload older than 10 s to the disk budget** ran away under overload and filled the disk; see
   [staging-and-admission.md](staging-and-admission.md).
+
+## What remains
+
+`perf` during the download, with the C loops, on a host with much steal. Workers: kernel 30%, OpenSSL 29%, libpython 21%,
+libc 15%. Sites: OpenSSL 27%, libpython 23%, kernel 19%, BLAKE3 17%, libc 11%. No Python function stands out. Not tried:
+parsing frames in C, a custom BIO to save one copy and one `memset` per sent record, and serving replicas before sites
+during the vote.
