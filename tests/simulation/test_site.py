@@ -18,6 +18,7 @@ def test_site_skips_the_round_that_counted_its_late_update():
     clock = mock.Mock(sleep_until=mock.AsyncMock(), get_time=lambda: 0)
     site = SimulatedSite(plan, connection, mock.Mock(), None, clock, results.append)
     version = VersionId(number=0, digest="0" * 64)
+    manifest = mock.Mock(number=0)
     outcome = Outcome(version_number=2, counted_blocks=[], held_blocks=[])
 
     async def run_rounds():
@@ -29,8 +30,8 @@ def test_site_skips_the_round_that_counted_its_late_update():
 
     with mock.patch.multiple(
         "blockfed.simulation.site",
-        DigestSink=mock.Mock(),
-        VersionFetcher=lambda *_: mock.AsyncMock(**{"fetch.return_value": (version, None)}),
+        DigestSink=lambda *_: mock.Mock(list_digests=dict),
+        VersionFetcher=lambda *_: mock.AsyncMock(**{"fetch.return_value": (version, manifest)}),
         UpdateSender=lambda *_: mock.AsyncMock(**{"wait_until_committed.return_value": outcome}),
     ):
         site.assume_version(version, mock.Mock(), None)

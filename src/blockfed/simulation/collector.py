@@ -27,6 +27,7 @@ class Collector:
         self.ready_sites: set[int] = set()
         self.results: dict[int, dict[int, SiteResult]] = defaultdict(dict)  # by round, then site
         self.finished_rounds: dict[int, int] = {}  # each site's latest
+        self.process_names: dict[int, str] = {}  # by site
         self.uploaded_bytes = 0
         self.downloaded_bytes = 0
         self.cpu_seconds = 0.0
@@ -48,12 +49,15 @@ class Collector:
         for channel in self._readers:
             channel.send(start)
 
+    def list_results(self) -> list[SiteResult]:
+        """Return every result, in the order of the rounds."""
+        return [r for _, results in sorted(self.results.items()) for r in results.values()]
+
     def find_counted_results(self, version_number: int) -> list[SiteResult]:
         """Return the updates whose sites were told that `version_number` counts them."""
         return [
             result
-            for results in self.results.values()
-            for result in results.values()
+            for result in self.list_results()
             if result.outcome and result.outcome.version_number == version_number
         ]
 
@@ -102,6 +106,7 @@ class Collector:
                 "give every machine its own shard index and the same shard count"
             )
         self.ready_sites.update(hello.site_indexes)
+        self.process_names |= dict.fromkeys(hello.site_indexes, channel.peer_name)
 
     def _add_report(self, report: ProcessReport, previous: ProcessReport) -> None:
         uploaded_bytes = report.uploaded_bytes - previous.uploaded_bytes

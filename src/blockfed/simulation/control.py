@@ -8,10 +8,10 @@ from typing import TypeVar
 from pydantic import ValidationError
 
 from blockfed.errors import BlockfedError
-from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, Record, describe_validation_error
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Outcome
+from blockfed.testing.history.events import Fetch
 
 MAX_MESSAGE_BYTES = 64 << 20
 CLOCK_PROBE_COUNT = 8
@@ -45,12 +45,12 @@ class SiteResult(Record):
     site_index: int
     round_number: int
     base_version: int
+    submitted_at: float
     accepted_at: float | None = None
     outcome: Outcome | None = None
     refusal_reason: RefusalReason | None = None
     outcome_at: float | None = None  # when the site learned that its update had committed
-    fetched_at: float | None = None  # when it held the committed version, verified
-    fetched_version: VersionId | None = None
+    fetch: Fetch | None = None  # it finishes when the site holds the version, verified
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
     is_done: bool = False

@@ -109,6 +109,7 @@ def print_report(report: Report) -> None:
     if report.verified:
         extent = "every element" if report.verified_every_element else "samples of every chunk"
         console.print(f"Verified {extent} against a float64 computation.", style="green")
+        console.print(f"Checked a history of {report.history_event_count} events.", style="green")
     for error in report.verification_errors[:MAX_PRINTED_ERROR_COUNT]:
         console.print(f"Not verified: {error}", style="red")
 

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from blockfed.client.fetch import Profile
 from blockfed.concurrency import run_all
-from blockfed.model.manifest import VersionId
 from blockfed.protocol.operators import (
     CLOSE_ROUND,
     GET_RECORD,
@@ -17,10 +16,11 @@ from blockfed.protocol.operators import (
     VersionNumber,
 )
 from blockfed.protocol.rpc import Empty
-from blockfed.simulation.audit import check_outcomes, check_site_result
+from blockfed.simulation.audit import check_ledger
 from blockfed.simulation.collector import Collector
 from blockfed.simulation.control import RoundStart, SimulationError, SiteResult
 from blockfed.simulation.display import ProgressDisplay
+from blockfed.simulation.history import HistoryChecker
 from blockfed.simulation.monitor import ServerMonitor
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference, Samples
@@ -70,7 +70,7 @@ class Driver:
         self._on_time_sites = [site for site in self._sites if site.is_on_time]
         round_bytes = sum(site.update_bytes for site in self._sites)
         self._reference = Reference(workload, cluster.profile.layout, round_bytes)
-        self._versions: dict[int, VersionId] = {}
+        self._history = HistoryChecker(workload, self._sites, len(cluster.leader.replicas))
         self._committed: asyncio.Queue[_CommittedRound] = asyncio.Queue()
         self._errors: list[str] = []
 
@@ -171,20 +171,21 @@ class Driver:
             OUTCOME_TIMEOUT_SECONDS,
         )
         counted = self._collector.find_counted_results(number)
-        self._errors += check_outcomes(self._workload, self._sites, number, counted, ledger)
+        self._errors += check_ledger(self._sites, number, counted, ledger)
         contributions = [Contribution(self._sites[r.site_index], r.base_version) for r in counted]
         parent, self._samples = self._samples, await self._fetch_samples(number)
         errors = self._reference.check_version(number, parent, self._samples, contributions)
         self._errors += await asyncio.to_thread(list, errors)
+        self._history.add_contributions(number, counted)
         return counted
 
     async def _build_report(self, rounds: Sequence[RoundReport]) -> Report:
+        results = self._collector.list_results()  # before the read of the latest version
         status = await self._get_status()
-        for results in self._collector.results.values():
-            for result in results.values():
-                self._errors += check_site_result(
-                    self._workload, result, self._versions, status.latest.number
-                )
+        events = self._history.build_events(
+            results, self._collector.process_names, status.latest.number
+        )
+        self._errors += map(str, self._history.check_events(events))
         for report in rounds:
             number = report.version_number
             if len(self._collector.find_counted_results(number)) != report.counted_site_count:
@@ -196,6 +197,7 @@ class Driver:
             all_on_time_sites_counted=not any(report.missed_sites for report in rounds),
             site_process_count=self._collector.process_count,
             worker_count=len(status.workers),
+            history_event_count=len(events),
             verified=not self._errors,
             verified_every_element=self._reference.is_exhaustive and not self._errors,
             verification_errors=tuple(self._errors),
@@ -212,9 +214,10 @@ class Driver:
 
     async def _fetch_samples(self, number: int) -> Samples:
         cluster = self._cluster
-        self._versions[number], samples = await fetch_samples(
+        manifest, samples = await fetch_samples(
             cluster.leader, cluster.profile, number, self._reference
         )
+        self._history.add_version(manifest)
         return samples
 
     async def _measure_usage(self) -> _Usage:

@@ -21,6 +21,8 @@ class RoundFigures(Record):
     commit_seconds: float | None = None
     download_seconds: float | None = None
     slowest_link_seconds: float | None = None
+    mean_upload_delay_seconds: float | None = None
+    mean_download_delay_seconds: float | None = None
     deadline_to_commit_seconds: float | None = None
     server_cpu_seconds: float | None = None
     site_cpu_seconds: float | None = None
@@ -46,6 +48,7 @@ class Report(RoundFigures):
     replica_peak_rss_bytes: int
     worker_peak_rss_bytes: int
     worker_peak_disk_bytes: int
+    history_event_count: int
     verified: bool
     verified_every_element: bool
     verification_errors: tuple[str, ...]
@@ -61,7 +64,7 @@ def compute_timings(
     """
     accepted = [result.accepted_at for result in results if result.accepted_at is not None]
     learned = [result.outcome_at for result in results if result.outcome_at is not None]
-    fetched = sorted(result.fetched_at for result in results if result.fetched_at is not None)
+    fetched = sorted(result.fetch.finished_at for result in results if result.fetch)
     if not (accepted and fetched):
         return {}
     plans = [sites[result.site_index] for result in results]
@@ -77,6 +80,16 @@ def compute_timings(
     }
     if link_seconds := max(plan.transfer_seconds + plan.download_seconds for plan in plans):
         timings["slowest_link_seconds"] = link_seconds
+        timings["mean_upload_delay_seconds"] = statistics.fmean(
+            result.accepted_at - result.submitted_at - plan.transfer_seconds - plan.restart_seconds
+            for result, plan in zip(results, plans, strict=True)
+            if result.accepted_at is not None
+        )
+        timings["mean_download_delay_seconds"] = statistics.fmean(
+            result.fetch.finished_at - committed_at - plan.download_seconds
+            for result, plan in zip(results, plans, strict=True)
+            if result.fetch
+        )
     return timings
 
 

@@ -83,6 +83,14 @@ class DigestSink(ChunkSink):
             revision = self._entries[chunk.block].revision
             _write_once(self._bases.get_path(chunk, revision, digest), payload)
 
+    def list_digests(self) -> dict[str, list[Digest]]:
+        """Return the digests of the held chunks, by block and in layout order."""
+        return {
+            name: [self._digests[chunk.index] for chunk in block.chunks]
+            for name, block in self._layout.blocks.items()
+            if block.chunks[0].index in self._digests
+        }
+
     def has_step_base(self, chunk: Chunk) -> bool:
         step = self._offered[chunk.index].step
         return step is not None and step.base_digest == self._digests[chunk.index]

@@ -15,10 +15,12 @@ from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.sites import Declaration
 from blockfed.simulation.control import DriverClock, RoundStart, SiteResult
+from blockfed.simulation.history import observe_blocks
 from blockfed.simulation.links import LinkNetwork
 from blockfed.simulation.population import SitePlan
 from blockfed.simulation.sinks import DigestSink, StepBases
 from blockfed.simulation.values import ValueTable
+from blockfed.testing.history.events import Fetch
 from blockfed.transport.leader import LeaderClient
 
 
@@ -106,7 +108,10 @@ class SimulatedSite:
         network = self._connection.network
         uploaded_bytes, downloaded_bytes = network.uplink.byte_count, network.downlink.byte_count
         self._result = SiteResult(
-            site_index=self._plan.index, round_number=number, base_version=self._version.number
+            site_index=self._plan.index,
+            round_number=number,
+            base_version=self._version.number,
+            submitted_at=self._clock.get_time(),
         )
         update = GeneratedUpdate(self._plan, self._version, self._table)
         try:
@@ -159,13 +164,20 @@ class SimulatedSite:
 
     async def _fetch(self, number: int) -> None:
         after = max(number - 1, self._version.number)
-        self._version, _ = await self._fetcher.fetch(
+        started_at = self._clock.get_time()
+        self._version, manifest = await self._fetcher.fetch(
             self._sink, list(self._plan.example_counts), after=after
         )
-        self._update_result(
-            fetched_at=self._clock.get_time(),
-            fetched_version=self._version,
+        fetch = Fetch(
+            actor=self._plan.name,
+            started_at=started_at,
+            finished_at=self._clock.get_time(),
+            number=manifest.number,
+            blocks=observe_blocks(manifest, self._sink.list_digests()),
+            is_latest=True,
+            site_blocks_only=True,
         )
+        self._update_result(fetch=fetch)
 
     def _update_result(self, **changes: Any) -> None:
         self._result = self._result.replace(**changes)

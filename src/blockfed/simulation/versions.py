@@ -37,9 +37,9 @@ async def fetch_manifest(
 
 async def fetch_samples(
     leader: LeaderClient, profile: Profile, number: int, reference: Reference
-) -> tuple[VersionId, Samples]:
+) -> tuple[Manifest, Samples]:
     """Download every chunk of version `number`, and keep the elements that are checked."""
     sink = _SampleSink(reference)
     fetcher = VersionFetcher(leader, profile)
-    version, _ = await fetcher.fetch(sink, list(profile.layout.blocks), number=number)
-    return version, sink.samples
+    _, manifest = await fetcher.fetch(sink, list(profile.layout.blocks), number=number)
+    return manifest, sink.samples

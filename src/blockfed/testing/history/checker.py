@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from blockfed.testing.history.contributions import (
+    Contributions,
     check_counted_updates,
     check_rounds,
     decode_contributions,
@@ -18,7 +19,7 @@ from blockfed.testing.history.events import (
 )
 from blockfed.testing.history.index import History, Violation
 from blockfed.testing.history.outcomes import check_outcomes
-from blockfed.testing.history.probe import BLOCK_MODALITIES, Probe
+from blockfed.testing.history.probe import Probe
 from blockfed.testing.history.versions import (
     check_durability,
     check_fetches,
@@ -34,7 +35,12 @@ def check_history(probe: Probe, events: Sequence[Event]) -> list[Violation]:
     the checks that need a finished run: no version is lost, and every update has an outcome.
     """
     history = History(probe, events)
-    contributions = decode_contributions(history)
+    violations = check_promises(history, decode_contributions(probe, history))
+    return [*violations, *_check_coverage(history)]
+
+
+def check_promises(history: History, contributions: Contributions) -> list[Violation]:
+    """Return every violation in `history`, given who the tensor values show to be counted."""
     violations = [
         *check_durability(history),
         *check_fetches(history),
@@ -45,18 +51,18 @@ def check_history(probe: Probe, events: Sequence[Event]) -> list[Violation]:
         *check_isolations(history, contributions),
         *check_outcomes(history, contributions),
         *_check_privacy(history),
-        *_check_coverage(history),
         *(Violation("liveness", f"{e.actor}: {e.detail}") for e in history.get_events(Failure)),
     ]
     return list(dict.fromkeys(violations))
 
 
 def _check_privacy(history: History) -> Iterator[Violation]:
-    enrolled_actors = {*history.probe.site_names, OBSERVER, OPERATOR}
+    enrolled_actors = {*history.rules.site_names, OBSERVER, OPERATOR}
+    shared_blocks = set(history.rules.block_names)
     for event in history.events:
         if isinstance(event, Fetch | Accept) and event.actor not in enrolled_actors:
             yield Violation("P8", f"{event.actor} is not enrolled, but its {event.kind} succeeded")
-        if isinstance(event, Fetch) and (names := event.blocks.keys() - BLOCK_MODALITIES.keys()):
+        if isinstance(event, Fetch) and (names := event.blocks.keys() - shared_blocks):
             yield Violation("P8", f"version {event.number} contains the unshared {sorted(names)}")
         if isinstance(event, Scan) and event.has_private_marker:
             yield Violation("P8", f"{event.location} contains the values of a private block")

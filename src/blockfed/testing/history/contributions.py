@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.index import History, UpdateKey, Violation
-from blockfed.testing.history.probe import BLOCK_MODALITIES, SlotContent
+from blockfed.testing.history.probe import Probe, SlotContent
 
 
 @dataclass
@@ -21,25 +21,27 @@ class Contributions:
     violations: list[Violation] = field(default_factory=list)
 
 
-def decode_contributions(history: History) -> Contributions:
+def decode_contributions(probe: Probe, history: History) -> Contributions:
     contributions = Contributions()
     for number in range(1, history.latest_number + 1):
         if number in history.rollbacks:
             contributions.advanced_blocks[number] = set()
         elif history.has_patterns(number - 1) and history.has_patterns(number):
             old, new = history.get_digests(number - 1), history.get_digests(number)
-            blocks = [block for block in BLOCK_MODALITIES if old[block] != new[block]]
+            blocks = [block for block in probe.block_names if old[block] != new[block]]
             contributions.advanced_blocks[number] = set(blocks)
             for block in blocks:
-                contributions.violations += _decode_block(history, number, block, contributions)
+                contributions.violations += _decode_block(
+                    probe, history, number, block, contributions
+                )
     return contributions
 
 
 def _decode_block(
-    history: History, number: int, block: str, contributions: Contributions
+    probe: Probe, history: History, number: int, block: str, contributions: Contributions
 ) -> Iterator[Violation]:
     old, new = history.versions[number - 1][block], history.versions[number][block]
-    chunks, tolerance = history.probe.decode_block(block, old, new)
+    chunks, tolerance = probe.decode_block(block, old, new)
     location = f"version {number}, block {block}"
     if new.spread > old.spread + tolerance:
         yield Violation("P6", f"{location}: parts of one chunk differ by {new.spread:.3g}")
@@ -55,7 +57,7 @@ def _decode_block(
         if len(indexes) < len(chunks):
             yield Violation("P6", f"{location}: {key} is only in chunks {indexes} of {len(chunks)}")
     site_count = len({key.site for key in chunk_indexes})
-    if site_count < (minimum := history.probe.get_min_contributors(block)):
+    if site_count < (minimum := history.rules.get_min_contributors(block)):
         yield Violation("P4", f"{location}: advanced with {site_count} contributors, K={minimum}")
 
 
@@ -123,7 +125,7 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
         rounds_by_site[key.site].append((number, base, key))
         for block in update.example_counts:
             sites_by_block[number, block].add(key.site)
-        if (staleness := number - 1 - base) > history.probe.max_staleness:
+        if (staleness := number - 1 - base) > history.rules.max_staleness:
             yield Violation("P4", f"version {number} counts {key} with staleness {staleness}")
         if any(base < rollback <= number for rollback in history.rollbacks):
             yield Violation("P2", f"version {number} counts {key}, whose base {base} was undone")
@@ -137,5 +139,5 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
                 )
     for (number, block), sites in sites_by_block.items():
         is_held = block not in contributions.advanced_blocks.get(number, {block})
-        if is_held and len(sites) >= history.probe.get_min_contributors(block):
+        if is_held and len(sites) >= history.rules.get_min_contributors(block):
             yield Violation("P4", f"version {number} holds {block} with {len(sites)} contributors")

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from blockfed.testing.history.events import (
     BaseEvent,
@@ -14,7 +14,6 @@ from blockfed.testing.history.events import (
     Rollback,
     Submit,
 )
-from blockfed.testing.history.probe import BLOCK_MODALITIES, Probe
 
 EventType = TypeVar("EventType", bound=BaseEvent)
 
@@ -42,9 +41,29 @@ class Acknowledgement(NamedTuple):
     event: BaseEvent
 
 
+class Rules(Protocol):
+    """What the checks need to know about the federation that a history was recorded on."""
+
+    @property
+    def site_names(self) -> Sequence[str]: ...
+
+    @property
+    def block_names(self) -> Sequence[str]: ...
+
+    @property
+    def replica_count(self) -> int: ...
+
+    @property
+    def max_staleness(self) -> int: ...
+
+    def get_permitted_blocks(self, site: str) -> Sequence[str]: ...
+
+    def get_min_contributors(self, block: str) -> int: ...
+
+
 class History:
-    def __init__(self, probe: Probe, events: Sequence[Event]) -> None:
-        self.probe = probe
+    def __init__(self, rules: Rules, events: Sequence[Event]) -> None:
+        self.rules = rules
         self.events = events
         self.updates = {UpdateKey(e.actor, e.sequence): e for e in self.get_events(Submit)}
         self.outcomes = {
@@ -71,11 +90,11 @@ class History:
 
     def get_digests(self, number: int) -> dict[str, str]:
         blocks = self.versions.get(number, {})
-        return {name: blocks[name].digest for name in BLOCK_MODALITIES if name in blocks}
+        return {name: blocks[name].digest for name in self.rules.block_names if name in blocks}
 
     def has_patterns(self, number: int) -> bool:
         blocks = self.versions.get(number, {})
-        return all(name in blocks and blocks[name].patterns for name in BLOCK_MODALITIES)
+        return all(name in blocks and blocks[name].patterns for name in self.rules.block_names)
 
     def _find_rollbacks(self) -> dict[int, int]:
         """Return each rollback's target by version. Content identifies an unacknowledged one."""

@@ -68,6 +68,10 @@ class Probe(Record):
     def site_names(self) -> list[str]:
         return [f"site-{index}" for index in range(self.site_count)]
 
+    @property
+    def block_names(self) -> list[str]:
+        return list(BLOCK_MODALITIES)
+
     def get_modalities(self, site: str) -> list[str]:
         """Return the modalities of `site`. A site without a slot only reads, and has them all."""
         index = self.site_names.index(site) if site in self.site_names else 0

@@ -13,7 +13,6 @@ from blockfed.testing.history.events import (
     LatestRead,
 )
 from blockfed.testing.history.index import History, Violation
-from blockfed.testing.history.probe import BLOCK_MODALITIES
 
 
 def check_fetches(history: History) -> Iterator[Violation]:
@@ -21,8 +20,8 @@ def check_fetches(history: History) -> Iterator[Violation]:
     highest_numbers: dict[str, int] = defaultdict(int)
     for fetch in history.get_events(Fetch):
         subject = f"version {fetch.number} as fetched by {fetch.actor}"
-        permitted_blocks = history.probe.get_permitted_blocks(fetch.actor)
-        expected_blocks = permitted_blocks if fetch.site_blocks_only else BLOCK_MODALITIES
+        permitted_blocks = history.rules.get_permitted_blocks(fetch.actor)
+        expected_blocks = permitted_blocks if fetch.site_blocks_only else history.rules.block_names
         if missing_blocks := sorted(set(expected_blocks) - fetch.blocks.keys()):
             yield Violation("P2", f"{subject} lacks {missing_blocks}")
         for name, block in fetch.blocks.items():
@@ -49,7 +48,7 @@ def check_revisions(history: History, contributions: Contributions) -> Iterator[
                 if target_digests.get(block, digest) != digest:
                     yield Violation("P2", f"rollback version {number} does not restore {block}")
             continue
-        for block in BLOCK_MODALITIES:
+        for block in history.rules.block_names:
             old, new = (history.versions[n][block].revision for n in (number - 1, number))
             if new != old + (block in advanced_blocks):
                 change = "changed" if block in advanced_blocks else "did not change"
@@ -75,7 +74,7 @@ def check_durability(history: History) -> Iterator[Violation]:
             detail = f"{actor} read {number} as the latest version after {highest} was acknowledged"
             yield Violation("P1", detail)
     for audit in history.get_events(DiskAudit):
-        if len(audit.replicas) <= history.probe.replica_count // 2:
+        if len(audit.replicas) <= history.rules.replica_count // 2:
             detail = f"acknowledged version {audit.number} is only on {sorted(audit.replicas)}"
             yield Violation("P1", detail)
 
@@ -84,7 +83,7 @@ def check_isolations(history: History, contributions: Contributions) -> Iterator
     """Check that isolated replicas confirm nothing, and that the others keep committing."""
     for isolation in history.get_events(Isolation):
         subject = f"while {sorted(isolation.replicas)} had no majority"
-        is_total = len(isolation.replicas) == history.probe.replica_count
+        is_total = len(isolation.replicas) == history.rules.replica_count
         acknowledgements = [a for a in history.acknowledgements if isolation.contains(a.event)]
         for number, event in acknowledgements:
             replica = event.replica if isinstance(event, LatestRead) else None
