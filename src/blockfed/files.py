@@ -27,7 +27,9 @@ def create_directory(directory: Path) -> Path:
     return directory
 
 
-def replace_file(path: str | Path, content: bytes | memoryview) -> None:
+def replace_file(
+    path: str | Path, content: bytes | memoryview, *, keep_cached: bool = True
+) -> None:
     """Replace `path` atomically with a synced file of mode 0600. The rename is not synced."""
     descriptor, temporary_path = tempfile.mkstemp(
         suffix=TEMPORARY_SUFFIX, dir=os.path.dirname(path)
@@ -37,6 +39,8 @@ def replace_file(path: str | Path, content: bytes | memoryview) -> None:
             file.write(content)
             file.flush()
             os.fsync(descriptor)
+            if not keep_cached and hasattr(os, "posix_fadvise"):
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         os.replace(temporary_path, path)
     except BaseException:
         Path(temporary_path).unlink(missing_ok=True)

@@ -21,7 +21,8 @@ class ChunkStore:
 
     def write(self, digest: Digest, payload: memoryview) -> None:
         """Store a chunk. It is durable after the next `sync`."""
-        replace_file(self._get_path(digest), payload)
+        # The next write reuses these pages. In a virtual machine, new ones cost up to 4 s per GB.
+        replace_file(self._get_path(digest), payload, keep_cached=False)
 
     def sync(self) -> None:
         sync_directory(self.directory)
