@@ -131,3 +131,20 @@ def test_corruption_alarm_stops_reads(tmp_path, monkeypatch):
 def test_store_requires_https_endpoints(tmp_path, endpoints):
     with pytest.raises(ValueError, match="https URLs"):
         EtcdStore(endpoints, tmp_path)
+
+
+def test_transaction_on_a_single_member_returns_only_after_a_later_read(tmp_path, monkeypatch):
+    """etcd 3.4.16 acknowledges that write before its sync, but delays the read until after it."""
+
+    async def fail_read(gateway, request):
+        raise StoreUnavailableError("the log is not synced")
+
+    async def scenario(cluster):
+        urls, directory = [cluster.get_client_url("a")], cluster.directory / "a-etcd"
+        async with EtcdStore(urls, directory, is_single_member=True) as store:
+            assert (await store.transact(Transaction(puts={"key": b"v2"}))).succeeded
+            monkeypatch.setattr(EtcdGateway, "read_range", fail_read)
+            with pytest.raises(StoreUnavailableError, match="not synced"):
+                await store.transact(Transaction(puts={"key": b"v3"}))
+
+    run_scenario(tmp_path, "a", scenario)

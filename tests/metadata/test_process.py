@@ -62,10 +62,14 @@ def test_member_binds_peer_listen_port_instead_of_advertised_port(tmp_path):
     run_scenario(tmp_path, "a", scenario, is_started=False)
 
 
-def test_unsupported_binary_is_an_error(tmp_path):
+@pytest.mark.parametrize(
+    ("version", "expected_message"),
+    [("3.3.25", "not etcd 3.4 or later"), ("3.5.0", "can diverge"), ("3.5.5", "can diverge")],
+)
+def test_unsupported_binary_is_an_error(tmp_path, version, expected_message):
     binary = tmp_path / "etcd"
-    binary.write_text("#!/bin/sh\necho 'etcd Version: 3.3.25'\n")
+    binary.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
     binary.chmod(0o755)
 
-    with pytest.raises(EtcdBinaryError, match=r"not etcd 3\.4 or later"):
+    with pytest.raises(EtcdBinaryError, match=expected_message):
         asyncio.run(MemberCluster(tmp_path, "a", binary).run_member("a"))

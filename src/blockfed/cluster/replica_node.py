@@ -63,8 +63,9 @@ async def _serve(
             peer_listen_port=config.etcd_peer_listen_port,
         )
         endpoints = [supervisor.client_url] if supervisor else config.external_etcd_endpoints
+        is_single_member = bool(supervisor) and len(config.members) == 1
         store: MetadataStore = await stack.enter_async_context(
-            EtcdStore(endpoints, etcd_credentials_directory)
+            EtcdStore(endpoints, etcd_credentials_directory, is_single_member)
         )
         if not supervisor:
             prefix = f"blockfed/{federation.initial_version.digest[:16]}/"

@@ -20,6 +20,7 @@ from blockfed.metadata.store import StoreUnavailableError, Transaction, Transact
 Reply = TypeVar("Reply", RangeReply, TransactionReply)
 
 ALARM_CHECK_INTERVAL_SECONDS = 1.0
+BARRIER_KEY = "barrier"  # never written
 FIRST_PAGE_KEY_COUNT = 32
 MAX_PAGE_KEY_COUNT = 4096
 TARGET_PAGE_BYTES = 2 << 20
@@ -28,11 +29,14 @@ TARGET_PAGE_BYTES = 2 << 20
 class EtcdStore:
     """An async context manager. It uses one endpoint until that fails, and then the next."""
 
-    def __init__(self, endpoints: Sequence[str], credentials_directory: Path) -> None:
+    def __init__(
+        self, endpoints: Sequence[str], credentials_directory: Path, is_single_member: bool = False
+    ) -> None:
         if not endpoints or not all(url.startswith("https://") for url in endpoints):
             raise ValueError(f"etcd {endpoints=} must be one or more https URLs")
         self._endpoints = endpoints
         self._credentials_directory = credentials_directory
+        self._is_single_member = is_single_member
         self._endpoint_index = 0
         self._highest_revision = 0
         self._alarm_check_time = -math.inf
@@ -72,6 +76,10 @@ class EtcdStore:
         request = build_transaction_request(transaction)
         # Never repeated: after a first attempt that applied, a second would report a conflict.
         reply = await self._send_request(lambda gateway: gateway.transact(request))
+        if self._is_single_member:
+            # Before 3.4.21, a single member replies while it is still syncing its log. It serves
+            # a linearizable read only after that sync. See journal/library-assumptions.md.
+            await self.get(BARRIER_KEY)
         if reply.succeeded:
             return TransactionResult(succeeded=True)
         ranges = [item.response_range for item in reply.responses if item.response_range]

@@ -159,7 +159,7 @@ class EtcdLauncher:
             **{f"peer-{name}": value for name, value in tls_flags.items()},
         }
 
-    async def _read_version(self) -> tuple[int, int]:
+    async def _read_version(self) -> tuple[int, ...]:
         process = await asyncio.create_subprocess_exec(
             self.binary, "--version", stdout=asyncio.subprocess.PIPE, env=_build_environment()
         )
@@ -167,10 +167,15 @@ class EtcdLauncher:
             output, _ = await process.communicate()
         finally:
             await _stop_process(process)
-        match = re.search(rb"etcd Version: (\d+)\.(\d+)", output)
-        if not match or (version := (int(match[1]), int(match[2]))) < (3, 4):
+        match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+        if not match or (version := tuple(map(int, match.groups()))) < (3, 4):
             detail = f"{self.binary} is not etcd 3.4 or later: --version printed {output[:100]!r}"
             raise EtcdBinaryError(detail)
+        if (3, 5) <= version < (3, 5, 6):
+            raise EtcdBinaryError(
+                f"{self.binary} is etcd 3.5.{version[2]}, whose members can diverge after a "
+                "crash; install 3.5.6 or later"
+            )
         return version
 
 
