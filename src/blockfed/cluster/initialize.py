@@ -33,6 +33,7 @@ from blockfed.replica.record_store import RecordStore
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
 
 PARALLEL_WRITES = 16
+MAX_CHUNK_COUNT = 200_000  # one etcd value, of at most 1.5 MiB, names every chunk's owner
 
 
 def read_config(path: Path) -> FederationConfig:
@@ -56,6 +57,11 @@ def initialize_federation(
         raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
     config, model = read_config(config_path), ModelFile(model_path)
     layout = Layout(build_schema(config, model.headers, model.metadata))
+    if len(layout.chunks) > MAX_CHUNK_COUNT:
+        raise ConfigurationError(
+            f"the model has {len(layout.chunks)} chunks, above the limit of {MAX_CHUNK_COUNT}; "
+            f"raise cluster.chunk_bytes={config.cluster.chunk_bytes}"
+        )
 
     directory = directory.absolute()
     draft = Path(

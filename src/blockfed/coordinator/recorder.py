@@ -26,7 +26,9 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 
-MAX_PRUNED_REFUSALS_PER_COMMIT = 100
+# An etcd transaction holds at most 128 operations and 1.5 MiB.
+MAX_REFUSALS_PER_TRANSACTION = 100
+MAX_VOIDED_SITES = 10_000  # a new leader extends the deadline only for these
 # For each site, because a refusal is stored for MAX_STALENESS_LIMIT rounds.
 MAX_REFUSALS_PER_ROUND = 256
 STORED_REFUSAL_THRESHOLD = 1024
@@ -175,13 +177,16 @@ class Recorder:
             {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
         )
         voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
-        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)))
+        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)[:MAX_VOIDED_SITES]))
+        first_part, *other_parts = _split_refusals(records) or [[]]
         await self._leadership.write(
             Transaction(
-                puts={keys.STATE_KEY: state.encode()} | _encode_refusals(records),
+                puts={keys.STATE_KEY: state.encode()} | _encode_refusals(first_part),
                 deleted_prefixes=[keys.BATCH_PREFIX],
             )
         )
+        for part in other_parts:  # if the term ends here, these sites resend and are judged again
+            await self._leadership.write(Transaction(puts=_encode_refusals(part)))
         self.state = state
         self.round = OpenRound(self.round.layout, self.round.parent)
         self._note_refusals(records)
@@ -189,17 +194,11 @@ class Recorder:
     @serialized
     async def commit_version(self, record: VersionRecord, votes: Mapping[str, str]) -> bool:
         """Publish `record` and open the next round, unless a voter has restarted since its vote."""
+        await self._prune_refusals()
         state = self.state.advance(record.id, record.manifest, time.time())
-        # The base of an update that was refused this long ago is stale under any configuration.
-        expired_refusals = [
-            refusal
-            for refusal in self.refusals.values()
-            if state.latest.number - refusal.round_number > MAX_STALENESS_LIMIT
-        ][:MAX_PRUNED_REFUSALS_PER_COMMIT]
         transaction = Transaction(
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
-            deletes=[refusal.key for refusal in expired_refusals],
             deleted_prefixes=[
                 keys.BATCH_PREFIX,
                 # An entry of this round may be newer than `record`; none of the previous round is.
@@ -215,9 +214,6 @@ class Recorder:
         self.actions = list_unfiled_actions(record.ledger, self.actions)
         self.evaluations = record.ledger.evaluations.list_unfiled(self.evaluations)
         self.round_refusal_counts.clear()
-        for refusal in expired_refusals:
-            del self.refusals[refusal.site, refusal.update_id]
-            self._stored_refusal_counts[refusal.site] -= 1
         return True
 
     @serialized
@@ -270,6 +266,16 @@ class Recorder:
         await self._leadership.write(Transaction(puts={key: report.encode()}))
         self.evaluations.append(report)
 
+    async def _prune_refusals(self) -> None:
+        """Delete the refusals of updates whose base is now stale under any configuration."""
+        oldest_number = self.state.latest.number - MAX_STALENESS_LIMIT
+        expired_records = [r for r in self.refusals.values() if r.round_number < oldest_number]
+        for part in _split_refusals(expired_records):
+            await self._leadership.write(Transaction(deletes=[record.key for record in part]))
+            for record in part:
+                del self.refusals[record.site, record.update_id]
+                self._stored_refusal_counts[record.site] -= 1
+
     def _note_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
         for site in sites:
@@ -301,3 +307,8 @@ def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:
 
 def _encode_refusals(records: Sequence[RefusalRecord]) -> dict[str, bytes]:
     return {record.key: record.encode() for record in records}
+
+
+def _split_refusals(records: list[RefusalRecord]) -> list[list[RefusalRecord]]:
+    size = MAX_REFUSALS_PER_TRANSACTION
+    return [records[start : start + size] for start in range(0, len(records), size)]

@@ -3,12 +3,15 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from blockfed.model.config import MAX_BLOCK_COUNT, ClusterConfig
+from blockfed.model.config import ClusterConfig
 from blockfed.protocol.sites import Completion, Declaration, Grant, Stamp, UpdateState
 
 # One batch is one etcd transaction, which holds at most 128 operations and 1.5 MiB.
 MAX_BATCH_UPDATES = 100
-MAX_BATCH_BLOCKS = MAX_BLOCK_COUNT
+MAX_BATCH_BYTES = 1 << 20  # the rest is for each update's fixed fields or its refusal
+# Upper bounds in JSON, which needs up to 6 bytes for each character of a metric's name.
+BYTES_PER_BLOCK = 180
+BYTES_PER_METRIC = 630
 
 
 @dataclass(eq=False)
@@ -98,9 +101,10 @@ class UploadTable:
 
 def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
     """Return the longest prefix of `uploads` that fits in one transaction."""
-    block_count = 0
+    size = 0
     for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):
-        block_count += len(upload.declaration.example_counts) + len(upload.declaration.metrics)
-        if count and block_count > MAX_BATCH_BLOCKS:
+        size += BYTES_PER_BLOCK * len(upload.declaration.example_counts)
+        size += BYTES_PER_METRIC * len(upload.declaration.metrics)
+        if count and size > MAX_BATCH_BYTES:
             return uploads[:count]
     return uploads[:MAX_BATCH_UPDATES]

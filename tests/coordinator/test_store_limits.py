@@ -1,0 +1,130 @@
+"""The largest transactions fit etcd's limits. A larger one would crash each leader in turn."""
+
+import asyncio
+from unittest import mock
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+from blockfed.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
+from blockfed.coordinator.placement import Placement
+from blockfed.coordinator.recorder import Recorder
+from blockfed.coordinator.round import OpenRound
+from blockfed.coordinator.state import REFUSAL_PREFIX, BatchRecord, ClusterState
+from blockfed.coordinator.uploads import PendingUpload, limit_batch
+from blockfed.errors import ConfigurationError
+from blockfed.metadata.messages import build_transaction_request
+from blockfed.model.config import MAX_BLOCK_COUNT, MAX_STALENESS_LIMIT, Settings
+from blockfed.model.ledger import Ledger
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Stamp, build_refusal
+from blockfed.protocol.workers import WorkerInfo
+
+PARENT = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
+REFUSAL = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked")
+LONGEST_FLOAT = -1.2345678901234567e-300
+
+
+class CheckedLeadership:
+    """Applies each transaction that etcd would accept."""
+
+    def __init__(self):
+        self.keys = set()
+
+    async def write(self, transaction):
+        build_transaction_request(transaction)
+        self.keys = self.keys.difference(transaction.deletes).union(transaction.puts)
+        return True
+
+    def count_refusals(self):
+        return sum(key.startswith(REFUSAL_PREFIX) for key in self.keys)
+
+
+def create_recorder(leadership):
+    state = ClusterState(latest=PARENT.id, deadline=0, settings=Settings(), grant_key="")
+    return Recorder(leadership, mock.Mock(), state, OpenRound(None, PARENT))
+
+
+def create_uploads(site_count, block_count=1, metric_count=0):
+    declaration = Declaration(
+        update_id="0" * 32,
+        base=PARENT.id,
+        example_counts={f"{index:064}": MAX_EXAMPLE_COUNT for index in range(block_count)},
+        metrics={f"{index:\1>100}": LONGEST_FLOAT for index in range(metric_count)},
+    )
+    return [PendingUpload(f"{index:064}", declaration, 0) for index in range(site_count)]
+
+
+def build_batch(recorder, uploads):
+    updates = [
+        recorder.round.weigh_update(
+            SiteRecord(name=upload.site, credential_id="", modalities=()),
+            upload.declaration,
+            dict.fromkeys(upload.declaration.example_counts, LONGEST_FLOAT),
+        )
+        for upload in uploads
+    ]
+    return BatchRecord(batch_id=Stamp(1, 1), updates=tuple(updates))
+
+
+@pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
+def test_largest_batch_fits_one_transaction(block_count, metric_count):
+    recorder = create_recorder(CheckedLeadership())
+    batch = build_batch(recorder, limit_batch(create_uploads(200, block_count, metric_count)))
+
+    assert asyncio.run(recorder.record_batch(batch, {}, lambda: True))
+
+
+def test_round_with_many_sites_is_voided_and_its_refusals_are_pruned_by_one_commit():
+    leadership, uploads = CheckedLeadership(), create_uploads(30_000)
+    recorder = create_recorder(leadership)
+    recorder.round.append_batch(build_batch(recorder, uploads))
+
+    async def scenario():
+        await recorder.void_round({upload.site: REFUSAL for upload in uploads[:350]})
+        await recorder.commit_version(PARENT, {})
+        assert leadership.count_refusals() == len(recorder.refusals) == 350
+
+        latest = PARENT.id.replace(number=MAX_STALENESS_LIMIT + 2)
+        recorder.state = recorder.state.replace(latest=latest)
+        await recorder.commit_version(PARENT, {})
+        assert leadership.count_refusals() == len(recorder.refusals) == 0
+
+    asyncio.run(scenario())
+
+
+def test_placement_of_the_most_chunks_on_2000_workers_fits_one_transaction():
+    address = Address(node="worker-999", host="worker-999.example.org", port=7500)
+    worker = WorkerInfo(
+        worker_id="0" * 16,
+        address=address,
+        machine=address.host,
+        memory_bytes=1 << 40,
+        disk_bytes=1 << 40,
+        credential_id="0" * 32,
+    )
+    owners = tuple(index % 2000 for index in range(MAX_CHUNK_COUNT))
+    placement = Placement(workers=(worker,) * 2000, owners=owners, backups=owners[:2000])
+    recorder = create_recorder(CheckedLeadership())
+
+    asyncio.run(recorder.save_placement(placement))
+
+    assert recorder.placement == placement
+
+
+def test_init_refuses_too_many_chunks(tmp_path):
+    config_path, model_path = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    config_path.write_text(
+        'name = "a"\ncluster.chunk_bytes = 512\nblocks = [{name = "b", tensors = ["w"]}]'
+    )
+    save_file({"w": np.zeros(128 * 4, np.float32)}, model_path)
+
+    with (
+        mock.patch("blockfed.cluster.initialize.MAX_CHUNK_COUNT", 3),
+        pytest.raises(ConfigurationError, match=r"4 chunks.*raise cluster\.chunk_bytes=512"),
+    ):
+        initialize_federation(config_path, model_path, tmp_path / "out", [mock.Mock()], [])
