@@ -41,7 +41,7 @@ BUGS = {
     ),
     "leader_answers_unconfirmed": Bug(
         "coordinator/term.py",
-        "not await self.leadership.confirm(CONFIRMATION_TIMEOUT_SECONDS)",
+        "not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS)",
         "False",
         "partition_leader",
         "P5",

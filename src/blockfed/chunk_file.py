@@ -23,13 +23,13 @@ class ChunkFile:
         with tempfile.TemporaryFile(dir=directory) as file:
             return cls(os.dup(file.fileno()))
 
-    def read(self, chunk: Chunk) -> memoryview:
+    def read_chunk(self, chunk: Chunk) -> memoryview:
         return memoryview(os.pread(self.descriptor, chunk.size, chunk.offset))
 
     def read_upload(self, chunk: Chunk) -> memoryview:
         return memoryview(os.pread(self.descriptor, chunk.upload_size, chunk.offset))
 
-    def write(self, chunk: Chunk, payload: memoryview) -> None:
+    def write_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         if sys.platform == "linux":  # ext4 then needs a third less CPU time for the write
             os.posix_fallocate(self.descriptor, chunk.offset, len(payload))
         written = 0

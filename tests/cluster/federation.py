@@ -124,7 +124,7 @@ class RawSite(Session):
 
     def __init__(self, directory):
         super().__init__(directory)
-        self.layout = self.run(fetch_profile(self._leader), TIMEOUT).layout
+        self.layout = self.run_coroutine(fetch_profile(self._leader), TIMEOUT).layout
 
     def declare(self, base, example_counts):
         return Declaration(
@@ -137,7 +137,7 @@ class RawSite(Session):
             declaration=declaration, completion=completion, wait_while=wait_while
         )
         while True:
-            status = self.run(self._leader.call(sites.SUBMIT_UPDATE, request), TIMEOUT)
+            status = self.run_coroutine(self._leader.call(sites.SUBMIT_UPDATE, request), TIMEOUT)
             if status.state not in wait_while:
                 return status
 
@@ -156,7 +156,7 @@ class RawSite(Session):
             upload = self._network.upload(
                 target, sites.STAGE_CHUNKS, plan.grant, generate(frame), 30
             )
-            self.run(upload, TIMEOUT)
+            self.run_coroutine(upload, TIMEOUT)
 
     def complete(self, plan, frames):
         checksum = add_checksums(compute_chunk_checksum(*frame) for frame in frames)

@@ -45,7 +45,7 @@ def downloads(monkeypatch):
 
         monkeypatch.setattr(VersionCache, method_name, record)
 
-    record_calls("store", "full")
+    record_calls("store_chunk", "full")
     record_calls("store_step", "step")
     return received
 

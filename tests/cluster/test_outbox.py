@@ -25,7 +25,7 @@ def test_update_is_not_counted_if_its_sync_fails_after_the_upload(federation, mo
             is_uploaded.set()
 
     with monkeypatch.context() as patch:
-        patch.setattr(Outbox, "store", fail_after_upload)
+        patch.setattr(Outbox, "store_entry", fail_after_upload)
         with pytest.raises(OSError, match="sync failed"):
             client.submit_update(*arguments, timeout=TIMEOUT, on_progress=record_progress)
     number = federation.close_round()

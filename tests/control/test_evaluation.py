@@ -6,8 +6,8 @@ import pytest
 
 from blockfed import BlockfedError, Client, UpdateRefusedError
 from blockfed.model.evaluation import (
-    MAX_FILING_DELAY,
     MAX_METRICS_PER_VERSION,
+    MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
     Evaluations,
 )
@@ -54,7 +54,7 @@ def test_limits_and_final_means(tmp_path):
     ):
         versions = [client.fetch_version()]
         client.report_evaluation(versions[0], {"auc": 0.5}, 1)
-        for _ in range(MAX_FILING_DELAY + 1):
+        for _ in range(MAX_REPORT_DELAY_ROUNDS + 1):
             cluster.close_round()
             versions.append(client.fetch_version())
         for version in versions[-5:-1]:
@@ -88,7 +88,7 @@ def test_summary_has_a_bounded_number_of_metrics():
         for index in range(400)
     ]
 
-    summary = Evaluations().advance(1, reports).summaries[0]
+    summary = Evaluations().add_reports(1, reports).summaries[0]
 
     assert len(summary) == MAX_METRICS_PER_VERSION
     assert summary["common"].site_count == 400

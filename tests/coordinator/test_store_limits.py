@@ -61,7 +61,7 @@ def create_uploads(site_count, block_count=1, metric_count=0):
 
 def build_batch(recorder, uploads):
     updates = [
-        recorder.round.weigh_update(
+        recorder.round.build_accepted_update(
             SiteRecord(name=upload.site, credential_id="", modalities=()),
             upload.declaration,
             dict.fromkeys(upload.declaration.example_counts, LONGEST_FLOAT),

@@ -105,7 +105,7 @@ class Cluster:
 
     def drain_worker(self, node, on_exit):
         async def drain():
-            await node.service.drain(DRAIN_TIMEOUT_SECONDS)
+            await node.service.drain_shard(DRAIN_TIMEOUT_SECONDS)
             node.crash()
             on_exit()
 

@@ -48,7 +48,7 @@ async def _ignore_lost_accumulators(original, term):
     return await original(term) or {}
 
 
-def _read_missing_accumulator_as_zero(original, accumulators, chunk, batch_id):
+def _read_missing_as_zero(original, accumulators, chunk, batch_id):
     try:
         return original(accumulators, chunk, batch_id)
     except RequestError:
@@ -104,7 +104,7 @@ async def _forget_older_outcomes(original, history, latest, *arguments):
 
 async def _never_resend_after_acceptance(original, sender):
     await original(sender)
-    sender._upload = lambda *_: asyncio.Event().wait()
+    sender._upload_chunks = lambda *_: asyncio.Event().wait()
 
 
 async def _overwrite_staged_chunk(original, staging, upload, chunk, *arguments):
@@ -123,7 +123,7 @@ MUTATIONS = {
     "1_missing_parent_reads_as_empty": Mutation(
         {
             "blockfed.coordinator.assignment._locate_accumulators": _ignore_lost_accumulators,
-            "blockfed.worker.accumulators.Accumulators.get": _read_missing_accumulator_as_zero,
+            "blockfed.worker.accumulators.Accumulators.get_values": _read_missing_as_zero,
         },
         "P[346]",
         ("cut_all_power",),
@@ -162,7 +162,7 @@ MUTATIONS = {
         {"blockfed.replica.archive.Archive._collect_garbage": _collect_candidates}, "P1"
     ),
     "4_vote_does_not_sync_chunks": Mutation(
-        {"blockfed.replica.chunk_store.ChunkStore.sync": _return_constant(None)}, "P1"
+        {"blockfed.replica.chunk_store.ChunkStore.sync_chunks": _return_constant(None)}, "P1"
     ),
     "5_counted_bases_need_not_increase": Mutation(
         {CHECK_DECLARATION: _allow_duplicates}, "P3", ("twin_site",)

@@ -19,7 +19,7 @@ def create_pool(timeout):
         for name in ("a", "b", "c")
     ]
     pool = WorkerPool(None, timeout, None, None, on_change=lambda: None)
-    pool.register(workers)
+    pool.register_workers(workers)
     for member in pool.members.values():
         member.report = WorkerReport.model_construct(is_draining=False)
     return pool, workers
@@ -28,7 +28,7 @@ def create_pool(timeout):
 def report_from_two_sites(pool, worker):
     for site in ("site-0", "site-1"):
         pool.report_unreachable(site, [worker.address])
-    return pool.list_eligible()
+    return pool.list_eligible_workers()
 
 
 def test_suspended_workers_replace_the_last_one_if_sites_cannot_reach_it():
@@ -57,7 +57,7 @@ def test_worker_that_serves_downloads_is_not_suspended():
         pool._on_report = lambda report: None
         member = pool.members["a"]
         member.active_at -= 60
-        pool._note_report(
+        pool._handle_report(
             member, member.report.replace(active_upload_ids=(), has_served_sites=True)
         )
 

@@ -62,7 +62,7 @@ def change_connection(directory, **changes):
 
 
 def list_faults(directory):
-    findings = asyncio.run(diagnosis.Diagnosis(directory).run())
+    findings = asyncio.run(diagnosis.Diagnosis(directory).run_checks())
     return "\n".join(str(finding) for finding in findings if finding.remedy)
 
 
@@ -193,7 +193,7 @@ def test_check_names_an_expired_server_certificate(cluster, site, tmp_path):
     replica, key = cluster.replicas[0].address, authority.generate_private_key()
     signer = CertificateAuthority(cluster.federation_directory / "authority")
     peer = Peer(Role.REPLICA, replica.node, "1")
-    certificate_pem = signer.sign(peer, key.public_key(), timedelta(hours=-1))
+    certificate_pem = signer.sign_public_key(peer, key.public_key(), timedelta(hours=-1))
     authority.write_credentials(tmp_path, signer.certificate_pem, key, certificate_pem)
 
     async def run():
@@ -201,7 +201,7 @@ def test_check_names_an_expired_server_certificate(cluster, site, tmp_path):
         add_enrollment_routes(router, SimpleNamespace(add_route=lambda *_: None), signer)
         async with serve_router(router, Credentials(tmp_path), "127.0.0.1", 0) as port:
             change_connection(site, replicas=(replica.replace(port=port),))
-            return await diagnosis.Diagnosis(site).run()
+            return await diagnosis.Diagnosis(site).run_checks()
 
     _, clock, server = asyncio.run(run())
 
@@ -234,7 +234,7 @@ def test_check_measures_a_limited_link(cluster, site, monkeypatch):
     ports = list_ports([*cluster.replicas, *cluster.workers])
     with Proxy(ports, bytes_per_second=2.5e6) as proxy:  # 80 Mbit/s over the 4 probe streams
         use_proxy(monkeypatch, proxy)
-        result = asyncio.run(diagnosis.Diagnosis(site).run())[-1].result
+        result = asyncio.run(diagnosis.Diagnosis(site).run_checks())[-1].result
 
     rates = [float(rate) for rate in re.findall(r"([\d.]+) Mbit/s", result)]
     assert [10 < rate < 84 for rate in rates] == [True, True]

@@ -128,7 +128,7 @@ def test_stored_refusals_of_one_site_grow_slowly_above_the_threshold():
             for index in range(1000):
                 subject.check_refusal_limit("a")
                 update_key = "a", f"{round_number}-{index}"
-                subject._note_refusals(subject._build_refusals({update_key: refusal}))
+                subject._index_refusals(subject._build_refusals({update_key: refusal}))
 
     assert len(subject.refusals) == recorder.STORED_REFUSAL_THRESHOLD + 2 * 16
     subject.check_refusal_limit("b")
@@ -137,13 +137,13 @@ def test_stored_refusals_of_one_site_grow_slowly_above_the_threshold():
 def test_limiter_refills_at_its_rate(monkeypatch):
     now, limiter = 0, RateLimiter("requests", burst=3, rate=2)
     monkeypatch.setattr("blockfed.protocol.limits.get_monotonic_time", lambda: now)
-    limiter.acquire("a", 5)
+    limiter.acquire_units("a", 5)
     with pytest.raises(RequestError, match="2 requests per second, after a burst of 3"):
-        limiter.acquire("a")
-    limiter.acquire("b")
+        limiter.acquire_units("a")
+    limiter.acquire_units("b")
 
     now = 1
 
-    limiter.acquire("a")
+    limiter.acquire_units("a")
     with pytest.raises(RequestError):
-        limiter.acquire("a")
+        limiter.acquire_units("a")

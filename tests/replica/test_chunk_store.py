@@ -11,8 +11,8 @@ def test_chunk_names_are_not_interned(tmp_path):
     digest = compute_digest(payload)
 
     with mock.patch.object(sys, "intern", wraps=sys.intern) as intern:
-        store.write(digest, payload)
-        assert store.read(digest) == payload
+        store.write_chunk(digest, payload)
+        assert store.read_chunk(digest) == payload
         store.remove_except(())
 
     assert store.list_digests() == []

@@ -31,9 +31,9 @@ def test_driver_clock_cancels_skew_despite_delayed_replies():
         driver_channel, site_channel = await open_channels()
         measurement = asyncio.create_task(measure_driver_clock(site_channel))
         for index in range(CLOCK_PROBE_COUNT):
-            await driver_channel.receive(ClockReading)
+            await driver_channel.receive_message(ClockReading)
             await asyncio.sleep(0.4 if index in (0, CLOCK_PROBE_COUNT - 1) else 0)
-            driver_channel.send(ClockReading(time=time.monotonic() + 3600))
+            driver_channel.send_message(ClockReading(time=time.monotonic() + 3600))
         return (await measurement).get_time() - time.monotonic()
 
     assert asyncio.run(measure_skew()) == pytest.approx(3600, abs=0.05)
@@ -56,9 +56,11 @@ def test_faulty_site_process_stops_the_run(second_report, expected_message):
         driver_channel, site_channel = await open_channels()
         collector.add_channel(driver_channel)
         await measure_driver_clock(site_channel)
-        site_channel.send(ProcessReport(hello=Hello(workload_digest=DIGEST, site_indexes=(0,))))
+        site_channel.send_message(
+            ProcessReport(hello=Hello(workload_digest=DIGEST, site_indexes=(0,)))
+        )
         if second_report:
-            site_channel.send(second_report)
+            site_channel.send_message(second_report)
         site_channel.close()
         await run_until_first(collector.raise_first_error(), asyncio.sleep(30))
 

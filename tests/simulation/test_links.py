@@ -94,7 +94,7 @@ def test_only_a_new_connection_pays_for_a_handshake():
         return measure_virtual_seconds(network.call(ADDRESS, GET_PROFILE, Empty(), 10))
 
     assert [measure_call(), measure_call()] == pytest.approx([0.3, 0.1])
-    network.forget_connections()
+    network.clear_connections()
     assert measure_call() == pytest.approx(0.3)
 
 

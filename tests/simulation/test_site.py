@@ -31,10 +31,12 @@ def test_site_skips_the_round_that_counted_its_late_update():
     with mock.patch.multiple(
         "blockfed.simulation.site",
         DigestSink=lambda *_: mock.Mock(list_digests=dict),
-        VersionFetcher=lambda *_: mock.AsyncMock(**{"fetch.return_value": (version, manifest)}),
+        VersionFetcher=lambda *_: mock.AsyncMock(
+            **{"fetch_version.return_value": (version, manifest)}
+        ),
         UpdateSender=lambda *_: mock.AsyncMock(**{"wait_until_committed.return_value": outcome}),
     ):
-        site.assume_version(version, mock.Mock(), None)
+        site.set_initial_version(version, mock.Mock(), None)
         asyncio.run(run_rounds())
 
     assert [result.round_number for result in results if result.is_done] == [1, 3]

@@ -119,12 +119,12 @@ def test_reload_applies_to_new_connections_and_ignores_an_invalid_file(tmp_path)
             path.write_bytes(
                 (issue_credentials(tmp_path, WORKER).directory / path.name).read_bytes()
             )
-            server_credentials.reload()
+            server_credentials.reload_files()
             path.write_bytes(b"")
             with pytest.raises(ConfigurationError):
-                server_credentials.reload()
+                server_credentials.reload_files()
             issue_credentials(tmp_path, Peer(Role.SITE, SITE.name, "renewed"))
-            pair.credentials.reload()
+            pair.credentials.reload_files()
             async with HttpNetwork(pair.credentials) as network:
                 return await send_request(network, pair.address, "call")
 

@@ -22,7 +22,7 @@ def fold(
     """Set `output` to `parent` plus each (payload, weight) of `terms`, added in order."""
     output[:] = 0 if parent is None else parent
     for payload, weight in terms:
-        output += _decode(payload, len(output), encoding) * np.float32(weight)
+        output += _decode_payload(payload, len(output), encoding) * np.float32(weight)
 
 
 @np.errstate(all="ignore")
@@ -32,7 +32,7 @@ def compute_squared_norm(payload: memoryview, value_count: int, encoding: Encodi
         scales, _ = _split_int8(payload, value_count)
         if not ((scales >= 0) & np.isfinite(scales * 128)).all():
             return math.nan
-    values = _decode(payload, value_count, encoding)
+    values = _decode_payload(payload, value_count, encoding)
     return float(np.dot(values, values))
 
 
@@ -45,7 +45,7 @@ def quantize(output: NDArray[np.uint8], values: Values) -> None:
     elements[:] = np.nan_to_num(np.rint(values / scales.repeat(GROUP_SIZE)[: len(values)]))
 
 
-def _decode(payload: memoryview, value_count: int, encoding: Encoding) -> Values:
+def _decode_payload(payload: memoryview, value_count: int, encoding: Encoding) -> Values:
     if encoding is Encoding.INT8:
         scales, elements = _split_int8(payload, value_count)
         return np.multiply(elements, scales.repeat(GROUP_SIZE)[:value_count], dtype=np.float32)

@@ -40,14 +40,14 @@ def advance_chunk(
             result = ChunkStep(mean, (), 0)
         else:
             step, new_state = _compute_step(config, mean, optimizer_state)
-            result = _take_step(chunk, old_values, step, new_state)
+            result = _build_chunk_step(chunk, old_values, step, new_state)
     is_finite = _is_finite_as(result.values, chunk.dtype) and all(
         _is_finite_as(values, "F32") for values in result.optimizer_state
     )
     return result if is_finite else None
 
 
-def _take_step(
+def _build_chunk_step(
     chunk: Chunk, old_values: Values, step: Values, state: Sequence[Values]
 ) -> ChunkStep:
     if not chunk.has_steps:

@@ -107,7 +107,7 @@ def join_with_token(
 @app.command("check")
 def check_site(site_directory: SiteDirectoryArgument, as_json: JsonOption = False) -> None:
     """At a hospital: test the certificate, the clock, every port and the link's speed."""
-    findings = run_event_loop(Diagnosis(site_directory).run())
+    findings = run_event_loop(Diagnosis(site_directory).run_checks())
     if as_json:
         print_json(findings)
     else:

@@ -100,18 +100,20 @@ def verify_history(operator: Operator, timeout: float | None = None) -> Verifica
     def check_replica(address: Address) -> list[str]:
         try:
             _wait_until_stored(operator, address, status.latest.number, timeout)
-            bad_versions, bad_digests = _find_damage(operator, address, versions, digests, timeout)
+            corrupt_versions, corrupt_digests = _find_corrupt_items(
+                operator, address, versions, digests, timeout
+            )
         except TimeoutError as error:
             return [f"not checked: {error}"]
         # Retention may have deleted chunks during the check.
         numbers = retained_digests.keys() & operator.get_status(timeout).retained_versions
         return [
             f"the record of version {version.number} is missing or corrupt"
-            for version in bad_versions
+            for version in corrupt_versions
         ] + [
-            f"version {number} has {len(damaged)} missing or corrupt chunks"
+            f"version {number} has {len(corrupt)} missing or corrupt chunks"
             for number in sorted(numbers)
-            if (damaged := retained_digests[number] & bad_digests)
+            if (corrupt := retained_digests[number] & corrupt_digests)
         ]
 
     faults = {address.node: check_replica(address) for address in operator.connection.replicas}
@@ -130,19 +132,19 @@ def _wait_until_stored(
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
-def _find_damage(
+def _find_corrupt_items(
     operator: Operator,
     address: Address,
     versions: Sequence[VersionId],
     digests: Sequence[Digest],
     timeout: float | None,
 ) -> tuple[list[VersionId], set[Digest]]:
-    bad_versions: list[VersionId] = []
-    bad_digests: set[Digest] = set()
+    corrupt_versions: list[VersionId] = []
+    corrupt_digests: set[Digest] = set()
     for start in range(0, max(len(versions), len(digests)), MAX_ITEMS_PER_CHECK):
         batch = slice(start, start + MAX_ITEMS_PER_CHECK)
         items = StoredItems(versions=tuple(versions[batch]), chunk_digests=tuple(digests[batch]))
-        damage = operator.call_replica(address, control.CHECK_STORAGE, items, timeout)
-        bad_versions += damage.versions
-        bad_digests.update(damage.chunk_digests)
-    return bad_versions, bad_digests
+        corrupt_items = operator.call_replica(address, control.CHECK_STORAGE, items, timeout)
+        corrupt_versions += corrupt_items.versions
+        corrupt_digests.update(corrupt_items.chunk_digests)
+    return corrupt_versions, corrupt_digests

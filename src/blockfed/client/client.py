@@ -36,7 +36,7 @@ class Submission:
         task = self._update.task
         if task.done() and not task.cancelled():
             return task.result()
-        return self._session.run(self._update.wait_until_committed(), timeout)
+        return self._session.run_coroutine(self._update.wait_until_committed(), timeout)
 
 
 class Client(Session):
@@ -48,7 +48,7 @@ class Client(Session):
     def __init__(self, site_directory: str | os.PathLike[str]) -> None:
         super().__init__(site_directory)
         self._site = Site(self.directory, self._leader)
-        self.run(self._site.resume_updates(), None)
+        self.run_coroutine(self._site.resume_updates(), None)
 
     @property
     def pending_submissions(self) -> list[Submission]:
@@ -56,11 +56,11 @@ class Client(Session):
         return [Submission(self, update) for update in list(self._site.pending_updates.values())]
 
     def get_schema(self, timeout: float | None = None) -> Schema:
-        return self.run(self._site.get_profile(), timeout).layout.schema
+        return self.run_coroutine(self._site.get_profile(), timeout).layout.schema
 
     def get_modalities(self, timeout: float | None = None) -> tuple[str, ...]:
         """Return the modalities that this site is enrolled with."""
-        return self.run(self._site.get_profile(), timeout).modalities
+        return self.run_coroutine(self._site.get_profile(), timeout).modalities
 
     def fetch_version(
         self,
@@ -80,7 +80,7 @@ class Client(Session):
         fetch = self._site.fetch_version(
             number=number, site_blocks_only=site_blocks_only, on_progress=on_progress
         )
-        return self.run(fetch, timeout)
+        return self.run_coroutine(fetch, timeout)
 
     def wait_for_version(
         self,
@@ -94,7 +94,7 @@ class Client(Session):
         fetch = self._site.fetch_version(
             after=operator.index(after), site_blocks_only=site_blocks_only, on_progress=on_progress
         )
-        return self.run(fetch, timeout)
+        return self.run_coroutine(fetch, timeout)
 
     def reopen_version(
         self,
@@ -108,7 +108,7 @@ class Client(Session):
         It is downloaded again if a newer fetch replaced it. Raises `UpdateRefusedError` if the
         site never fetched it, or if the cluster no longer retains it.
         """
-        return self.run(self._site.reopen_version(version, on_progress), timeout)
+        return self.run_coroutine(self._site.reopen_version(version, on_progress), timeout)
 
     def submit_update(
         self,
@@ -126,14 +126,14 @@ class Client(Session):
         sent; submitting the same content from the same base again is a retry.
         """
 
-        async def submit() -> PendingUpdate:
+        async def submit_and_wait() -> PendingUpdate:
             update = await self._site.submit_update(
                 base, tensors, example_counts, metrics, on_progress
             )
             await update.wait_until_accepted()
             return update
 
-        return Submission(self, self.run(submit(), timeout))
+        return Submission(self, self.run_coroutine(submit_and_wait(), timeout))
 
     def report_evaluation(
         self,
@@ -156,7 +156,9 @@ class Client(Session):
             )
         except ValidationError as error:
             raise BlockfedError(f"invalid evaluation: {describe_validation_error(error)}") from None
-        if refusal := self.run(self._leader.call(REPORT_EVALUATION, request), timeout).refusal:
+        if refusal := self.run_coroutine(
+            self._leader.call(REPORT_EVALUATION, request), timeout
+        ).refusal:
             raise UpdateRefusedError(refusal.reason, refusal.detail)
 
     def _describe_wait(self) -> str | None:

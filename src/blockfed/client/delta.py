@@ -71,7 +71,7 @@ class DeltaEncoder:
         if chunk.kind is TensorKind.PARAMETER:
             assert self._base.file is not None
             # Relative to what the site loaded, which is rounded for a 16-bit tensor.
-            master = np.frombuffer(self._base.file.read(chunk), np.float32)
+            master = np.frombuffer(self._base.file.read_chunk(chunk), np.float32)
             values -= master.astype(get_dtype(chunk.dtype), copy=False)
         return values
 

@@ -60,7 +60,7 @@ class Diagnosis:
         await self._check_nodes("replicas", self._connection.replicas)
         return [str(finding) for finding in self._findings if finding.remedy]
 
-    async def run(self) -> list[Finding]:
+    async def run_checks(self) -> list[Finding]:
         async with self._network:
             with self._record_failure("key"):
                 self._check_key_mode()
@@ -195,18 +195,21 @@ async def _measure_rate(transfer: Callable[[float], Awaitable[int]]) -> float:
     return sum(sizes) / (get_monotonic_time() - started_at)
 
 
-def assess_link(needs: RoundRequirements, upload_rate: float, download_rate: float) -> Finding:
+def assess_link(
+    requirements: RoundRequirements, upload_rate: float, download_rate: float
+) -> Finding:
     """Judge a link by its rates in bytes per second."""
-    seconds = needs.upload_bytes / upload_rate + needs.download_bytes / download_rate
+    seconds = requirements.upload_bytes / upload_rate + requirements.download_bytes / download_rate
     result = (
         f"{upload_rate * 8e-6:,.1f} Mbit/s up and {download_rate * 8e-6:,.1f} Mbit/s down; "
-        f"{needs.upload_bytes / 1e6:,.1f} MB up and {needs.download_bytes / 1e6:,.1f} MB down "
-        f"take about {seconds:,.0f} s of each {needs.duration_seconds:g} s round"
+        f"{requirements.upload_bytes / 1e6:,.1f} MB up and "
+        f"{requirements.download_bytes / 1e6:,.1f} MB down "
+        f"take about {seconds:,.0f} s of each {requirements.duration_seconds:g} s round"
     )
-    allowed_seconds = MAX_TRANSFER_FRACTION * needs.duration_seconds
+    allowed_seconds = MAX_TRANSFER_FRACTION * requirements.duration_seconds
     if seconds <= allowed_seconds:
         return Finding(subject="link", result=f"fast enough: {result}")
-    required_rate = (needs.upload_bytes + needs.download_bytes) / allowed_seconds
+    required_rate = (requirements.upload_bytes + requirements.download_bytes) / allowed_seconds
     remedy = (
         f"Provide {required_rate * 8e-6:,.1f} Mbit/s or more in each direction. Until then, this "
         "site's updates count in later rounds with less weight, or are refused as stale."

@@ -46,12 +46,12 @@ async def fetch_profile(leader: LeaderClient) -> Profile:
 class ChunkSink(Protocol):
     """Receives a version's chunks. A fetch may move on to another version before it ends."""
 
-    async def begin(
+    async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
-        """Select the version that `store` belongs to, and return the `chunks` that are missing."""
+        """Select the version that `store_chunk` belongs to, and return the missing `chunks`."""
 
-    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+    async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         """Keep a chunk whose digest has been verified."""
 
     def has_step_base(self, chunk: Chunk) -> bool:
@@ -94,7 +94,7 @@ class VersionFetcher:
             leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS
         )
 
-    async def fetch(
+    async def fetch_version(
         self,
         sink: ChunkSink,
         block_names: Sequence[str],
@@ -111,7 +111,7 @@ class VersionFetcher:
         stalled_routing: Routing | None = None
         while True:
             offer = await self._request_version(number, after, offer)
-            missing_chunks = list(await sink.begin(offer.version, offer.manifest, chunks))
+            missing_chunks = list(await sink.begin_version(offer.version, offer.manifest, chunks))
             progress = _Progress(chunks, missing_chunks, on_progress)
             if offer.routing == stalled_routing:  # the coordinator reaches a worker that we cannot
                 offer = replace(offer, routing=None)
@@ -121,7 +121,7 @@ class VersionFetcher:
             )
             try:
                 if missing_chunks:
-                    await self._download(
+                    await self._download_chunks(
                         offer, missing_chunks, use_replicas, use_steps, sink, progress
                     )
             except RequestError as error:
@@ -186,7 +186,7 @@ class VersionFetcher:
             detail = f"version {version.number} does not continue the history that this site saw"
             raise RequestError(ErrorCode.FORKED_HISTORY, detail)
 
-    async def _download(
+    async def _download_chunks(
         self,
         offer: _Offer,
         chunks: Sequence[Chunk],
@@ -207,23 +207,25 @@ class VersionFetcher:
                 chunks_by_digest[stored.digest].append(chunk)
         failed_chunks: list[Chunk] = []
 
-        async def store(digest: Digest, payload: memoryview) -> None:
+        async def store_payload(digest: Digest, payload: memoryview) -> None:
             for chunk in chunks_by_digest[digest]:
                 if chunk.index not in step_indexes:
-                    await sink.store(chunk, payload)
+                    await sink.store_chunk(chunk, payload)
                 elif not await sink.store_step(chunk, payload):
                     failed_chunks.append(chunk)
                     continue
-                progress.add(chunk.size)
+                progress.add_bytes(chunk.size)
 
         sources = {
             digest: routing.get_address(equal_chunks[0].index) if routing else None
             for digest, equal_chunks in chunks_by_digest.items()
         }
         with short_switch_interval:
-            await self._downloader.download(sources, store, use_replicas=use_replicas)
+            await self._downloader.download_chunks(
+                sources, store_payload, use_replicas=use_replicas
+            )
         if failed_chunks:
-            await self._download(offer, failed_chunks, use_replicas, False, sink, progress)
+            await self._download_chunks(offer, failed_chunks, use_replicas, False, sink, progress)
 
 
 class _Progress:
@@ -232,9 +234,9 @@ class _Progress:
     ) -> None:
         self._callback = callback
         self._total_bytes = self._completed_bytes = sum(chunk.size for chunk in chunks)
-        self.add(-sum(chunk.size for chunk in missing))
+        self.add_bytes(-sum(chunk.size for chunk in missing))
 
-    def add(self, size: int) -> None:
+    def add_bytes(self, size: int) -> None:
         self._completed_bytes += size
         if self._callback:
             self._callback(self._completed_bytes, self._total_bytes)

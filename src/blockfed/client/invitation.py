@@ -47,7 +47,7 @@ def invite_sites(
         operator.call(ADD_SITES, SiteBatch(sites=sites), timeout)
         for site in sites:
             key, peer = generate_private_key(), Peer(Role.INVITEE, site.name, site.credential_id)
-            certificate_pem = authority.sign(peer, key.public_key(), validity)
+            certificate_pem = authority.sign_public_key(peer, key.public_key(), validity)
             invitation = Invitation(
                 connection=connection,
                 ca_pem=authority.certificate_pem.decode(),

@@ -36,7 +36,7 @@ class Operator(Session):
     def call(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
     ) -> Reply:
-        return self.run(self._leader.call(endpoint, request), timeout)
+        return self.run_coroutine(self._leader.call(endpoint, request), timeout)
 
     def call_replica(
         self,
@@ -48,7 +48,7 @@ class Operator(Session):
         """Call one replica, whether or not it leads."""
         client = LeaderClient(self._network, [address])
         try:
-            return self.run(client.call(endpoint, request), timeout)
+            return self.run_coroutine(client.call(endpoint, request), timeout)
         except TimeoutError:
             raise TimeoutError(client.describe_errors() or f"{address} does not answer") from None
 
@@ -56,7 +56,7 @@ class Operator(Session):
         """Pass each chunk, verified, from any replica to `store`."""
         replicas = self.connection.replicas
         downloader = ChunkDownloader(self._network, replicas, TRANSFER_TIMEOUT_SECONDS)
-        self.run(downloader.download(dict.fromkeys(digests), store), None)
+        self.run_coroutine(downloader.download_chunks(dict.fromkeys(digests), store), None)
 
     def get_status(self, timeout: float | None = None) -> ClusterStatus:
         return self.call(operators.GET_STATUS, Empty(), timeout)
@@ -68,21 +68,23 @@ class Operator(Session):
     def close_round(self, timeout: float | None = None) -> int:
         """Close the open round now, and return its version's number once it is committed."""
 
-        async def close() -> int:
+        async def request_close() -> int:
             latest = await self._leader.call(operators.GET_LATEST, Empty())
-            return await self._poll(operators.CLOSE_ROUND, VersionNumber(number=latest.number + 1))
+            return await self._poll_progress(
+                operators.CLOSE_ROUND, VersionNumber(number=latest.number + 1)
+            )
 
-        return self.run(close(), timeout)
+        return self.run_coroutine(request_close(), timeout)
 
     def roll_back(self, number: int, timeout: float | None = None) -> int:
         """Commit the content of version `number` again, and return its new number."""
 
-        async def roll_back() -> int:
+        async def request_rollback() -> int:
             latest = await self._leader.call(operators.GET_LATEST, Empty())
             request = RollbackRequest(number=number, after=latest.number)
-            return await self._poll(operators.ROLL_BACK, request)
+            return await self._poll_progress(operators.ROLL_BACK, request)
 
-        return self.run(roll_back(), timeout)
+        return self.run_coroutine(request_rollback(), timeout)
 
     def export_version(
         self,
@@ -94,14 +96,14 @@ class Operator(Session):
     ) -> int:
         """Write a retained version, by default the latest, as safetensors. Returns its number."""
         path = Path(path)
-        profile = self.run(fetch_profile(self._leader), timeout)
+        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
         schema, block_names = profile.layout.schema, list(profile.layout.blocks)
         with tempfile.TemporaryDirectory(dir=path.parent) as directory:
             cache = VersionCache(Path(directory), profile.layout)
-            fetch = VersionFetcher(self._leader, profile).fetch(
+            fetch = VersionFetcher(self._leader, profile).fetch_version(
                 cache, block_names, number=number, on_progress=on_progress
             )
-            version = cache.open_version(*self.run(fetch, timeout), block_names)
+            version = cache.open_version(*self.run_coroutine(fetch, timeout), block_names)
             headers = {name: schema.tensors[name] for name in version.tensors}
             write_safetensors(path, headers, version.tensors.__getitem__, schema.file_metadata)
         return version.number
@@ -148,7 +150,7 @@ class Operator(Session):
         else:
             await super()._write_credential()
 
-    async def _poll(self, endpoint: Call[Request, Progress], request: Request) -> int:
+    async def _poll_progress(self, endpoint: Call[Request, Progress], request: Request) -> int:
         while (number := (await self._leader.call(endpoint, request)).number) is None:
             pass
         return number

@@ -58,7 +58,7 @@ class Outbox:
     def __init__(self, directory: Path) -> None:
         self._directory = create_directory(directory)
 
-    def encode(
+    def encode_update(
         self, base: VersionId, encoder: DeltaEncoder, metrics: Mapping[str, float]
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a temporary file, which is deleted with the entry unless stored."""
@@ -69,7 +69,7 @@ class Outbox:
         def write_chunk(chunk: Chunk, payload: memoryview) -> None:
             checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
             if not encoder.faults:
-                file.write(chunk, payload)
+                file.write_chunk(chunk, payload)
 
         try:
             with short_switch_interval:
@@ -91,8 +91,8 @@ class Outbox:
         record = OutboxRecord(declaration=declaration, checksums=dict(sorted(checksums.items())))
         return OutboxEntry(record, file), temporary_path
 
-    def store(self, entry: OutboxEntry, temporary_path: Path) -> None:
-        """Make the result of `encode` durable. Its chunks can be read meanwhile."""
+    def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> None:
+        """Make the result of `encode_update` durable. Its chunks can be read meanwhile."""
         path = self._directory / f"{entry.declaration.update_id}.json"
         try:
             os.fsync(entry.file.descriptor)
@@ -119,6 +119,6 @@ class Outbox:
                     path.unlink()
         return sorted(entries, key=lambda entry: entry.declaration.base.number)
 
-    def remove(self, update_id: str) -> None:
+    def remove_entry(self, update_id: str) -> None:
         for suffix in (".json", ".chunks"):
             (self._directory / f"{update_id}{suffix}").unlink(missing_ok=True)

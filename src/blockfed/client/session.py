@@ -31,7 +31,7 @@ class Session:
         self._process_id = os.getpid()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
-            target=lambda: run_event_loop(self._serve(started)), name="blockfed", daemon=True
+            target=lambda: run_event_loop(self._serve_calls(started)), name="blockfed", daemon=True
         )
         self._thread.start()
         self._loop = started.result()
@@ -48,12 +48,16 @@ class Session:
             self._loop.call_soon_threadsafe(self._stop_requested.set)
             self._thread.join()
 
-    def run(self, coroutine: Coroutine[Any, Any, Result], timeout: float | None) -> Result:
+    def run_coroutine(
+        self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
+    ) -> Result:
         """Block until `coroutine` ends. A `TimeoutError` names the last cause of the delay."""
         if problem := self._find_misuse():
             coroutine.close()
             raise BlockfedError(problem)
-        future = asyncio.run_coroutine_threadsafe(self._limit(coroutine, timeout), self._loop)
+        future = asyncio.run_coroutine_threadsafe(
+            self._run_with_timeout(coroutine, timeout), self._loop
+        )
         try:
             return future.result()
         except CancelledError:
@@ -80,7 +84,9 @@ class Session:
     async def _write_credential(self) -> None:
         await request_certificate(self._leader, self.directory)
 
-    async def _limit(self, coroutine: Coroutine[Any, Any, Result], timeout: float | None) -> Result:
+    async def _run_with_timeout(
+        self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
+    ) -> Result:
         try:
             async with asyncio.timeout(timeout) as limit:
                 return await coroutine
@@ -91,7 +97,7 @@ class Session:
             cause = cause or f"no result yet from {self._leader.presumed_leader}"
             raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
 
-    async def _serve(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+    async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
         renewer = Renewer(self.directory, self._write_credential, self._network.credentials)
         async with self._network:
             renewal = asyncio.create_task(renewer.run())

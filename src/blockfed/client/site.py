@@ -44,11 +44,11 @@ class PendingUpdate:
     def __init__(self, declaration: Declaration) -> None:
         self.declaration = declaration
         self.sender: UpdateSender | None = None
-        self.settled = asyncio.Event()  # accepted, or ended in any way
+        self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
         self.task: asyncio.Task[Outcome]
 
     async def wait_until_accepted(self) -> None:
-        await self.settled.wait()
+        await self.accepted_or_done.wait()
         if self.task.done():
             self.task.result()
 
@@ -94,14 +94,14 @@ class Site:
                 block_names = layout.get_permitted_blocks(profile.modalities)
             fetcher.highest_seen = self._read_highest_seen()
             cache = VersionCache(self._directory / "cache", layout)
-            version, manifest = await fetcher.fetch(
+            version, manifest = await fetcher.fetch_version(
                 cache, block_names, number=number, after=after, on_progress=on_progress
             )
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
             # A concurrent fetch, even by another process, may have exposed a higher version.
-            if await asyncio.to_thread(self._raise_highest_seen, version):
+            if await asyncio.to_thread(self._update_highest_seen, version):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def reopen_version(
@@ -121,9 +121,9 @@ class Site:
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
         cache = VersionCache(self._directory / "cache", layout)
         actual, manifest = version, cache.find_manifest(version)
-        if manifest is None or await cache.begin(version, manifest, chunks):
+        if manifest is None or await cache.begin_version(version, manifest, chunks):
             try:  # with a new fetcher, which allows a number below the highest one seen
-                actual, manifest = await VersionFetcher(self._leader, profile).fetch(
+                actual, manifest = await VersionFetcher(self._leader, profile).fetch_version(
                     cache, block_names, number=version.number, on_progress=on_progress
                 )
             except VersionUnavailableError as error:
@@ -146,13 +146,15 @@ class Site:
             base = await self.reopen_version(base.id)
         encoder = DeltaEncoder((await self.get_profile()).layout, base, tensors, example_counts)
         entry, temporary_path = await asyncio.to_thread(
-            self._outbox.encode, base.id, encoder, validate_metrics(metrics or {})
+            self._outbox.encode_update, base.id, encoder, validate_metrics(metrics or {})
         )
         if fault := select_refusal(encoder.faults):
             refusal = await self._report_fault(entry.declaration, fault)
             raise UpdateRefusedError(refusal.reason, refusal.detail)
         # The upload overlaps the sync, but reports its completion only after it.
-        storing = asyncio.create_task(asyncio.to_thread(self._outbox.store, entry, temporary_path))
+        storing = asyncio.create_task(
+            asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
+        )
         update = self._start_update(entry, on_progress, storing)
         await asyncio.shield(storing)
         return update
@@ -175,14 +177,14 @@ class Site:
             return self.pending_updates[update_id]
         update = self.pending_updates[update_id] = PendingUpdate(entry.declaration)
 
-        def finish(task: asyncio.Task[Outcome]) -> None:
+        def finish_update(task: asyncio.Task[Outcome]) -> None:
             del self.pending_updates[update_id]
-            update.settled.set()
+            update.accepted_or_done.set()
             if not task.cancelled() and (error := task.exception()):
                 logger.info("update %s failed: %s", update_id, error)
 
         update.task = asyncio.create_task(self._send_update(update, entry, on_progress, storing))
-        update.task.add_done_callback(finish)
+        update.task.add_done_callback(finish_update)
         return update
 
     async def _send_update(
@@ -208,14 +210,14 @@ class Site:
         try:
             await sender.wait_until_accepted()
             self._upload_bytes_per_second = sender.bytes_per_second
-            update.settled.set()
+            update.accepted_or_done.set()
             outcome = await sender.wait_until_committed()
         except (UpdateRefusedError, CorruptOutboxError):
             await wait_until_stored()
-            self._outbox.remove(entry.declaration.update_id)
+            self._outbox.remove_entry(entry.declaration.update_id)
             raise
         await wait_until_stored()
-        await asyncio.to_thread(self._outbox.remove, entry.declaration.update_id)
+        await asyncio.to_thread(self._outbox.remove_entry, entry.declaration.update_id)
         return outcome
 
     async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:
@@ -230,7 +232,7 @@ class Site:
         path = self._directory / "highest-version.json"
         return read_record(path, VersionId) if path.exists() else None
 
-    def _raise_highest_seen(self, version: VersionId) -> bool:
+    def _update_highest_seen(self, version: VersionId) -> bool:
         """Record `version` as seen. Returns False if a higher one was seen."""
         with (self._directory / "highest-version.lock").open("ab") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)

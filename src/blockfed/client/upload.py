@@ -72,15 +72,17 @@ class UpdateSender:
 
     async def wait_until_accepted(self) -> None:
         """Return once the update is accepted or committed. Raises `UpdateRefusedError`."""
-        await self._drive((UpdateState.WAITING, UpdateState.COMPLETE))
+        await self._advance_update((UpdateState.WAITING, UpdateState.COMPLETE))
 
     async def wait_until_committed(self) -> Outcome:
         """Return the outcome, and resend if the round is voided. Raises `UpdateRefusedError`."""
         while self._outcome is None:
-            await self._drive((UpdateState.WAITING, UpdateState.COMPLETE, UpdateState.ACCEPTED))
+            await self._advance_update(
+                (UpdateState.WAITING, UpdateState.COMPLETE, UpdateState.ACCEPTED)
+            )
         return self._outcome
 
-    async def _drive(self, wait_while: tuple[UpdateState, ...]) -> None:
+    async def _advance_update(self, wait_while: tuple[UpdateState, ...]) -> None:
         backoff = Backoff()
         completion: Completion | None = None
         unreachable_workers: list[Address] = []
@@ -103,7 +105,7 @@ class UpdateSender:
             if status.plan:
                 with short_switch_interval:
                     completion = await run_until_first(
-                        self._upload(status.plan, unreachable_workers),
+                        self._upload_chunks(status.plan, unreachable_workers),
                         self._wait_until_obsolete(status.plan),
                     )
                 if completion is None:
@@ -111,7 +113,9 @@ class UpdateSender:
                 elif self._before_completion:
                     await self._before_completion()
 
-    async def _upload(self, plan: UploadPlan, unreachable: list[Address]) -> Completion | None:
+    async def _upload_chunks(
+        self, plan: UploadPlan, unreachable: list[Address]
+    ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
         groups: dict[int, list[Chunk]] = defaultdict(list)
         for chunk in self._chunks:

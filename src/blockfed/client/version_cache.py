@@ -54,7 +54,7 @@ class VersionCache:
         self._version: VersionId | None = None
         self._missing: dict[int, Chunk] = {}
 
-    async def begin(
+    async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         if version != self._version:
@@ -62,8 +62,8 @@ class VersionCache:
             self._version, self._missing = version, {chunk.index: chunk for chunk in missing}
         return self._missing.values()
 
-    async def store(self, chunk: Chunk, payload: memoryview) -> None:
-        self._file.write(chunk, payload)
+    async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
+        self._file.write_chunk(chunk, payload)
         del self._missing[chunk.index]
 
     def has_step_base(self, chunk: Chunk) -> bool:
@@ -72,8 +72,8 @@ class VersionCache:
     async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
         digest = self._expected[chunk.index].digest
         for base_file in self._step_bases.pop(chunk.index):
-            if payload := rebuild_chunk(base_file.read(chunk), step, digest):
-                self._file.write(chunk, payload)
+            if payload := rebuild_chunk(base_file.read_chunk(chunk), step, digest):
+                self._file.write_chunk(chunk, payload)
                 del self._missing[chunk.index]
                 return True
         return False
@@ -120,7 +120,7 @@ class VersionCache:
             offset += values.nbytes
 
         def convert_chunk(chunk: Chunk) -> None:
-            master = np.frombuffer(self._file.read(chunk), np.float32)
+            master = np.frombuffer(self._file.read_chunk(chunk), np.float32)
             for piece in chunk.slices:
                 values = tensors[piece.name].reshape(-1)
                 values[piece.start : piece.stop] = master[piece.chunk_range]
@@ -141,7 +141,7 @@ class VersionCache:
         self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
         if not is_new:
-            missing = self._list_damaged(missing)
+            missing = self._list_corrupt_chunks(missing)
         for other_path in self._directory.glob("*.manifest"):
             if missing and other_path.stem != version.digest:
                 with contextlib.suppress(FileNotFoundError, ValueError, KeyError):
@@ -162,20 +162,22 @@ class VersionCache:
                 self._step_bases.setdefault(chunk.index, []).append(file)
 
         def copy_chunk(chunk: Chunk) -> int | None:
-            if (payload := self._read_intact(file, chunk)) is None:
+            if (payload := self._read_verified_chunk(file, chunk)) is None:
                 return None
-            self._file.write(chunk, payload)
+            self._file.write_chunk(chunk, payload)
             return chunk.index
 
         copied_indexes = set(map_chunks(copy_chunk, equal_chunks))
         return [chunk for chunk in chunks if chunk.index not in copied_indexes]
 
-    def _list_damaged(self, chunks: list[Chunk]) -> list[Chunk]:
-        results = map_chunks(lambda chunk: self._read_intact(self._file, chunk) is None, chunks)
+    def _list_corrupt_chunks(self, chunks: list[Chunk]) -> list[Chunk]:
+        results = map_chunks(
+            lambda chunk: self._read_verified_chunk(self._file, chunk) is None, chunks
+        )
         return list(itertools.compress(chunks, results))
 
-    def _read_intact(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
-        payload = file.read(chunk)
+    def _read_verified_chunk(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
+        payload = file.read_chunk(chunk)
         return payload if compute_digest(payload) == self._expected[chunk.index].digest else None
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
-from blockfed.coordinator.audit import append_actions, build_action, list_unfiled_actions
+from blockfed.coordinator.audit import append_actions, build_action, list_new_actions
 from blockfed.coordinator.state import STATE_KEY, ClusterState
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.deployment.federation import Federation
@@ -40,16 +40,18 @@ class VersionDirectory:
         self.path = path
         self.records = RecordStore(path)
         self.chunks = ChunkStore(path / "chunks")
-        self.versions = {version.number: version for version in self.records.list_committed()}
+        self.versions = {
+            version.number: version for version in self.records.list_committed_versions()
+        }
 
     def read_record(self, version: VersionId) -> VersionRecord:
-        if record := self.records.read(version):
+        if record := self.records.read_record(version):
             return record
         detail = f"the record of version {version.number} is missing or corrupt"
         raise ConfigurationError(f"{self.path}: {detail}")
 
     def read_chunk(self, digest: Digest) -> memoryview:
-        if (payload := self.chunks.read(digest)) is not None:
+        if (payload := self.chunks.read_chunk(digest)) is not None:
             return payload
         raise ConfigurationError(f"{self.path}: chunk {digest} is missing or corrupt")
 
@@ -75,16 +77,20 @@ def write_backup(operator: Operator, directory: Path, timeout: float | None = No
     digests = {d for number in numbers for d in operator.get_record(number, timeout).chunk_digests}
 
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
-        await asyncio.to_thread(backup.chunks.write, digest, payload)
+        await asyncio.to_thread(backup.chunks.write_chunk, digest, payload)
 
-    operator.download_chunks([d for d in digests if backup.chunks.read(d) is None], store_chunk)
-    backup.chunks.sync()
-    saved_numbers = {n for n, version in backup.versions.items() if backup.records.read(version)}
+    operator.download_chunks(
+        [d for d in digests if backup.chunks.read_chunk(d) is None], store_chunk
+    )
+    backup.chunks.sync_chunks()
+    saved_numbers = {
+        n for n, version in backup.versions.items() if backup.records.read_record(version)
+    }
     oldest_missing = min(set(range(state.latest.number + 2)) - saved_numbers)
     for record in walk_chain(operator, state.latest, timeout):
         if record.manifest.number < oldest_missing:
             break
-        backup.records.commit(record)
+        backup.records.commit_record(record)
     write_record(directory / SNAPSHOT_FILE_NAME, snapshot)
     backup.chunks.remove_except(digests)
     return state.latest
@@ -115,7 +121,7 @@ def restore_backup(
     restored = source.read_record(latest)
     actor = Peer(Role.OPERATOR, getpass.getuser(), credential_id="")
     action = build_action(actor, "restore", number=latest.number, highest_number=highest_number)
-    actions = list_unfiled_actions(restored.ledger, snapshot.actions)
+    actions = list_new_actions(restored.ledger, snapshot.actions)
     actions.append(action.replace(sequence=restored.ledger.action_count + len(actions)))
 
     with tempfile.TemporaryDirectory(dir=create_directory(data_directory.parent)) as temporary:
@@ -125,7 +131,7 @@ def restore_backup(
         record = restored
         while record.manifest.number < highest_number + 2:
             record, actions = _build_successor(record, latest.number, actions), []
-            draft.records.commit(record)
+            draft.records.commit_record(record)
         state = state.replace(
             latest=record.id,
             grant_key=generate_grant_key(),
@@ -154,10 +160,10 @@ def _open_source(
     survivor = VersionDirectory(survivor_directory)
     if survivor.versions.get(state.latest.number) == state.latest:
         for number in range(max(survivor.versions), state.latest.number - 1, -1):
-            record = number in survivor.versions and survivor.records.read(
+            record = number in survivor.versions and survivor.records.read_record(
                 survivor.versions[number]
             )
-            if record and not survivor.chunks.list_missing(record.chunk_digests):
+            if record and not survivor.chunks.list_missing_digests(record.chunk_digests):
                 return survivor, record.id
     detail = f"has no complete version from the backup's version {state.latest.number} on"
     raise ConfigurationError(f"{survivor_directory} {detail}; restore without it")
@@ -174,9 +180,9 @@ def _copy_versions(
     version, digests, pinned_numbers = latest, set[Digest](), []
     while True:
         record = source.read_record(version)
-        target.records.commit(record)
+        target.records.commit_record(record)
         is_pinned = version.number in state.pinned_versions
-        if is_pinned and not source.chunks.list_missing(record.chunk_digests):
+        if is_pinned and not source.chunks.list_missing_digests(record.chunk_digests):
             pinned_numbers.append(version.number)
         if version == latest or version.number in pinned_numbers:
             digests |= record.chunk_digests
@@ -186,8 +192,8 @@ def _copy_versions(
     if version != federation.initial_version:
         raise ConfigurationError(f"{source.path} does not belong to this node's federation")
     for digest in digests:
-        target.chunks.write(digest, source.read_chunk(digest))
-    target.chunks.sync()
+        target.chunks.write_chunk(digest, source.read_chunk(digest))
+    target.chunks.sync_chunks()
     return tuple(sorted(pinned_numbers))
 
 
@@ -198,7 +204,7 @@ def _build_successor(
     manifest = parent.manifest
     blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
     ledger = Ledger(
-        evaluations=parent.ledger.evaluations.advance(manifest.number + 1, ()),
+        evaluations=parent.ledger.evaluations.add_reports(manifest.number + 1, ()),
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
     )

@@ -154,7 +154,7 @@ def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Pat
     def store_chunk(chunk: Chunk) -> StoredChunk:
         payload = _read_chunk(model, chunk)
         digest = compute_digest(payload)
-        chunk_store.write(digest, payload)
+        chunk_store.write_chunk(digest, payload)
         return StoredChunk(digest=digest)
 
     with ThreadPoolExecutor(PARALLEL_WRITES) as executor:
@@ -167,7 +167,7 @@ def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Pat
         )
         for name, block in layout.blocks.items()
     }
-    chunk_store.sync()
+    chunk_store.sync_chunks()
     schema_digest = compute_digest(layout.schema.encode())
     record = VersionRecord.build(None, schema_digest, entries, Ledger(), time.time())
     RecordStore(data_directory).write_candidate(record)

@@ -113,7 +113,7 @@ async def _serve(
 
         async def drain_at_shutdown() -> None:
             await wait_for_shutdown()
-            await worker.drain(DRAIN_TIMEOUT_SECONDS)
+            await worker.drain_shard(DRAIN_TIMEOUT_SECONDS)
 
         port = config.listen_port or config.address.port
         async with serve_router(worker.router, credentials, config.listen_host, port):

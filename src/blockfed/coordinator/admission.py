@@ -64,7 +64,7 @@ class Admission:
         self._demands = {u: self._demands.get(u) or self._compute_demand(u, now) for u in uploads}
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
         free_late_disk = self._disk_budget // 2
-        are_workers_idle = self._check_idleness(reports, now)
+        are_workers_idle = self._update_idle_state(reports, now)
         admitted = [upload for upload in uploads if upload.grant]
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
             size = self._demands[upload].size
@@ -104,7 +104,7 @@ class Admission:
                 selected.append(upload)
         return selected
 
-    def _check_idleness(self, reports: Collection[WorkerReport], now: float) -> bool:
+    def _update_idle_state(self, reports: Collection[WorkerReport], now: float) -> bool:
         worker_count = len(self._memory_budget)
         if (
             sum(r.ingest_bytes_per_second for r in reports) >= BUSY_BYTES_PER_SECOND * worker_count

@@ -35,7 +35,7 @@ async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
     """
     recorder = term.recorder
     holders = await _locate_accumulators(term) if may_copy else None
-    workers = term.pool.list_eligible()
+    workers = term.pool.list_eligible_workers()
     if not workers:
         return None
     if holders is None:
@@ -45,19 +45,19 @@ async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
     stored_chunks = recorder.round.parent.manifest.index_chunks(term.layout)
     stamp = term.issue_stamp()
 
-    def build_command(position: int, worker: WorkerInfo) -> Assign:
-        backup = placement.backups[position]
+    def build_command(worker_index: int, worker: WorkerInfo) -> Assign:
+        backup = placement.backups[worker_index]
         return Assign(
             stamp=stamp,
             worker_id=worker.worker_id,
-            owned_chunks={index: stored_chunks[index] for index in placement.shards[position]},
+            owned_chunks={index: stored_chunks[index] for index in placement.shards[worker_index]},
             backup=None if backup is None else placement.workers[backup],
             heads=recorder.round.heads,
-            sources=_select_sources(placement, position, holders or {}),
+            sources=_select_sources(placement, worker_index, holders or {}),
         )
 
     bytes_per_worker = 2 * term.layout.size / len(workers)
-    await term.command_workers(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    await term.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
     if placement != recorder.placement:
         await recorder.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
@@ -69,7 +69,7 @@ async def void_round(term: Term, refusals_by_site: Mapping[str, Refusal], cause:
     if sites:
         logger.warning("voiding round %d: %s", term.recorder.round.number, cause)
         await term.recorder.void_round(refusals_by_site)
-        term.schedule.await_sites(term.recorder.state.voided_sites, get_monotonic_time())
+        term.schedule.extend_for_sites(term.recorder.state.voided_sites, get_monotonic_time())
         term.publish_changes(sites)
 
 
@@ -94,7 +94,7 @@ async def _locate_accumulators(term: Term) -> Holders | None:
     for delay in (0, VOID_DELAY_SECONDS) if needed_count else ():
         await asyncio.sleep(delay)
         holders.clear()
-        members = term.pool.list_responsive()
+        members = term.pool.list_responsive_members()
         await asyncio.gather(*(list_accumulators(member.info) for member in members))
         if len(holders) == needed_count:
             break
@@ -102,11 +102,14 @@ async def _locate_accumulators(term: Term) -> Holders | None:
 
 
 def _select_sources(
-    placement: Placement, position: int, holders: Holders
+    placement: Placement, worker_index: int, holders: Holders
 ) -> tuple[AccumulatorSource, ...]:
     """Return where a worker can copy the accumulators that it must own or back up, but lacks."""
-    worker = placement.workers[position]
-    owners = [position, *(i for i, backup in enumerate(placement.backups) if backup == position)]
+    worker = placement.workers[worker_index]
+    owners = [
+        worker_index,
+        *(i for i, backup in enumerate(placement.backups) if backup == worker_index),
+    ]
     indexes_by_source: dict[WorkerInfo, list[int]] = defaultdict(list)
     for owner in owners:
         for index in placement.shards[owner]:

@@ -20,10 +20,10 @@ def build_action(actor: Peer, command: str, **arguments: object) -> Action:
     )
 
 
-def list_unfiled_actions(parent: Ledger, actions: Iterable[Action]) -> list[Action]:
+def list_new_actions(parent: Ledger, actions: Iterable[Action]) -> list[Action]:
     """Return the `actions` that neither `parent` nor an earlier ledger holds, in order."""
-    unfiled_actions = (action for action in actions if action.sequence >= parent.action_count)
-    return sorted(unfiled_actions, key=lambda action: action.sequence)
+    new_actions = (action for action in actions if action.sequence >= parent.action_count)
+    return sorted(new_actions, key=lambda action: action.sequence)
 
 
 def append_actions(ledger: Ledger, parent: VersionRecord, actions: Iterable[Action]) -> Ledger:

@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass
-class _Screening:
+class _Validation:
     """The decision on each whole upload of a batch, by site."""
 
     accepted: dict[str, AcceptedUpdate] = field(default_factory=dict)
@@ -32,28 +32,32 @@ class _Screening:
 async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[PendingUpload]) -> None:
     recorder = term.recorder
     completions = {upload: upload.completion for upload in uploads if upload.completion}
-    summaries = await _prepare(term, assignment, [c.upload_id for c in completions.values()])
-    whole_uploads = {
+    summaries = await _prepare_uploads(
+        term, assignment, [c.upload_id for c in completions.values()]
+    )
+    staged_uploads = {
         upload: parts
         for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
         if await _check_upload(term, upload, completion, parts)
     }
     # A site may have been revoked while another upload was checked.
-    whole_uploads = {u: parts for u, parts in whole_uploads.items() if u.site in recorder.sites}
-    if not whole_uploads:
+    staged_uploads = {u: parts for u, parts in staged_uploads.items() if u.site in recorder.sites}
+    if not staged_uploads:
         return
 
-    screening = _screen(term, whole_uploads)
-    update_ids = {upload.site: upload.declaration.update_id for upload in whole_uploads}
+    validation = _validate_uploads(term, staged_uploads)
+    update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = [
         FoldMember(upload_id=completions[upload].upload_id, weights=update.weights)
-        for upload in whole_uploads
-        if (update := screening.accepted.get(upload.site))
+        for upload in staged_uploads
+        if (update := validation.accepted.get(upload.site))
     ]
     batch = BatchRecord(
         batch_id=term.issue_stamp(),
-        updates=tuple(screening.accepted.values()),
-        refused_norms={s: norms for s, norms in screening.norms.items() if s in screening.refusals},
+        updates=tuple(validation.accepted.values()),
+        refused_norms={
+            s: norms for s, norms in validation.norms.items() if s in validation.refusals
+        },
     )
     state, sites = recorder.state, [recorder.sites[site] for site in update_ids]
 
@@ -68,12 +72,12 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     term.open_batch_id = batch.batch_id
     try:
         if members:
-            await _fold(term, assignment, batch.batch_id, members)
-        refusals = {(site, update_ids[site]): value for site, value in screening.refusals.items()}
+            await _fold_batch(term, assignment, batch.batch_id, members)
+        refusals = {(site, update_ids[site]): value for site, value in validation.refusals.items()}
         if await recorder.record_batch(batch, refusals, is_still_valid):
-            for upload in whole_uploads:
-                term.uploads.remove(upload)
-                term.completion_limiter.refill(upload.site)
+            for upload in staged_uploads:
+                term.uploads.remove_upload(upload)
+                term.completion_limiter.refill_bucket(upload.site)
     finally:
         term.open_batch_id = None
     term.publish_changes(update_ids)
@@ -93,12 +97,12 @@ async def refuse_revoked_sites(term: Term) -> None:
         await void_round(term, dict.fromkeys(sites, refusal), f"{format_names(sites)} is revoked")
 
 
-async def _prepare(
+async def _prepare_uploads(
     term: Term, assignment: Assignment, upload_ids: Sequence[Stamp]
 ) -> list[tuple[StagedSummary, ...]]:
     """Return every worker's summary of each upload."""
     stamp = term.issue_stamp()
-    replies = await term.command_workers(
+    replies = await term.send_commands(
         assignment.placement.workers,
         PREPARE,
         lambda _, worker: Prepare(
@@ -122,42 +126,44 @@ async def _check_upload(
         or upload.site in recorder.round.updates
         or upload.site not in recorder.sites
     ):
-        term.uploads.remove(upload)
+        term.uploads.remove_upload(upload)
     elif sum(part.chunk_count for part in parts) < chunk_count:
         upload.completion = None
     elif add_checksums(part.checksum for part in parts) != completion.checksum:
         logger.warning("the chunks of site %s do not match its checksum", upload.site)
-        term.uploads.remove(upload)  # a new grant starts from nothing
+        term.uploads.remove_upload(upload)  # a new grant starts from nothing
     else:
         return True
     term.publish_changes([upload.site])
     return False
 
 
-def _screen(term: Term, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]) -> _Screening:
-    recorder, screening = term.recorder, _Screening()
+def _validate_uploads(
+    term: Term, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]
+) -> _Validation:
+    recorder, validation = term.recorder, _Validation()
     for upload, parts in uploads.items():
         site = recorder.sites[upload.site]
         non_finite_fault = _find_non_finite_fault(term.layout, parts)
         faults = [recorder.check_declaration(site, upload.declaration), non_finite_fault]
         if refusal := select_refusal(faults):
-            screening.refusals[site.name] = refusal
+            validation.refusals[site.name] = refusal
         if non_finite_fault is None:
-            screening.norms[site.name] = {
+            validation.norms[site.name] = {
                 block: math.sqrt(sum(part.squared_norms.get(block, 0) for part in parts))
                 for block in upload.declaration.example_counts
             }
     max_ratio = recorder.state.settings.rounds.max_norm_ratio
     counts = {upload.site: upload.declaration.example_counts for upload in uploads}
-    screening.refusals = (
-        recorder.round.find_outliers(screening.norms, counts, max_ratio) | screening.refusals
+    validation.refusals = (
+        recorder.round.find_outliers(validation.norms, counts, max_ratio) | validation.refusals
     )
     for upload in uploads:
-        if upload.site not in screening.refusals:
-            screening.accepted[upload.site] = recorder.round.weigh_update(
-                recorder.sites[upload.site], upload.declaration, screening.norms[upload.site]
+        if upload.site not in validation.refusals:
+            validation.accepted[upload.site] = recorder.round.build_accepted_update(
+                recorder.sites[upload.site], upload.declaration, validation.norms[upload.site]
             )
-    return screening
+    return validation
 
 
 def _find_non_finite_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Refusal | None:
@@ -170,11 +176,11 @@ def _find_non_finite_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Re
     return None
 
 
-async def _fold(
+async def _fold_batch(
     term: Term, assignment: Assignment, batch_id: Stamp, members: Sequence[FoldMember]
 ) -> None:
     workers = assignment.placement.workers
-    await term.command_workers(
+    await term.send_commands(
         workers,
         FOLD,
         lambda _, worker: Fold(

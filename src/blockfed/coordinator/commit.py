@@ -29,14 +29,14 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
     total_weights = open_round.compute_total_weights(term.recorder.state.settings)
     old_chunks = open_round.parent.manifest.index_chunks(term.layout)
     stamp = term.issue_stamp()
-    replies = await term.command_workers(
+    replies = await term.send_commands(
         placement.workers,
         FINALIZE,
-        lambda position, worker: Finalize(
+        lambda worker_index, worker: Finalize(
             stamp=stamp,
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
-            owned_chunks={index: old_chunks[index] for index in placement.shards[position]},
+            owned_chunks={index: old_chunks[index] for index in placement.shards[worker_index]},
             heads=open_round.heads,
             total_weights=total_weights,
         ),
@@ -120,7 +120,9 @@ def _build_record(
     term: Term, entries: dict[str, BlockEntry], ledger: Ledger, rollback_of: int | None = None
 ) -> VersionRecord:
     parent, schema_digest = term.recorder.state.latest, term.federation.schema_digest
-    filed = term.recorder.round.parent.ledger.evaluations
-    ledger = ledger.replace(evaluations=filed.advance(parent.number + 1, term.recorder.evaluations))
+    committed = term.recorder.round.parent.ledger.evaluations
+    ledger = ledger.replace(
+        evaluations=committed.add_reports(parent.number + 1, term.recorder.evaluations)
+    )
     ledger = append_actions(ledger, term.recorder.round.parent, term.recorder.actions)
     return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)

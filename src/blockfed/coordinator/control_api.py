@@ -42,7 +42,7 @@ async def set_paused(term: Term, peer: Peer, request: PauseRequest) -> Empty:
 
 
 async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
-    def change(state: ClusterState) -> ClusterState:
+    def change_state(state: ClusterState) -> ClusterState:
         numbers = set(state.pinned_versions) - {request.number}
         if request.is_pinned:
             state.check_retained(request.number)
@@ -51,7 +51,9 @@ async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
 
     await term.confirm_leadership()
     command = "version pin" if request.is_pinned else "version unpin"
-    await term.recorder.change_state(change, build_action(peer, command, number=request.number))
+    await term.recorder.change_state(
+        change_state, build_action(peer, command, number=request.number)
+    )
     return Empty()
 
 
@@ -59,7 +61,7 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
     """Apply the change to the open round too. Its deadline moves with the round's duration."""
     known_modalities = list_modalities(term.layout.schema.blocks)
 
-    def change(state: ClusterState) -> ClusterState:
+    def change_state(state: ClusterState) -> ClusterState:
         old, new = state.settings, apply_change(state.settings, request)
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
@@ -67,13 +69,13 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
         return state.replace(settings=new, deadline=state.deadline + added_seconds)
 
-    async def apply() -> None:
+    async def apply_settings() -> None:
         action = build_action(peer, "config set", values=request.values)
-        await term.recorder.change_state(change, action)
+        await term.recorder.change_state(change_state, action)
         term.schedule.deadline = term.build_schedule().deadline
 
     await term.confirm_leadership()
-    await run_to_completion(apply())  # the caller may disconnect between its two steps
+    await run_to_completion(apply_settings())  # the caller may disconnect between its two steps
     return term.recorder.state.settings
 
 

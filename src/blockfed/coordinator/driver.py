@@ -47,7 +47,7 @@ class Driver:
             except RequestError as error:
                 logger.warning("round %d: %s", self._term.recorder.round.number, error)
                 self._term.last_error = error
-                self._term.schedule.reopen()
+                self._term.schedule.clear_cutoff()
                 await backoff.sleep()
             else:
                 backoff = Backoff()
@@ -55,13 +55,15 @@ class Driver:
     async def _recover_uploads(self) -> None:
         """Learn from the previous placement's workers which uploads are in progress."""
         term, placement = self._term, self._term.recorder.placement
-        term.pool.register(placement.workers if placement else ())
+        term.pool.register_workers(placement.workers if placement else ())
         await term.driver_signal.wait_until(
             lambda: all(member.report for member in term.pool.members.values()),
             2 * term.federation.cluster.worker_timeout_seconds,
         )
         term.is_recovering = False
-        term.schedule.await_sites(term.uploads.by_site, get_monotonic_time(), REDECLARATION_SECONDS)
+        term.schedule.extend_for_sites(
+            term.uploads.by_site, get_monotonic_time(), REDECLARATION_SECONDS
+        )
 
     async def _run_step(self) -> None:
         term = self._term
@@ -80,7 +82,7 @@ class Driver:
 
         now = get_monotonic_time()
         cutoff = self._get_cutoff(now)
-        uploads = term.uploads.list_complete()
+        uploads = term.uploads.list_complete_uploads()
         if cutoff is not None:
             uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
         elif not term.uploads.is_batch_due(term.federation.cluster, now):
@@ -112,7 +114,7 @@ class Driver:
     async def _ensure_assignment(self) -> Assignment | None:
         """Return an assignment to exactly the eligible workers, or None if there is no worker."""
         term, old = self._term, self._term.assignment
-        worker_ids = {worker.worker_id for worker in term.pool.list_eligible()}
+        worker_ids = {worker.worker_id for worker in term.pool.list_eligible_workers()}
         if old and self._is_assignment_valid and old.placement.worker_ids == worker_ids:
             self._workers_seen_at = get_monotonic_time()
             return old
@@ -128,8 +130,8 @@ class Driver:
         term.assignment = new
         if old and new and old.placement != new.placement:
             # These sites were on time, but must now resend the chunks that moved.
-            sites = [upload.site for upload in term.uploads.list_complete()]
-            term.schedule.await_sites(sites, get_monotonic_time())
+            sites = [upload.site for upload in term.uploads.list_complete_uploads()]
+            term.schedule.extend_for_sites(sites, get_monotonic_time())
         if new:
             term.publish_changes(term.uploads.by_site)
         return new
@@ -160,11 +162,11 @@ class Driver:
                 upload_id=term.issue_stamp(), site=upload.site, declaration=upload.declaration
             )
             upload.set_grant(sign_grant(grant, state.grant_key), now, is_resumed=False)
-            term.uploads.add(upload)
+            term.uploads.add_upload(upload)
             term.site_signals[upload.site].notify()
         stall_seconds = term.federation.cluster.upload_stall_seconds
         expiry_seconds = 2 * state.settings.rounds.duration_seconds
         if expired := find_expired_uploads(uploads, now, stall_seconds, expiry_seconds):
             for upload in expired:
-                term.uploads.remove(upload)
+                term.uploads.remove_upload(upload)
             term.publish_changes(upload.site for upload in expired)

@@ -1,9 +1,9 @@
 """The coordinator's handlers for evaluations, which pass through etcd into the next ledger."""
 
-from blockfed.coordinator.recorder import Recorder, serialized
+from blockfed.coordinator.recorder import Recorder, serialize_calls
 from blockfed.coordinator.site_api import get_enrolled_site
 from blockfed.coordinator.term import Term
-from blockfed.model.evaluation import EVALUATION_WINDOW, MAX_FILING_DELAY, EvaluationReport
+from blockfed.model.evaluation import EVALUATION_WINDOW, MAX_REPORT_DELAY_ROUNDS, EvaluationReport
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, EvaluationSummary
 from blockfed.protocol.operators import VersionNumber
@@ -24,25 +24,25 @@ async def report_evaluation(
 async def get_evaluation(term: Term, _: Peer, request: VersionNumber) -> EvaluationSummary:
     """Return the means of every acknowledged report, including those of the open round."""
     await term.confirm_leadership()
-    recorder, final_number = term.recorder, request.number + MAX_FILING_DELAY
+    recorder, final_number = term.recorder, request.number + MAX_REPORT_DELAY_ROUNDS
     if final_number < recorder.round.number:
         evaluations = (await recorder.history.read_version(final_number)).ledger.evaluations
     else:
-        filed = recorder.round.parent.ledger.evaluations
-        evaluations = filed.advance(recorder.round.number, recorder.evaluations)
+        committed = recorder.round.parent.ledger.evaluations
+        evaluations = committed.add_reports(recorder.round.number, recorder.evaluations)
     return EvaluationSummary(metrics=evaluations.summaries.get(request.number, {}))
 
 
-@serialized
+@serialize_calls
 async def _record_report(
     recorder: Recorder, site: str, request: EvaluationRequest
 ) -> Refusal | None:
     number, latest = request.version.number, recorder.state.latest.number
-    unfiled_numbers = [
+    pending_numbers = [
         report.version_number for report in recorder.evaluations if report.site == site
     ]
-    filed_number = recorder.round.parent.ledger.evaluations.last_versions.get(site, -1)
-    last_number = max(unfiled_numbers, default=filed_number)
+    committed_number = recorder.round.parent.ledger.evaluations.last_versions.get(site, -1)
+    last_number = max(pending_numbers, default=committed_number)
     if number > latest or recorder.history.get_digest(number) != request.version.digest:
         detail = f"no version {number} with digest {request.version.digest} was committed"
         return build_refusal(RefusalReason.UNKNOWN_BASE_VERSION, detail)
@@ -54,7 +54,7 @@ async def _record_report(
     if number < last_number:
         detail = f"this site has already evaluated version {last_number}, which is above {number}"
         return build_refusal(RefusalReason.DUPLICATE_UPDATE, detail)
-    if len(unfiled_numbers) >= MAX_REPORTS_PER_ROUND:
+    if len(pending_numbers) >= MAX_REPORTS_PER_ROUND:
         detail = f"site {site!r} has reported {MAX_REPORTS_PER_ROUND} evaluations in this round"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
     await recorder.write_evaluation(

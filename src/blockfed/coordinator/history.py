@@ -11,10 +11,10 @@ from blockfed.protocol.sites import Declaration, Outcome
 class VersionHistory(Protocol):
     def get_digest(self, number: int) -> Digest | None: ...
 
-    def append(self, record: VersionRecord) -> None:
+    def append_record(self, record: VersionRecord) -> None:
         """Note that `record`, the child of a known version, is committed."""
 
-    async def learn(self, latest: VersionId) -> None:
+    async def load_chain(self, latest: VersionId) -> None:
         """Note that `latest` is committed, and find the digests of all its ancestors."""
 
     async def read_record(self, version: VersionId) -> VersionRecord: ...

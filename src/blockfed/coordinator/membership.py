@@ -87,7 +87,7 @@ async def revoke_site(term: Term, peer: Peer, request: SiteName) -> Empty:
         build_action(peer, "site revoke", name=name),
     )
     if upload := term.uploads.by_site.get(name):
-        term.uploads.remove(upload)
+        term.uploads.remove_upload(upload)
     term.publish_changes([name])
     term.driver_signal.notify()
     for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
@@ -136,7 +136,9 @@ async def join_site(
 
     await term.confirm_leadership()
     await term.recorder.save_sites(enroll_site, build_action(peer, "site join"))
-    return Certificate(pem=authority.sign(replace(peer, role=Role.SITE), public_key).decode())
+    return Certificate(
+        pem=authority.sign_public_key(replace(peer, role=Role.SITE), public_key).decode()
+    )
 
 
 async def renew_certificate(
@@ -145,14 +147,14 @@ async def renew_certificate(
     """Certify a new key for the caller's own identity."""
     if peer.role is Role.SITE:
         await get_enrolled_site(term, peer)
-    return Certificate(pem=authority.sign(peer, _parse_public_key(request)).decode())
+    return Certificate(pem=authority.sign_public_key(peer, _parse_public_key(request)).decode())
 
 
 async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirements:
     layout = term.layout
     block_names = layout.get_permitted_blocks((await get_enrolled_site(term, peer)).modalities)
     return RoundRequirements(
-        workers=tuple(member.info.address for member in term.pool.list_responsive()),
+        workers=tuple(member.info.address for member in term.pool.list_responsive_members()),
         upload_bytes=sum(c.upload_size for c in layout.get_trainable_chunks(block_names)),
         download_bytes=sum(
             c.download_size for name in block_names for c in layout.blocks[name].chunks

@@ -47,7 +47,7 @@ def place_chunks(
     A chunk that moves must be sent again by every site that has staged it.
     """
     workers = sorted(workers, key=lambda worker: (worker.machine, worker.address.port))
-    positions = {worker.worker_id: position for position, worker in enumerate(workers)}
+    worker_indexes = {worker.worker_id: worker_index for worker_index, worker in enumerate(workers)}
 
     def get_load(chunk: Chunk) -> int:
         return chunk.size * (1 + site_counts.get(chunk.block, 0))
@@ -59,7 +59,7 @@ def place_chunks(
     loads = [0] * len(workers)
     kept_counts: Counter[tuple[str, int]] = Counter()
 
-    def has_room(owner: int, chunk: Chunk) -> bool:
+    def has_capacity(owner: int, chunk: Chunk) -> bool:
         # A proportional share of every block keeps each single upload spread over all workers.
         block_share = len(layout.blocks[chunk.block].chunks) * weights[owner] / total_weight
         return (
@@ -70,8 +70,8 @@ def place_chunks(
     unplaced_chunks = []
     for chunk in sorted(layout.chunks, key=get_load, reverse=True):
         old_owner = previous.workers[previous.owners[chunk.index]] if previous else None
-        owner = positions.get(old_owner.worker_id) if old_owner else None
-        if owner is not None and has_room(owner, chunk):
+        owner = worker_indexes.get(old_owner.worker_id) if old_owner else None
+        if owner is not None and has_capacity(owner, chunk):
             owners[chunk.index] = owner
             loads[owner] += get_load(chunk)
             kept_counts[chunk.block, owner] += 1
@@ -89,17 +89,17 @@ def place_chunks(
 def _pair_backups(workers: Sequence[WorkerInfo]) -> tuple[int | None, ...]:
     """Pair machines, so that only the loss of both machines of a pair voids a round."""
     workers_by_machine: dict[str, list[int]] = defaultdict(list)
-    for position, worker in enumerate(workers):
-        workers_by_machine[worker.machine].append(position)
+    for worker_index, worker in enumerate(workers):
+        workers_by_machine[worker.machine].append(worker_index)
     groups = list(workers_by_machine.values())
     if len(groups) == 1:  # one machine: still survive the loss of a process
-        groups = [[position] for position in groups[0]]
+        groups = [[worker_index] for worker_index in groups[0]]
     backups: list[int | None] = [None] * len(workers)
     if len(groups) > 1:
         partners = [index ^ 1 for index in range(len(groups))]
         if len(groups) % 2:  # the last three form a ring
             partners[-2:] = [len(groups) - 1, len(groups) - 3]
         for group, partner in zip(groups, partners, strict=True):
-            for offset, position in enumerate(group):
-                backups[position] = groups[partner][offset % len(groups[partner])]
+            for offset, worker_index in enumerate(group):
+                backups[worker_index] = groups[partner][offset % len(groups[partner])]
     return tuple(backups)

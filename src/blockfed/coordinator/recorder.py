@@ -10,7 +10,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from blockfed.concurrency import run_to_completion
 from blockfed.coordinator import state as keys
-from blockfed.coordinator.audit import list_unfiled_actions
+from blockfed.coordinator.audit import list_new_actions
 from blockfed.coordinator.history import VersionHistory, find_outcome
 from blockfed.coordinator.placement import Placement
 from blockfed.coordinator.round import OpenRound
@@ -38,13 +38,13 @@ Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 
-def serialized(
+def serialize_calls(
     method: Callable[Concatenate["Recorder", Parameters], Awaitable[Result]],
 ) -> Callable[Concatenate["Recorder", Parameters], Coroutine[Any, Any, Result]]:
     """Run `method` alone, and to its end even if a disconnecting caller is cancelled."""
 
     @functools.wraps(method)
-    async def run(
+    async def run_serialized(
         recorder: "Recorder", /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Result:
         async def run_locked() -> Result:
@@ -53,7 +53,7 @@ def serialized(
 
         return await run_to_completion(run_locked())
 
-    return run
+    return run_serialized
 
 
 class Recorder:
@@ -82,7 +82,7 @@ class Recorder:
         self._leadership = leadership
 
     @classmethod
-    async def load(
+    async def load_state(
         cls,
         store: MetadataStore,
         leadership: Leadership,
@@ -90,20 +90,20 @@ class Recorder:
         layout: Layout,
         state: ClusterState,
     ) -> Self:
-        await history.learn(state.latest)
+        await history.load_chain(state.latest)
         open_round = OpenRound(layout, await history.read_record(state.latest))
         for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
             open_round.append_batch(BatchRecord.decode(value))
         recorder = cls(leadership, history, state, open_round)
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
-        recorder._note_sites([SiteRecord.decode(value) for value in site_values])
+        recorder._index_sites([SiteRecord.decode(value) for value in site_values])
         refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
-        recorder._note_refusals([RefusalRecord.decode(value) for value in refusal_values])
+        recorder._index_refusals([RefusalRecord.decode(value) for value in refusal_values])
         actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
-        recorder.actions = list_unfiled_actions(open_round.parent.ledger, actions)
+        recorder.actions = list_new_actions(open_round.parent.ledger, actions)
         report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
         reports = map(EvaluationReport.decode, report_values)
-        recorder.evaluations = open_round.parent.ledger.evaluations.list_unfiled(reports)
+        recorder.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
         if placement_value := await store.get(keys.PLACEMENT_KEY):
             recorder.placement = Placement.decode(placement_value)
         return recorder
@@ -137,7 +137,7 @@ class Recorder:
         base_digest = self.history.get_digest(declaration.base.number)
         return self.round.check_declaration(self.state, site, declaration, base_digest)
 
-    @serialized
+    @serialize_calls
     async def refuse_declaration(
         self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
     ) -> None:
@@ -147,10 +147,10 @@ class Recorder:
         ):
             self.check_refusal_limit(site.name)
             records = self._build_refusals({(site.name, declaration.update_id): refusal})
-            await self._leadership.write(Transaction(puts=_encode_refusals(records)))
-            self._note_refusals(records)
+            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(records)))
+            self._index_refusals(records)
 
-    @serialized
+    @serialize_calls
     async def record_batch(
         self,
         batch: BatchRecord,
@@ -162,14 +162,14 @@ class Recorder:
             return False
         records = self._build_refusals(refusals)
         key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
-        await self._leadership.write(
+        await self._leadership.write_transaction(
             Transaction(puts={key: batch.encode()} | _encode_refusals(records))
         )
         self.round.append_batch(batch)
-        self._note_refusals(records)
+        self._index_refusals(records)
         return True
 
-    @serialized
+    @serialize_calls
     async def void_round(self, refusals_by_site: Mapping[str, Refusal]) -> None:
         """Drop every batch. The given accepted sites are refused, and the others must resend."""
         updates = self.round.updates
@@ -179,23 +179,23 @@ class Recorder:
         voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
         state = self.state.replace(voided_sites=tuple(sorted(voided_sites)[:MAX_VOIDED_SITES]))
         first_part, *other_parts = _split_refusals(records) or [[]]
-        await self._leadership.write(
+        await self._leadership.write_transaction(
             Transaction(
                 puts={keys.STATE_KEY: state.encode()} | _encode_refusals(first_part),
                 deleted_prefixes=[keys.BATCH_PREFIX],
             )
         )
         for part in other_parts:  # if the term ends here, these sites resend and are judged again
-            await self._leadership.write(Transaction(puts=_encode_refusals(part)))
+            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(part)))
         self.state = state
         self.round = OpenRound(self.round.layout, self.round.parent)
-        self._note_refusals(records)
+        self._index_refusals(records)
 
-    @serialized
+    @serialize_calls
     async def commit_version(self, record: VersionRecord, votes: Mapping[str, str]) -> bool:
         """Publish `record` and open the next round, unless a voter has restarted since its vote."""
         await self._prune_refusals()
-        state = self.state.advance(record.id, record.manifest, time.time())
+        state = self.state.apply_commit(record.id, record.manifest, time.time())
         transaction = Transaction(
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
@@ -206,22 +206,22 @@ class Recorder:
                 f"{keys.EVALUATION_PREFIX}{self.round.number - 1}/",
             ],
         )
-        if not await self._leadership.write(transaction):
+        if not await self._leadership.write_transaction(transaction):
             return False
-        self.history.append(record)
+        self.history.append_record(record)
         self.state = state
         self.round = OpenRound(self.round.layout, record)
-        self.actions = list_unfiled_actions(record.ledger, self.actions)
-        self.evaluations = record.ledger.evaluations.list_unfiled(self.evaluations)
+        self.actions = list_new_actions(record.ledger, self.actions)
+        self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
         self.round_refusal_counts.clear()
         return True
 
-    @serialized
+    @serialize_calls
     async def save_placement(self, placement: Placement) -> None:
-        await self._leadership.write(Transaction(puts={keys.PLACEMENT_KEY: placement.encode()}))
+        await self._leadership.write_transaction(Transaction(puts={keys.PLACEMENT_KEY: placement.encode()}))
         self.placement = placement
 
-    @serialized
+    @serialize_calls
     async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:
         """Store the records from `build`, which may raise. A retry is not logged again."""
         if not (sites := [site for site in build() if self.registry.get(site.name) != site]):
@@ -230,40 +230,40 @@ class Recorder:
         if revoked := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
             state = state.replace(revoked_credentials=(*state.revoked_credentials, *revoked))
             puts[keys.STATE_KEY] = state.encode()
-        await self.write_audited(Transaction(puts=puts), action)
+        await self.write_with_action(Transaction(puts=puts), action)
         self.state = state
-        self._note_sites(sites)
+        self._index_sites(sites)
 
-    @serialized
+    @serialize_calls
     async def change_state(
         self, change: Callable[[ClusterState], ClusterState], action: Action
     ) -> None:
         """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
         if (state := change(self.state)) != self.state:
-            await self.write_audited(Transaction(puts={keys.STATE_KEY: state.encode()}), action)
+            await self.write_with_action(Transaction(puts={keys.STATE_KEY: state.encode()}), action)
             self.state = state
 
-    @serialized
+    @serialize_calls
     async def log_request(self, action: Action) -> None:
         """Log `action` before the driver performs it, unless that was done in this round."""
         if not any(
             (logged.command, logged.arguments) == (action.command, action.arguments)
             for logged in self.actions
         ):
-            await self.write_audited(Transaction(), action)
+            await self.write_with_action(Transaction(), action)
 
-    async def write_audited(self, transaction: Transaction, action: Action) -> None:
+    async def write_with_action(self, transaction: Transaction, action: Action) -> None:
         """Apply `transaction` and log `action`, atomically. The caller holds the lock."""
         action = action.replace(sequence=self.round.parent.ledger.action_count + len(self.actions))
         key = f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"
         puts = {**transaction.puts, key: action.encode()}
-        if await self._leadership.write(replace(transaction, puts=puts)):
+        if await self._leadership.write_transaction(replace(transaction, puts=puts)):
             self.actions.append(action)
 
     async def write_evaluation(self, report: EvaluationReport) -> None:
         """Store `report` until a ledger holds it. The caller holds the lock."""
         key = f"{keys.EVALUATION_PREFIX}{self.round.number}/{report.site}/{report.version_number}"
-        await self._leadership.write(Transaction(puts={key: report.encode()}))
+        await self._leadership.write_transaction(Transaction(puts={key: report.encode()}))
         self.evaluations.append(report)
 
     async def _prune_refusals(self) -> None:
@@ -271,12 +271,12 @@ class Recorder:
         oldest_number = self.state.latest.number - MAX_STALENESS_LIMIT
         expired_records = [r for r in self.refusals.values() if r.round_number < oldest_number]
         for part in _split_refusals(expired_records):
-            await self._leadership.write(Transaction(deletes=[record.key for record in part]))
+            await self._leadership.write_transaction(Transaction(deletes=[record.key for record in part]))
             for record in part:
                 del self.refusals[record.site, record.update_id]
                 self._stored_refusal_counts[record.site] -= 1
 
-    def _note_sites(self, sites: Sequence[SiteRecord]) -> None:
+    def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
         for site in sites:
             self.registry[site.name] = site
@@ -293,7 +293,7 @@ class Recorder:
             for (site, update_id), refusal in refusals.items()
         ]
 
-    def _note_refusals(self, records: Sequence[RefusalRecord]) -> None:
+    def _index_refusals(self, records: Sequence[RefusalRecord]) -> None:
         for record in records:
             self.refusals[record.site, record.update_id] = record
             self._stored_refusal_counts[record.site] += 1

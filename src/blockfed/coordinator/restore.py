@@ -25,6 +25,6 @@ async def load_restore_point(
             puts = [(k, value.encode()) for k, value in snapshot.values.items() if k != STATE_KEY]
             for start in range(0, len(puts), KEYS_PER_TRANSACTION):
                 batch = dict(puts[start : start + KEYS_PER_TRANSACTION])
-                await leadership.write(Transaction(puts=batch))
+                await leadership.write_transaction(Transaction(puts=batch))
             return ClusterState.decode(snapshot.values[STATE_KEY])
     return None

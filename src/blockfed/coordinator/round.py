@@ -64,7 +64,7 @@ class OpenRound:
             site, declaration.example_counts
         )
 
-    def weigh_update(
+    def build_accepted_update(
         self, site: SiteRecord, declaration: Declaration, norms: Norms
     ) -> AcceptedUpdate:
         staleness = self.number - 1 - declaration.base.number

@@ -20,7 +20,9 @@ class Schedule:
         self._due_at: float | None = None
         self._cutoff: float | None = None
 
-    def await_sites(self, sites: Iterable[str], now: float, seconds: float | None = None) -> None:
+    def extend_for_sites(
+        self, sites: Iterable[str], now: float, seconds: float | None = None
+    ) -> None:
         """Keep the round open until `sites` are accepted again, for `seconds` at most."""
         for site in sites:
             until = now + (seconds or self._extension_seconds)
@@ -45,6 +47,6 @@ class Schedule:
             self._cutoff = None if is_extended else now
         return self._cutoff
 
-    def reopen(self) -> None:
+    def clear_cutoff(self) -> None:
         """Let the uploads that completed during a failed commit join the next attempt."""
         self._cutoff = None

@@ -101,13 +101,13 @@ class Coordinator:
     ) -> None:
         """Serve `endpoint` while this replica leads, and name the leader while it does not."""
 
-        async def handle(peer: Peer, request: Request) -> Reply:
+        async def handle_request(peer: Peer, request: Request) -> Reply:
             try:
                 return await handler(await self._get_term(), peer, request)
             except LeadershipLostError as error:
                 raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
-        router.add_call(endpoint, handle)
+        router.add_call(endpoint, handle_request)
 
     async def run(self) -> NoReturn:
         has_led = False
@@ -115,7 +115,7 @@ class Coordinator:
             leadership = await self.election.campaign(prefer_others=has_led)
             has_led = True
             try:
-                await run_until_first(leadership.keep_alive(), self._lead(leadership))
+                await run_until_first(leadership.keep_alive(), self._run_term(leadership))
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
             finally:
@@ -125,18 +125,18 @@ class Coordinator:
                     term.version_signal.notify()
                     term.publish_changes(list(term.site_signals))
 
-    async def _lead(self, leadership: Leadership) -> NoReturn:
+    async def _run_term(self, leadership: Leadership) -> NoReturn:
         value = await self._store.get(STATE_KEY)
-        state = ClusterState.decode(value) if value else await self._bootstrap(leadership)
+        state = ClusterState.decode(value) if value else await self._bootstrap_state(leadership)
         layout = self._federation.layout
-        recorder = await Recorder.load(self._store, leadership, self._history, layout, state)
+        recorder = await Recorder.load_state(self._store, leadership, self._history, layout, state)
         # If another leader had written between those reads, this write would fail.
-        await leadership.write(Transaction())
+        await leadership.write_transaction(Transaction())
         self.term = Term(self._federation, self._replicas, self._network, leadership, recorder)
         self._term_started.notify()
         await Driver(self.term).run()
 
-    async def _bootstrap(self, leadership: Leadership) -> ClusterState:
+    async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
         """Commit the initial or a restored version, which one replica holds, by the usual vote."""
         backoff, settings = Backoff(), self._federation.initial_settings
         for sequence in range(-BOOTSTRAP_ATTEMPT_COUNT, 0):
@@ -158,7 +158,7 @@ class Coordinator:
                     oldest_recent_version=record.manifest.number,
                 )
                 transaction = Transaction(encode_votes(votes), {STATE_KEY: state.encode()})
-                if await leadership.write(transaction):
+                if await leadership.write_transaction(transaction):
                     return state
             await backoff.sleep()
         raise LeadershipLostError("no majority stored the initial version")
@@ -179,5 +179,5 @@ class Coordinator:
 async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:
     if worker.address.node != peer.name:
         raise RequestError(ErrorCode.FORBIDDEN, f"{peer.name} cannot register {worker.address}")
-    term.pool.register([worker.replace(credential_id=peer.credential_id)])
+    term.pool.register_workers([worker.replace(credential_id=peer.credential_id)])
     return Empty()

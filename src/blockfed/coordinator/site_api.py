@@ -115,7 +115,7 @@ async def _advance_update(term: Term, site: SiteRecord, request: SubmitRequest) 
         await recorder.refuse_declaration(site, declaration, request.fault)
     upload = term.uploads.by_site.get(site.name)
     if upload and upload.declaration.update_id == declaration.update_id:
-        term.uploads.remove(upload)
+        term.uploads.remove_upload(upload)
     return status
 
 
@@ -129,7 +129,7 @@ def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStat
         if is_other_active or site in term.recorder.round.updates:
             return UpdateStatus(state=UpdateState.WAITING)
         upload = PendingUpload(site, request.declaration, active_at=now)
-        term.uploads.add(upload)
+        term.uploads.add_upload(upload)
         term.admission_signal.notify()
     upload.active_at = now + request.poll_seconds - POLL_SECONDS  # silent during a longer poll
     upload.bytes_per_second = request.upload_bytes_per_second
@@ -138,7 +138,7 @@ def _advance_upload(term: Term, site: str, request: SubmitRequest) -> UpdateStat
         return UpdateStatus(state=UpdateState.WAITING)
     completion = request.completion
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
-        term.completion_limiter.acquire(site)
+        term.completion_limiter.acquire_units(site)
         upload.completion, upload.completed_at = completion, now
         term.driver_signal.notify()
     if upload.completion:

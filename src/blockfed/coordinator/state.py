@@ -65,7 +65,7 @@ class ClusterState(Record):
             detail = f"version {number} {problem}; the latest is {self.latest.number}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
 
-    def advance(self, version: VersionId, manifest: Manifest, now: float) -> Self:
+    def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""
         rounds, retention = self.settings.rounds, self.settings.retention
         # A round that reached its deadline keeps the schedule; an early close restarts it.

@@ -78,7 +78,7 @@ class Term:
             network,
             federation.cluster.worker_timeout_seconds,
             self._build_reconcile,
-            self._note_report,
+            self._handle_report,
             self.driver_signal.notify,
         )
 
@@ -89,15 +89,15 @@ class Term:
         state, now = self.recorder.state, get_monotonic_time()
         duration_seconds = state.settings.rounds.duration_seconds
         schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
-        schedule.await_sites(state.voided_sites, now)
+        schedule.extend_for_sites(state.voided_sites, now)
         return schedule
 
     async def confirm_leadership(self) -> None:
         """Make the reads that follow linearizable, or raise `no_quorum`."""
-        if not await self.leadership.confirm(CONFIRMATION_TIMEOUT_SECONDS):
+        if not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS):
             raise RequestError(ErrorCode.NO_QUORUM, "the leader cannot reach a majority")
 
-    async def command_workers(
+    async def send_commands(
         self,
         workers: Iterable[WorkerInfo],
         endpoint: Call[AnyCommand, Reply],
@@ -130,10 +130,10 @@ class Term:
             revoked_credentials=self.recorder.state.revoked_credentials,
             is_needed=placement is not None
             and worker.worker_id in placement.worker_ids
-            and self.pool.has_eligible(),
+            and self.pool.has_eligible_worker(),
         )
 
-    def _note_report(self, report: WorkerReport) -> None:
+    def _handle_report(self, report: WorkerReport) -> None:
         now = get_monotonic_time()
         self.uploads.record_progress(report.active_upload_ids, now)
         for grant in report.grants if self.is_recovering else ():

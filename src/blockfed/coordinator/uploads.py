@@ -48,15 +48,15 @@ class UploadTable:
         self.by_site: dict[str, PendingUpload] = {}
         self.by_upload_id: dict[Stamp, PendingUpload] = {}
 
-    def add(self, upload: PendingUpload) -> None:
+    def add_upload(self, upload: PendingUpload) -> None:
         """Insert `upload` in place of the site's other one, or index its new grant."""
         if (other := self.by_site.get(upload.site)) and other is not upload:
-            self.remove(other)
+            self.remove_upload(other)
         self.by_site[upload.site] = upload
         if upload.grant:
             self.by_upload_id[upload.grant.upload_id] = upload
 
-    def remove(self, upload: PendingUpload) -> None:
+    def remove_upload(self, upload: PendingUpload) -> None:
         if self.by_site.get(upload.site) is upload:
             del self.by_site[upload.site]
             if upload.grant:
@@ -73,28 +73,28 @@ class UploadTable:
             upload = PendingUpload(grant.site, grant.declaration, active_at=now)
         if upload.declaration == grant.declaration:
             upload.set_grant(grant, now, is_resumed=True)
-            self.add(upload)
+            self.add_upload(upload)
 
     def record_progress(self, upload_ids: Iterable[Stamp], now: float) -> None:
         for upload_id in upload_ids:
             if upload := self.by_upload_id.get(upload_id):
                 upload.active_at = upload.progressed_at = now
 
-    def list_complete(self) -> list[PendingUpload]:
+    def list_complete_uploads(self) -> list[PendingUpload]:
         uploads = (upload for upload in self.by_upload_id.values() if upload.completion)
         return sorted(uploads, key=lambda upload: upload.completed_at)
 
     def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
         """Return whether to fold now. A larger batch costs less backup traffic per update."""
-        complete = self.list_complete()
+        complete = self.list_complete_uploads()
         if not complete:
             return False
         uploading_count = len(self.by_upload_id) - len(complete)
-        is_anyone_waiting = len(self.by_site) > len(self.by_upload_id)
+        has_waiting_uploads = len(self.by_site) > len(self.by_upload_id)
         return (
             len(complete) >= config.batch_size
             or uploading_count == 0
-            or (is_anyone_waiting and len(complete) >= uploading_count)
+            or (has_waiting_uploads and len(complete) >= uploading_count)
             or now - complete[0].completed_at >= config.batch_delay_seconds
         )
 

@@ -59,9 +59,9 @@ class WorkerPool:
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             while True:
-                tasks.create_task(self._monitor(await self._new_members.get()))
+                tasks.create_task(self._monitor_member(await self._new_members.get()))
 
-    def register(self, workers: Iterable[WorkerInfo]) -> None:
+    def register_workers(self, workers: Iterable[WorkerInfo]) -> None:
         for info in workers:
             if info.worker_id not in self.members:
                 self.members[info.worker_id] = member = Member(info)
@@ -71,13 +71,13 @@ class WorkerPool:
         self._generation += 1
         self._generation_changed.notify()
 
-    def list_responsive(self) -> list[Member]:
+    def list_responsive_members(self) -> list[Member]:
         return [member for member in self.members.values() if member.report]
 
-    def has_eligible(self) -> bool:
+    def has_eligible_worker(self) -> bool:
         return any(m.report and not m.report.is_draining for m in self.members.values())
 
-    def list_eligible(self) -> list[WorkerInfo]:
+    def list_eligible_workers(self) -> list[WorkerInfo]:
         """Return the workers that should own chunks. Suspended ones serve if no other can."""
         now = get_monotonic_time()
         workers = [m.info for m in self.members.values() if m.report and not m.report.is_draining]
@@ -96,31 +96,31 @@ class WorkerPool:
             return await run_until_first(call, self._raise_when_lost(member))
         except RequestError as error:
             if error.code is ErrorCode.PEER_UNREACHABLE:
-                self._blame_link(member, self.members.get(error.node or ""), str(error))
+                self._handle_link_failure(member, self.members.get(error.node or ""), str(error))
             elif error.code is not ErrorCode.MISSING_STATE:
-                self._suspend(member, str(error))
+                self._suspend_member(member, str(error))
             raise
 
     def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
         """Suspend a worker that several sites cannot reach and that exchanges chunks with none."""
         unreachable = set(addresses)
         members = [m for m in self.members.values() if m.info.address in unreachable]
-        if len(members) >= max(len(self.list_eligible()), 2):
+        if len(members) >= max(len(self.list_eligible_workers()), 2):
             return  # the fault is the site's
         for member in members:
             member.reporting_sites.add(site)
             is_idle = get_monotonic_time() - member.active_at > self._timeout
             if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
                 cause = f"unreachable for {len(member.reporting_sites)} sites"
-                self._suspend(member, cause, MIN_REPORTED_SUSPENSION_SECONDS)
+                self._suspend_member(member, cause, MIN_REPORTED_SUSPENSION_SECONDS)
 
-    async def _monitor(self, member: Member) -> None:
+    async def _monitor_member(self, member: Member) -> None:
         answered_at = get_monotonic_time()
         while True:
             generation = self._generation
             command = self._build_reconcile(member.info)
             if member.info.credential_id in command.revoked_credentials:
-                self._remove(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
+                self._remove_member(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
                 return
             try:
                 report = await self._network.call(
@@ -129,16 +129,16 @@ class WorkerPool:
             except RequestError as error:
                 is_gone = error.code in (ErrorCode.CONNECTION_REFUSED, ErrorCode.STALE_COMMAND)
                 if is_gone or get_monotonic_time() - answered_at >= self._timeout:
-                    self._remove(member, error)
+                    self._remove_member(member, error)
                     return
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
                 continue
             answered_at = get_monotonic_time()
-            self._note_report(member, report)
+            self._handle_report(member, report)
             if generation == self._generation:
                 await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
 
-    def _note_report(self, member: Member, report: WorkerReport) -> None:
+    def _handle_report(self, member: Member, report: WorkerReport) -> None:
         previous, member.report = member.report, report
         if report.active_upload_ids or report.has_served_sites:
             member.active_at = get_monotonic_time()
@@ -147,20 +147,20 @@ class WorkerPool:
         if previous is None or previous.is_draining != report.is_draining:
             self._on_change()
 
-    def _remove(self, member: Member, error: RequestError) -> None:
+    def _remove_member(self, member: Member, error: RequestError) -> None:
         logger.warning("worker %s is lost: %s", member.info.address, error)
         del self.members[member.info.worker_id]
         member.lost.set()
         self._on_change()
 
-    def _blame_link(self, caller: Member, callee: Member | None, cause: str) -> None:
+    def _handle_link_failure(self, caller: Member, callee: Member | None, cause: str) -> None:
         """Suspend one end of a broken link: the one that has been part of more of them."""
         if callee:
             caller.link_failure_count += 1
             callee.link_failure_count += 1
-            self._suspend(max(callee, caller, key=lambda end: end.link_failure_count), cause)
+            self._suspend_member(max(callee, caller, key=lambda end: end.link_failure_count), cause)
 
-    def _suspend(
+    def _suspend_member(
         self, member: Member, cause: str, min_seconds: float = MIN_SUSPENSION_SECONDS
     ) -> None:
         now, worker_id = get_monotonic_time(), member.info.worker_id
@@ -175,7 +175,7 @@ class WorkerPool:
             logger.warning(
                 "worker %s is suspended for %g s: %s", member.info.address, duration, cause
             )
-            if self.list_eligible() == [member.info]:  # the others replace the last worker
+            if self.list_eligible_workers() == [member.info]:  # the others replace the last worker
                 self._suspensions = {key: (now, d) for key, (_, d) in self._suspensions.items()}
             self._suspensions[worker_id] = (now + duration, duration)
             member.reporting_sites.clear()

@@ -20,7 +20,7 @@ Reply = TypeVar("Reply")
 
 
 class ChildProcess(Generic[Request, Reply]):
-    """Call `configure` once. Then `receive` returns one reply for each `send`, in order."""
+    """Call `set_handler` once. Each request then has one reply, in order."""
 
     def __init__(self, name: str) -> None:
         context = multiprocessing.get_context("spawn")

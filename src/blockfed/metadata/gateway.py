@@ -55,46 +55,50 @@ class EtcdGateway:
         self.url = url.rstrip("/")
 
     async def read_range(self, request: RangeRequest) -> RangeReply:
-        return await self._post("kv/range", request, RangeReply)
+        return await self._post_request("kv/range", request, RangeReply)
 
     async def transact(self, request: TransactionRequest) -> TransactionReply:
-        return await self._post("kv/txn", request, TransactionReply)
+        return await self._post_request("kv/txn", request, TransactionReply)
 
     async def get_status(self) -> StatusReply:
-        return await self._post("maintenance/status", {}, StatusReply)
+        return await self._post_request("maintenance/status", {}, StatusReply)
 
     async def list_members(self) -> list[Member]:
-        return (await self._post("cluster/member/list", {}, MembersReply)).members
+        return (await self._post_request("cluster/member/list", {}, MembersReply)).members
 
     async def add_learner(self, peer_url: str) -> list[Member]:
         """Return all members, the new one included."""
         request = {"peerURLs": [peer_url], "isLearner": True}
-        return (await self._post("cluster/member/add", request, MembersReply)).members
+        return (await self._post_request("cluster/member/add", request, MembersReply)).members
 
     async def promote_learner(self, member_id: int) -> None:
-        await self._post("cluster/member/promote", {"ID": str(member_id)}, GatewayReply)
+        await self._post_request("cluster/member/promote", {"ID": str(member_id)}, GatewayReply)
 
     async def remove_member(self, member_id: int) -> None:
-        await self._post("cluster/member/remove", {"ID": str(member_id)}, GatewayReply)
+        await self._post_request("cluster/member/remove", {"ID": str(member_id)}, GatewayReply)
 
     async def update_peer_url(self, member_id: int, peer_url: str) -> None:
         request = {"ID": str(member_id), "peerURLs": [peer_url]}
-        await self._post("cluster/member/update", request, GatewayReply)
+        await self._post_request("cluster/member/update", request, GatewayReply)
 
     async def compact_history(self, revision: int) -> None:
         request = {"revision": revision, "physical": True}
-        await self._post("kv/compaction", request, GatewayReply, MAINTENANCE_TIMEOUT_SECONDS)
+        await self._post_request(
+            "kv/compaction", request, GatewayReply, MAINTENANCE_TIMEOUT_SECONDS
+        )
 
     async def defragment_database(self) -> None:
-        await self._post("maintenance/defragment", {}, GatewayReply, MAINTENANCE_TIMEOUT_SECONDS)
+        await self._post_request(
+            "maintenance/defragment", {}, GatewayReply, MAINTENANCE_TIMEOUT_SECONDS
+        )
 
     async def deactivate_space_alarms(self) -> None:
-        reply = await self._post("maintenance/alarm", {"action": "GET"}, AlarmsReply)
+        reply = await self._post_request("maintenance/alarm", {"action": "GET"}, AlarmsReply)
         for member_id in (alarm.member_id for alarm in reply.alarms if alarm.alarm == "NOSPACE"):
             request = {"action": "DEACTIVATE", "memberID": str(member_id), "alarm": "NOSPACE"}
-            await self._post("maintenance/alarm", request, GatewayReply)
+            await self._post_request("maintenance/alarm", request, GatewayReply)
 
-    async def _post(
+    async def _post_request(
         self,
         path: str,
         request: Mapping[str, object],

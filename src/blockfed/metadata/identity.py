@@ -75,7 +75,7 @@ class IdentityFile:
             self.identity = DiskIdentity.decode(self._path.read_bytes())
         except (FileNotFoundError, ValidationError):
             if has_log:
-                logger.error("%s is missing or damaged, so the etcd data is invalid", self._path)
+                logger.error("%s is missing or corrupt, so the etcd data is invalid", self._path)
             self.identity = DiskIdentity(has_started=has_log, is_invalid=has_log)
             self._write_identity(self.identity)
 

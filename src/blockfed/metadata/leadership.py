@@ -53,7 +53,7 @@ class Leadership:
         self._required_sequence = record.sequence
         self._changed = Signal()
 
-    async def write(self, transaction: Transaction) -> bool:
+    async def write_transaction(self, transaction: Transaction) -> bool:
         """Apply `transaction`. Returns False if one of its own comparisons failed.
 
         An unknown outcome is resolved by repeating the transaction. If that is not possible, or
@@ -70,7 +70,7 @@ class Leadership:
             finally:
                 self._changed.notify()
 
-    async def confirm(self, timeout: float) -> bool:
+    async def confirm_leadership(self, timeout: float) -> bool:
         """Return whether a write that started after this call succeeded within `timeout`."""
         sequence = self._required_sequence = self._started_sequence + 1
         self._changed.notify()
@@ -80,10 +80,10 @@ class Leadership:
         return self._record.sequence >= sequence
 
     async def keep_alive(self) -> NoReturn:
-        """Renew the key periodically and for `confirm`, until the term ends."""
+        """Renew the key periodically and for `confirm_leadership`, until the term ends."""
         try:
             while True:
-                await self.write(Transaction())
+                await self.write_transaction(Transaction())
                 await self._changed.wait_until(
                     lambda: self._required_sequence > self._record.sequence or self.is_lost,
                     RENEWAL_INTERVAL_SECONDS,

@@ -141,7 +141,7 @@ class MemberSupervisor:
 
     async def _wait_until_startable(self, identity_file: IdentityFile) -> InitialCluster:
         if self._unexplained_crash_count >= DAMAGED_DATA_CRASH_COUNT:
-            # The data is probably damaged. Without a quorum elsewhere, it is tried again as is.
+            # The data is probably corrupt. Without a quorum elsewhere, it is tried again as is.
             await self._peers.exchange_identities()
             if cluster := await self._rejoin_cluster(identity_file):
                 return cluster

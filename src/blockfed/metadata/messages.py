@@ -51,36 +51,36 @@ class TransactionRequest(TypedDict):
     failure: list[Operation]
 
 
-def _encode(content: str | bytes) -> str:
+def _encode_base64(content: str | bytes) -> str:
     return b64encode(content.encode() if isinstance(content, str) else content).decode()
 
 
 def _encode_prefix_end(prefix: str) -> str:
     # UTF-8 never contains the byte 0xff, so this bound follows every key with the prefix.
-    return _encode(prefix.encode() + b"\xff")
+    return _encode_base64(prefix.encode() + b"\xff")
 
 
 def build_key_request(key: str) -> RangeRequest:
-    return RangeRequest(key=_encode(key))
+    return RangeRequest(key=_encode_base64(key))
 
 
 def build_page_request(prefix: str, start_key: str, limit: int, revision: int) -> RangeRequest:
     """Read `limit` keys with `prefix`, from `start_key` on. `revision=0` means the latest."""
     range_end = _encode_prefix_end(prefix)
     return RangeRequest(
-        key=_encode(start_key or "\0"), range_end=range_end, limit=limit, revision=revision
+        key=_encode_base64(start_key or "\0"), range_end=range_end, limit=limit, revision=revision
     )
 
 
 def build_transaction_request(transaction: Transaction) -> TransactionRequest:
     """Raise ValueError for a transaction that etcd would always reject."""
     _check_transaction(transaction)
-    deleted_ranges = [KeyRange(key=_encode(key)) for key in transaction.deletes] + [
-        KeyRange(key=_encode(prefix), range_end=_encode_prefix_end(prefix))
+    deleted_ranges = [KeyRange(key=_encode_base64(key)) for key in transaction.deletes] + [
+        KeyRange(key=_encode_base64(prefix), range_end=_encode_prefix_end(prefix))
         for prefix in transaction.deleted_prefixes
     ]
     puts = [
-        PutRequest(key=_encode(key), value=_encode(value))
+        PutRequest(key=_encode_base64(key), value=_encode_base64(value))
         for key, value in transaction.puts.items()
     ]
     return TransactionRequest(
@@ -88,15 +88,20 @@ def build_transaction_request(transaction: Transaction) -> TransactionRequest:
         success=[Operation(request_delete_range=key_range) for key_range in deleted_ranges]
         + [Operation(request_put=put) for put in puts],
         failure=[
-            Operation(request_range=KeyRange(key=_encode(key))) for key in transaction.expected
+            Operation(request_range=KeyRange(key=_encode_base64(key)))
+            for key in transaction.expected
         ],
     )
 
 
 def _build_comparison(key: str, value: bytes | None) -> Comparison:
     if value is None:
-        return Comparison(key=_encode(key), result="EQUAL", target="CREATE", create_revision=0)
-    return Comparison(key=_encode(key), result="EQUAL", target="VALUE", value=_encode(value))
+        return Comparison(
+            key=_encode_base64(key), result="EQUAL", target="CREATE", create_revision=0
+        )
+    return Comparison(
+        key=_encode_base64(key), result="EQUAL", target="VALUE", value=_encode_base64(value)
+    )
 
 
 def _check_transaction(transaction: Transaction) -> None:

@@ -7,7 +7,7 @@ from blockfed.model.record import Record
 
 EVALUATION_WINDOW = 32  # only this many of the latest versions accept reports
 # A report can arrive after the next ledger was built, and then waits for the one after it.
-MAX_FILING_DELAY = EVALUATION_WINDOW + 1
+MAX_REPORT_DELAY_ROUNDS = EVALUATION_WINDOW + 1
 MAX_METRICS_PER_VERSION = 256
 
 
@@ -23,7 +23,7 @@ class MetricSummary(Record):
     example_count: int = 0
     site_count: int = 0
 
-    def add(self, value: float, example_count: int) -> Self:
+    def add_value(self, value: float, example_count: int) -> Self:
         total_count = self.example_count + example_count
         share = example_count / total_count
         mean = self.mean * (1 - share) + value * share
@@ -34,30 +34,30 @@ class Evaluations(Record):
     """A site's evaluated versions strictly increase, so it counts once for each version."""
 
     reports: tuple[EvaluationReport, ...] = ()  # received since those of the parent ledger
-    # Cumulative, so that the ledger of version v + MAX_FILING_DELAY has the final means of v.
+    # Cumulative, so the ledger of version v + MAX_REPORT_DELAY_ROUNDS has the final means of v.
     summaries: dict[int, dict[str, MetricSummary]] = {}  # by evaluated version, then by metric
     last_versions: dict[str, int] = {}  # by site
 
-    def list_unfiled(self, reports: Iterable[EvaluationReport]) -> list[EvaluationReport]:
+    def list_new_reports(self, reports: Iterable[EvaluationReport]) -> list[EvaluationReport]:
         """Return the `reports` that neither this ledger nor an earlier one holds, oldest first."""
-        unfiled = (r for r in reports if r.version_number > self.last_versions.get(r.site, -1))
-        return sorted(unfiled, key=lambda report: (report.version_number, report.site))
+        new_reports = (r for r in reports if r.version_number > self.last_versions.get(r.site, -1))
+        return sorted(new_reports, key=lambda report: (report.version_number, report.site))
 
-    def advance(self, number: int, reports: Iterable[EvaluationReport]) -> Self:
+    def add_reports(self, number: int, reports: Iterable[EvaluationReport]) -> Self:
         """Return the evaluations of the ledger of version `number`, which files `reports`."""
-        unfiled = self.list_unfiled(reports)
+        new_reports = self.list_new_reports(reports)
         summaries = {
             version: dict(summary)
             for version, summary in self.summaries.items()
-            if number - version <= MAX_FILING_DELAY
+            if number - version <= MAX_REPORT_DELAY_ROUNDS
         }
-        for report in unfiled:
+        for report in new_reports:
             summary = summaries.setdefault(report.version_number, {})
             for name, value in report.metrics.items():
                 if name in summary or len(summary) < MAX_METRICS_PER_VERSION:
                     previous = summary.get(name, MetricSummary())
-                    summary[name] = previous.add(value, report.example_count)
-        last_versions = self.last_versions | {r.site: r.version_number for r in unfiled}
+                    summary[name] = previous.add_value(value, report.example_count)
+        last_versions = self.last_versions | {r.site: r.version_number for r in new_reports}
         return self.replace(
-            reports=tuple(unfiled), summaries=summaries, last_versions=last_versions
+            reports=tuple(new_reports), summaries=summaries, last_versions=last_versions
         )

@@ -26,7 +26,7 @@ class RateLimiter:
         self._rate = rate
         self._refilled_at: dict[Hashable, float] = {}  # when each bucket will be full again
 
-    def acquire(self, caller: Hashable, unit_count: float = 1) -> None:
+    def acquire_units(self, caller: Hashable, unit_count: float = 1) -> None:
         """Take `unit_count` units. If the bucket is negative, raise and take nothing."""
         now = get_monotonic_time()
         if (self._refilled_at.get(caller, now) - now) * self._rate > self._burst:
@@ -35,13 +35,13 @@ class RateLimiter:
                 f"burst of {self._burst:g}"
             )
             raise RequestError(ErrorCode.RATE_LIMITED, detail)
-        self.charge(caller, unit_count)
+        self.charge_units(caller, unit_count)
 
-    def charge(self, caller: Hashable, unit_count: float) -> None:
+    def charge_units(self, caller: Hashable, unit_count: float) -> None:
         """Take the cost of work that is already done, even if the bucket becomes negative."""
         now = get_monotonic_time()
         refilled_at = max(now, self._refilled_at.get(caller, now))
         self._refilled_at[caller] = refilled_at + unit_count / self._rate
 
-    def refill(self, caller: Hashable) -> None:
+    def refill_bucket(self, caller: Hashable) -> None:
         self._refilled_at.pop(caller, None)

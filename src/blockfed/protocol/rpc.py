@@ -166,24 +166,24 @@ class Router:
     def add_page(self, page: Page, render: Callable[[], bytes]) -> None:
         self.pages[page.path] = (page, render)
 
-    def authorize(self, peer: Peer, endpoint: Endpoint[Any]) -> None:
+    def authorize_peer(self, peer: Peer, endpoint: Endpoint[Any]) -> None:
         """Raise unless `peer` may use `endpoint`. A transport calls this before any handler."""
         if peer.role not in endpoint.roles:
             detail = f"role {peer.role} may not call {endpoint.path}"
             raise RequestError(ErrorCode.FORBIDDEN, detail)
         self.check_peer(peer)
         if peer.is_external:
-            self._limiter.acquire(peer)
+            self._limiter.acquire_units(peer)
 
     def admit_message(self, peer: Peer, content: bytes) -> None:
-        """Raise unless `content` may be parsed now. Many requests may have passed `authorize`."""
+        """Raise unless `content` is within the size and rate limits of `peer`."""
         if peer.is_external:
-            self._limiter.acquire(peer, len(content) / REQUEST_UNIT_BYTES)
+            self._limiter.acquire_units(peer, len(content) / REQUEST_UNIT_BYTES)
             if content.count(b",") >= MAX_MESSAGE_VALUES:
                 detail = f"a message may have at most {MAX_MESSAGE_VALUES} values"
                 raise RequestError(ErrorCode.TOO_LARGE, detail)
 
-    def charge(self, peer: Peer, unit_count: float) -> None:
+    def charge_units(self, peer: Peer, unit_count: float) -> None:
         """Count expensive work as `unit_count` more requests."""
         if peer.is_external:
-            self._limiter.charge(peer, unit_count)
+            self._limiter.charge_units(peer, unit_count)

@@ -45,19 +45,21 @@ class Archive:
         await self._copy_chunks(record.chunk_digests, sources)
         await asyncio.to_thread(self._records.write_candidate, record)
 
-    async def synchronize(self, state: ClusterState, skipped_number: int | None) -> list[int]:
+    async def synchronize_versions(
+        self, state: ClusterState, skipped_number: int | None
+    ) -> list[int]:
         """Delete what `state` does not retain and copy what it does, newest first.
 
         Returns the versions that are still incomplete. A vote is copying `skipped_number`.
         """
-        await self._history.learn(state.latest)
+        await self._history.load_chain(state.latest)
         self._retained_digests = {
             number: self._retained_digests.get(number)
             or (await self._history.read_version(number)).chunk_digests
             for number in state.retained_versions
         }
         await self._collect_garbage(state.latest.number)
-        await self._history.save()
+        await self._history.save_records()
         await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
 
         present_digests = set(await asyncio.to_thread(self._chunks.list_digests))
@@ -87,19 +89,23 @@ class Archive:
         self, digests: Collection[Digest], sources: Mapping[Digest, Address]
     ) -> None:
         """Make every chunk of `digests` durable. Those without a source come from a peer."""
-        missing_digests = await asyncio.to_thread(self._chunks.list_missing, digests)
+        missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
         writes: set[asyncio.Task[None]] = set()
 
-        async def store(digest: Digest, payload: memoryview) -> None:
+        async def store_chunk(digest: Digest, payload: memoryview) -> None:
             while len(writes) >= MAX_PARALLEL_WRITES:
                 finished, _ = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
                 writes.difference_update(finished)
                 await asyncio.gather(*finished)
-            writes.add(asyncio.create_task(asyncio.to_thread(self._chunks.write, digest, payload)))
+            writes.add(
+                asyncio.create_task(asyncio.to_thread(self._chunks.write_chunk, digest, payload))
+            )
 
         try:
-            await self._downloader.download({d: sources.get(d) for d in missing_digests}, store)
+            await self._downloader.download_chunks(
+                {d: sources.get(d) for d in missing_digests}, store_chunk
+            )
         finally:
             await asyncio.gather(*writes, return_exceptions=True)  # must not mask a cancellation
         await asyncio.gather(*writes)
-        await asyncio.to_thread(self._chunks.sync)
+        await asyncio.to_thread(self._chunks.sync_chunks)

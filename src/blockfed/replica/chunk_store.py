@@ -19,15 +19,15 @@ class ChunkStore:
         for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
 
-    def write(self, digest: Digest, payload: memoryview) -> None:
-        """Store a chunk. It is durable after the next `sync`."""
+    def write_chunk(self, digest: Digest, payload: memoryview) -> None:
+        """Store a chunk. It is durable after the next `sync_chunks`."""
         # The next write reuses these pages. In a virtual machine, new ones cost up to 4 s per GB.
         replace_file(self._get_path(digest), payload, keep_cached=False)
 
-    def sync(self) -> None:
+    def sync_chunks(self) -> None:
         sync_directory(self.directory)
 
-    def read(self, digest: Digest) -> memoryview | None:
+    def read_chunk(self, digest: Digest) -> memoryview | None:
         """Return the chunk if it is intact. A corrupt one is deleted, so that it gets repaired."""
         path = self._get_path(digest)
         try:
@@ -45,7 +45,7 @@ class ChunkStore:
     def list_digests(self) -> list[Digest]:
         return [name for name in os.listdir(self.directory) if not name.endswith(TEMPORARY_SUFFIX)]
 
-    def list_missing(self, digests: Iterable[Digest]) -> list[Digest]:
+    def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
         return sorted(set(digests).difference(self.list_digests()))
 
     def remove_except(self, kept_digests: Container[Digest]) -> None:

@@ -35,7 +35,7 @@ async def _get_time(_peer: Peer, _request: Empty) -> NodeTime:
 
 
 async def _discard_frames(limiter: RateLimiter, peer: Peer, _: Empty, frames: FrameReader) -> Empty:
-    limiter.acquire(peer)
+    limiter.acquire_units(peer)
     frame_count = 0
     while header := await frames.read_header():
         frame_count += 1
@@ -47,7 +47,7 @@ async def _discard_frames(limiter: RateLimiter, peer: Peer, _: Empty, frames: Fr
 
 
 async def _generate_frames(limiter: RateLimiter, peer: Peer, _: Empty) -> AsyncIterator[Frame]:
-    limiter.acquire(peer)
+    limiter.acquire_units(peer)
     payload = memoryview(bytes(PROBE_FRAME_BYTES))
     for index in range(MAX_PROBE_FRAME_COUNT):
         yield Frame(index, payload)

@@ -27,7 +27,9 @@ class History:
         self._store = store
         self._network = network
         self._peers = list(peers)
-        self._digests = {version.number: version.digest for version in store.list_committed()}
+        self._digests = {
+            version.number: version.digest for version in store.list_committed_versions()
+        }
         self._unsaved_numbers: set[int] = set()
         self._complete_through = -1  # every digest up to this number is known
         self._cache: dict[Digest, VersionRecord] = {}
@@ -40,29 +42,29 @@ class History:
     def get_digest(self, number: int) -> Digest | None:
         return self._digests.get(number)
 
-    def append(self, record: VersionRecord) -> None:
-        self._note_committed(record.id)
+    def append_record(self, record: VersionRecord) -> None:
+        self._mark_committed(record.id)
         self._cache_record(record)
 
-    async def learn(self, latest: VersionId) -> None:
-        self._note_committed(latest)
+    async def load_chain(self, latest: VersionId) -> None:
+        self._mark_committed(latest)
         for number in range(latest.number, self._complete_through + 1, -1):
             if number - 1 not in self._digests or number in self._unsaved_numbers:
                 parent_digest = (await self.read_version(number)).manifest.parent_digest
-                self._note_committed(VersionId(number=number - 1, digest=parent_digest or ""))
+                self._mark_committed(VersionId(number=number - 1, digest=parent_digest or ""))
         self._complete_through = max(self._complete_through, latest.number)
 
-    async def save(self) -> None:
+    async def save_records(self) -> None:
         """Put the record of every known version on this replica's disk."""
         async with self._save_lock:
             for number in sorted(self._unsaved_numbers):
-                await asyncio.to_thread(self._store.commit, await self.read_version(number))
+                await asyncio.to_thread(self._store.commit_record, await self.read_version(number))
                 self._unsaved_numbers.discard(number)
 
-    async def scrub(self, number: int) -> bool:
-        """Return whether version `number` has an intact record. If not, `save` repairs it."""
+    async def verify_record(self, number: int) -> bool:
+        """Return whether the record of version `number` is intact. `save_records` repairs it."""
         version = VersionId(number=number, digest=self._digests[number])
-        if await asyncio.to_thread(self._store.read, version) is None:
+        if await asyncio.to_thread(self._store.read_record, version) is None:
             self._unsaved_numbers.add(number)
             return False
         return True
@@ -71,7 +73,9 @@ class History:
         return await self.read_record(VersionId(number=number, digest=self._digests[number]))
 
     async def read_local_record(self, version: VersionId) -> VersionRecord | None:
-        return self._cache.get(version.digest) or await asyncio.to_thread(self._store.read, version)
+        return self._cache.get(version.digest) or await asyncio.to_thread(
+            self._store.read_record, version
+        )
 
     async def read_record(self, version: VersionId) -> VersionRecord:
         record = await self.read_local_record(version) or await self._read_from_peers(version)
@@ -90,7 +94,7 @@ class History:
         detail = f"no reachable replica has the record of version {version.number}"
         raise RequestError(ErrorCode.UNAVAILABLE, detail)
 
-    def _note_committed(self, version: VersionId) -> None:
+    def _mark_committed(self, version: VersionId) -> None:
         known_digest = self._digests.get(version.number)
         if known_digest is None:
             self._digests[version.number] = version.digest

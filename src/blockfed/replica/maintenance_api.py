@@ -23,7 +23,7 @@ def add_maintenance_routes(
             version
             for version in items.versions
             if history.get_digest(version.number) != version.digest
-            or not await history.scrub(version.number)
+            or not await history.verify_record(version.number)
         ]
         digests = [digest for digest in items.chunk_digests if await read_chunk(digest) is None]
         return StoredItems(versions=tuple(versions), chunk_digests=tuple(digests))

@@ -19,10 +19,10 @@ class RecordStore:
         for path in self._candidate_directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
 
-    def list_committed(self) -> list[VersionId]:
+    def list_committed_versions(self) -> list[VersionId]:
         return _list_versions(self._committed_directory)
 
-    def read(self, version: VersionId) -> VersionRecord | None:
+    def read_record(self, version: VersionId) -> VersionRecord | None:
         """Return the record if it is intact."""
         # A concurrent commit moves the file from the first directory to the second.
         for directory in (self._candidate_directory, self._committed_directory):
@@ -43,7 +43,7 @@ class RecordStore:
         content = f"{record.manifest_json}\n{record.ledger_json}\n".encode()
         write_file_durably(self._candidate_directory / _get_file_name(record.id), content)
 
-    def commit(self, record: VersionRecord) -> None:
+    def commit_record(self, record: VersionRecord) -> None:
         name = _get_file_name(record.id)
         if not (self._candidate_directory / name).exists():
             self.write_candidate(record)

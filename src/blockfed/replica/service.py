@@ -41,7 +41,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class _Ballot:
+class _VoteJob:
     """The work for the newest vote request. It continues after the coordinator stops waiting."""
 
     stamp: Stamp
@@ -68,7 +68,7 @@ class Replica:
         self._incarnation_id = secrets.token_hex(8)
         self._is_caught_up = False
         self._alerts: dict[str, str] = {}  # by the activity that failed
-        self._ballot: _Ballot | None = None
+        self._vote_job: _VoteJob | None = None
         self._is_registered = False
         self._is_maintenance_due = False
         self._changed = Signal()
@@ -82,7 +82,7 @@ class Replica:
         self.coordinator = Coordinator(name, federation, replicas, network, store, self.history)
 
         self.router = router = Router(self._check_peer)
-        router.add_call(endpoints.VOTE, self._vote)
+        router.add_call(endpoints.VOTE, self._handle_vote_request)
         router.add_call(endpoints.READ_RECORD, self._read_record)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         add_chunk_route(router, self._read_chunks)
@@ -92,17 +92,20 @@ class Replica:
     async def run(self) -> NoReturn:
         try:
             await run_until_first(
-                self._follow_state(), self._maintain_disk(), self._scrub(), self.coordinator.run()
+                self._follow_state(),
+                self._maintain_disk(),
+                self._scrub_disk(),
+                self.coordinator.run(),
             )
         finally:
-            await cancel_tasks([self._ballot.task] if self._ballot else [])
+            await cancel_tasks([self._vote_job.task] if self._vote_job else [])
 
     async def _follow_state(self) -> NoReturn:
         """Register this process, and only then read: every commit by an earlier vote is seen."""
         while True:
             try:
                 if not self._is_registered:
-                    await self._register()
+                    await self._register_incarnation()
                 value = await self._store.get(STATE_KEY)
             except StoreUnavailableError:
                 pass
@@ -113,7 +116,7 @@ class Replica:
                     self._request_maintenance()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def _register(self) -> None:
+    async def _register_incarnation(self) -> None:
         # The comparison keeps an earlier process's delayed registration from replacing this one.
         key = INCARNATION_PREFIX + self.name
         while (value := await self._store.get(key)) != self._incarnation_id.encode():
@@ -126,7 +129,7 @@ class Replica:
         while True:
             self._is_maintenance_due = False
             try:
-                await self._synchronize(self.state)
+                await self._synchronize_disk(self.state)
             except (RequestError, OSError) as error:
                 self._raise_alert("synchronize", f"cannot catch up: {error}")
                 self._changed.notify()
@@ -139,22 +142,22 @@ class Replica:
         self._is_maintenance_due = True
         self._changed.notify()
 
-    async def _synchronize(self, state: ClusterState | None) -> None:
+    async def _synchronize_disk(self, state: ClusterState | None) -> None:
         self._alerts.pop("synchronize", None)
         if state:
-            ballot = self._ballot
-            copying_number = ballot.number if ballot and not ballot.task.done() else None
-            incomplete_numbers = await self._archive.synchronize(state, copying_number)
+            vote_job = self._vote_job
+            copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
+            incomplete_numbers = await self._archive.synchronize_versions(state, copying_number)
             # During a long copy, the oldest versions expire and the peers delete them.
             retained_numbers = (self.state or state).retained_versions
             if numbers := [n for n in incomplete_numbers if n in retained_numbers]:
                 self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
-            if ballot and ballot.number <= (self._archive.stored_version or -1):
+            if vote_job and vote_job.number <= (self._archive.stored_version or -1):
                 self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
         self._changed.notify()
 
-    async def _scrub(self) -> NoReturn:
+    async def _scrub_disk(self) -> NoReturn:
         """Read every file again and again, slowly. `_maintain_disk` repairs what is corrupt."""
         while True:
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
@@ -163,18 +166,18 @@ class Replica:
                 await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
             for number in range(self.history.highest_number + 1):
                 if self.history.get_digest(number):
-                    await self.history.scrub(number)
+                    await self.history.verify_record(number)
                 await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
 
-    async def _vote(self, _: Peer, request: VoteRequest) -> Vote:
-        if self._ballot and request.stamp < self._ballot.stamp:
+    async def _handle_vote_request(self, _: Peer, request: VoteRequest) -> Vote:
+        if self._vote_job and request.stamp < self._vote_job.stamp:
             raise RequestError(ErrorCode.STALE_COMMAND, f"{self.name} has a newer candidate")
-        if self._ballot is None or request.stamp > self._ballot.stamp:
-            previous_task = self._ballot.task if self._ballot else None
+        if self._vote_job is None or request.stamp > self._vote_job.stamp:
+            previous_task = self._vote_job.task if self._vote_job else None
             task = asyncio.create_task(self._store_candidate(request, previous_task))
-            self._ballot = _Ballot(request.stamp, request.record.manifest.number, task)
+            self._vote_job = _VoteJob(request.stamp, request.record.manifest.number, task)
             task.add_done_callback(lambda _: self._request_maintenance())
-        task = self._ballot.task
+        task = self._vote_job.task
         await asyncio.wait([task], timeout=VOTE_POLL_SECONDS)
         if not task.done() or task.cancelled():
             return Vote(incarnation_id=None)
@@ -202,8 +205,8 @@ class Replica:
                 raise RequestError(ErrorCode.STALE_COMMAND, detail)
             if manifest.parent_digest:
                 parent = VersionId(number=manifest.number - 1, digest=manifest.parent_digest)
-                await self.history.learn(parent)
-                await self.history.save()
+                await self.history.load_chain(parent)
+                await self.history.save_records()
             sources = {
                 digest: routing.get_address(index)
                 for index, chunk in manifest.index_chunks(self._layout).items()
@@ -231,7 +234,7 @@ class Replica:
 
     async def _read_chunk(self, digest: str) -> memoryview | None:
         corrupt_count = self._chunks.corrupt_count
-        payload = await asyncio.to_thread(self._chunks.read, digest)
+        payload = await asyncio.to_thread(self._chunks.read_chunk, digest)
         if self._chunks.corrupt_count > corrupt_count:
             self._request_maintenance()
         return payload

@@ -101,7 +101,7 @@ class CertificateAuthority:
         write_file_durably(create_directory(directory) / CA_FILE_NAME, self.certificate_pem)
         write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(self._key))
 
-    def sign(
+    def sign_public_key(
         self,
         peer: Peer,
         public_key: CertificatePublicKeyTypes,
@@ -115,7 +115,9 @@ class CertificateAuthority:
     def issue_credentials(self, peer: Peer, directory: Path) -> None:
         """Write a credentials directory for `peer`, with a new key."""
         key = generate_private_key()
-        write_credentials(directory, self.certificate_pem, key, self.sign(peer, key.public_key()))
+        write_credentials(
+            directory, self.certificate_pem, key, self.sign_public_key(peer, key.public_key())
+        )
 
     def issue_etcd_credentials(self, name: str, hosts: Sequence[str], directory: Path) -> None:
         """Write a credentials directory for an etcd member on `hosts` and on loopback."""

@@ -30,7 +30,7 @@ def add_chunk_route(router: Router, read_chunks: ReadChunks) -> None:
                     missing_count -= 1
                     yield Frame(start + frame.index, frame.payload)
                 if missing_count:
-                    router.charge(peer, WASTED_REQUEST_UNITS)
+                    router.charge_units(peer, WASTED_REQUEST_UNITS)
                     return
         finally:
             read_counts[peer] -= 1

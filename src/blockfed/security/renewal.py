@@ -78,7 +78,7 @@ class Renewer:
                     logger.info("renewed the certificate in %s", self._directory)
                 credentials = self._credentials
                 if credentials and credentials.certificate != read_certificate(self._directory):
-                    credentials.reload()
+                    credentials.reload_files()
         except (BlockfedError, OSError, ValueError) as error:
             logger.warning("cannot renew the certificate in %s: %s", self._directory, error)
             return CHECK_INTERVAL_SECONDS

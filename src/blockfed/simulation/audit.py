@@ -12,7 +12,7 @@ def check_ledger(
     sites: Sequence[SitePlan], number: int, counted: Sequence[SiteResult], ledger: Ledger
 ) -> Iterator[str]:
     """Yield each disagreement about `counted`, the updates with an outcome in version `number`."""
-    told = Counter((sites[result.site_index].name, result.base_version) for result in counted)
+    reported = Counter((sites[result.site_index].name, result.base_version) for result in counted)
     recorded = Counter((update.site, update.base_version) for update in ledger.updates)
-    for name, base_version in (told - recorded) + (recorded - told):
+    for name, base_version in (reported - recorded) + (recorded - reported):
         yield f"version {number}: ledger and outcome disagree on {name}, {base_version=}"

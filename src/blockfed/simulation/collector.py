@@ -44,10 +44,10 @@ class Collector:
     def add_channel(self, channel: Channel) -> None:
         self._readers[channel] = asyncio.create_task(self._read_reports(channel))
 
-    def broadcast(self, start: RoundStart) -> None:
+    def broadcast_start(self, start: RoundStart) -> None:
         self.progressed_at = time.monotonic()
         for channel in self._readers:
-            channel.send(start)
+            channel.send_message(start)
 
     def list_results(self) -> list[SiteResult]:
         """Return every result, in the order of the rounds."""
@@ -69,7 +69,7 @@ class Collector:
 
     async def stop_processes(self) -> None:
         """Announce the end of the simulation, and wait for each process to close its channel."""
-        self.broadcast(RoundStart(number=0, start_at=0))
+        self.broadcast_start(RoundStart(number=0, start_at=0))
         await asyncio.wait(self._readers.values(), timeout=STOP_TIMEOUT_SECONDS)
 
     async def close(self) -> None:
@@ -82,7 +82,7 @@ class Collector:
             await answer_clock_probes(channel)
             previous = ProcessReport()
             while True:
-                report = await channel.receive(ProcessReport)
+                report = await channel.receive_message(ProcessReport)
                 if report.error:
                     raise SimulationError(f"{channel.peer_name}: {report.error}")
                 if report.hello:

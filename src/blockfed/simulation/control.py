@@ -82,10 +82,10 @@ class Channel:
         self._reader = reader
         self._writer = writer
 
-    def send(self, message: Record) -> None:
+    def send_message(self, message: Record) -> None:
         self._writer.write(message.encode() + b"\n")
 
-    async def receive(self, message_type: type[Message]) -> Message:
+    async def receive_message(self, message_type: type[Message]) -> Message:
         """Raises `ConnectionError` once the peer has closed the channel."""
         line = await self._reader.readline()
         if not line.endswith(b"\n"):
@@ -123,8 +123,8 @@ async def measure_driver_clock(channel: Channel) -> DriverClock:
     probes = []
     for _ in range(CLOCK_PROBE_COUNT):
         sent_at = time.monotonic()
-        channel.send(ClockReading(time=sent_at))
-        reading = await channel.receive(ClockReading)
+        channel.send_message(ClockReading(time=sent_at))
+        reading = await channel.receive_message(ClockReading)
         round_trip = time.monotonic() - sent_at
         probes.append((round_trip, reading.time - sent_at - round_trip / 2))
     return DriverClock(min(probes)[1])
@@ -132,5 +132,5 @@ async def measure_driver_clock(channel: Channel) -> DriverClock:
 
 async def answer_clock_probes(channel: Channel) -> None:
     for _ in range(CLOCK_PROBE_COUNT):
-        await channel.receive(ClockReading)
-        channel.send(ClockReading(time=time.monotonic()))
+        await channel.receive_message(ClockReading)
+        channel.send_message(ClockReading(time=time.monotonic()))

@@ -71,7 +71,7 @@ class ProgressDisplay:
             soft_wrap=True,
         )
 
-    def refresh(self) -> None:
+    def refresh_bars(self) -> None:
         for task, initial_bytes, total_bytes in zip(
             self._tasks, self._initial_bytes, self._get_total_bytes(), strict=True
         ):

@@ -124,7 +124,7 @@ class Driver:
                     deadline_at = None
             start = RoundStart(number=number, start_at=start_at)
             self._display.start_round(number)
-            self._collector.broadcast(start)
+            self._collector.broadcast_start(start)
             await self._wait_for_commit(number)
             self._committed.put_nowait(_CommittedRound(start, deadline_at, time.monotonic()))
 

@@ -40,7 +40,7 @@ class Direction:
         self._link = link
         self._idle_at = 0.0
 
-    async def transmit(self, size: int) -> None:
+    async def transmit_bytes(self, size: int) -> None:
         if self._link:
             now = get_monotonic_time()
             self._idle_at = max(self._idle_at, now) + size / self._link.bytes_per_second
@@ -60,16 +60,16 @@ class LinkNetwork:
         stream_limit = link.bytes_per_second * MAX_FRAME_GAP_SECONDS / frame_bytes if link else 1e9
         self._streams = asyncio.Semaphore(max(1, int(stream_limit)))
 
-    def forget_connections(self) -> None:
+    def clear_connections(self) -> None:
         self._idle_connections.clear()
 
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
-        async with self._connect(address):
-            await self._delay(0.5)
+        async with self._acquire_connection(address):
+            await self._wait_round_trips(0.5)
             reply = await self._network.call(address, endpoint, request, timeout)
-            await self._delay(0.5)
+            await self._wait_round_trips(0.5)
             return reply
 
     async def upload(
@@ -82,24 +82,24 @@ class LinkNetwork:
     ) -> Reply:
         async def pace_frames() -> AsyncIterator[Frame]:
             async for frame in frames:
-                await self.uplink.transmit(frame.payload.nbytes)
+                await self.uplink.transmit_bytes(frame.payload.nbytes)
                 yield frame
 
-        async with self._connect(address):
-            await self._delay(1.5)  # the transport waits for `100 Continue`
+        async with self._acquire_connection(address):
+            await self._wait_round_trips(1.5)  # the transport waits for `100 Continue`
             async with self._streams:
                 reply = await self._network.upload(
                     address, endpoint, request, pace_frames(), timeout
                 )
-            await self._delay(0.5)
+            await self._wait_round_trips(0.5)
             return reply
 
     @asynccontextmanager
     async def download(
         self, address: Address, endpoint: Download[Request], request: Request, timeout: float
     ) -> AsyncIterator[FrameReader]:
-        async with self._connect(address):
-            await self._delay(1)
+        async with self._acquire_connection(address):
+            await self._wait_round_trips(1)
             async with (
                 self._streams,
                 self._network.download(address, endpoint, request, timeout) as reader,
@@ -107,16 +107,16 @@ class LinkNetwork:
                 yield _PacedReader(reader, self.downlink)
 
     @asynccontextmanager
-    async def _connect(self, address: Address) -> AsyncIterator[None]:
+    async def _acquire_connection(self, address: Address) -> AsyncIterator[None]:
         """Charge a handshake unless an earlier request to `address` left a connection idle."""
         if self._idle_connections[address]:
             self._idle_connections[address] -= 1
         else:
-            await self._delay(HANDSHAKE_ROUND_TRIPS)
+            await self._wait_round_trips(HANDSHAKE_ROUND_TRIPS)
         yield
         self._idle_connections[address] += 1
 
-    async def _delay(self, round_trips: float) -> None:
+    async def _wait_round_trips(self, round_trips: float) -> None:
         if self._round_trip_seconds:
             await asyncio.sleep(round_trips * self._round_trip_seconds)
 
@@ -131,5 +131,5 @@ class _PacedReader:
 
     async def read_payload(self) -> memoryview:
         payload = await self._reader.read_payload()
-        await self._direction.transmit(payload.nbytes)
+        await self._direction.transmit_bytes(payload.nbytes)
         return payload

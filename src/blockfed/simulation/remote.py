@@ -24,7 +24,7 @@ async def accept_site_processes(
 ) -> AsyncIterator[None]:
     """Listen on `address` for processes that present the certificate of a simulated site."""
 
-    def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def accept_channel(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         peer = parse_peer_certificate(writer.get_extra_info("peercert"))
         if peer.role is Role.SITE and peer.name.startswith(SITE_NAME_PREFIX):
             host = writer.get_extra_info("peername")[0]
@@ -38,7 +38,7 @@ async def accept_site_processes(
         context = Credentials(Path(directory)).server_context
     try:
         server = await asyncio.start_server(
-            accept, *address, ssl=context, limit=MAX_MESSAGE_BYTES, backlog=LISTEN_BACKLOG
+            accept_channel, *address, ssl=context, limit=MAX_MESSAGE_BYTES, backlog=LISTEN_BACKLOG
         )
     except OSError as error:
         raise SimulationError(f"cannot listen on {address[0]}:{address[1]}: {error}") from None

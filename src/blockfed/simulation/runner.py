@@ -98,7 +98,7 @@ async def _watch_run(
     """Refresh the display until no site makes progress any more."""
     timeout = STALL_TIMEOUT_SECONDS + workload.rounds.duration_seconds * workload.has_deadline
     while time.monotonic() - collector.progressed_at < timeout:
-        display.refresh()
+        display.refresh_bars()
         await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
     raise SimulationError(
         f"no site made progress for {timeout:g} seconds; {len(collector.ready_sites)} of "

@@ -29,15 +29,17 @@ class StepBases(ChunkSink):
         """Download version `number`, unless another process has done so."""
         with (self._directory / "bases.lock").open("ab") as lock_file:
             await asyncio.to_thread(fcntl.flock, lock_file, fcntl.LOCK_EX)
-            await VersionFetcher(leader, profile).fetch(self, [*self._layout.blocks], number=number)
+            await VersionFetcher(leader, profile).fetch_version(
+                self, [*self._layout.blocks], number=number
+            )
 
-    async def begin(
+    async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         self._manifest, self._offered = manifest, manifest.index_chunks(self._layout)
         return [chunk for chunk in chunks if not self._get_offered_path(chunk).exists()]
 
-    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+    async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         _write_once(self._get_offered_path(chunk), payload)
 
     def get_path(self, chunk: Chunk, revision: int, digest: Digest) -> Path:
@@ -64,7 +66,7 @@ class DigestSink(ChunkSink):
         self._digests = {index: stored.digest for index, stored in held.items()}
         self._offered: dict[int, StoredChunk] = {}
 
-    async def begin(
+    async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         self._entries = manifest.blocks
@@ -77,7 +79,7 @@ class DigestSink(ChunkSink):
             if self._digests[chunk.index] != self._offered[chunk.index].digest
         ]
 
-    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+    async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         self._digests[chunk.index] = digest = self._offered.pop(chunk.index).digest
         if self._bases:
             revision = self._entries[chunk.block].revision
@@ -103,7 +105,7 @@ class DigestSink(ChunkSink):
         with contextlib.suppress(FileNotFoundError):
             base = memoryview(path.read_bytes())
             if payload := rebuild_chunk(base, step, self._offered[chunk.index].digest):
-                await self.store(chunk, payload)
+                await self.store_chunk(chunk, payload)
                 return True
         return False
 

@@ -36,7 +36,7 @@ class SiteConnection:
     async def close(self) -> None:
         """Close every connection. The next request opens a new one."""
         await self._http.close()
-        self.network.forget_connections()
+        self.network.clear_connections()
 
 
 class GeneratedUpdate:
@@ -80,7 +80,7 @@ class SimulatedSite:
         self._rounds: asyncio.Queue[RoundStart] = asyncio.Queue()
         self._bytes_per_second = plan.link.bytes_per_second if plan.link else None
 
-    def assume_version(
+    def set_initial_version(
         self, version: VersionId, manifest: Manifest, bases: StepBases | None
     ) -> None:
         """Start out holding `version`, without downloading it."""
@@ -115,14 +115,14 @@ class SimulatedSite:
         )
         update = GeneratedUpdate(self._plan, self._version, self._table)
         try:
-            sender = await self._upload(update)
+            sender = await self._upload_update(update)
         except UpdateRefusedError as error:
             self._update_result(refusal_reason=error.reason)
             self._report_result(self._result)
-            await self._fetch(number)
+            await self._fetch_version(number)
         else:
             self._update_result(accepted_at=self._clock.get_time())
-            await run_all([self._follow_update(sender), self._fetch(number)])
+            await run_all([self._follow_update(sender), self._fetch_version(number)])
         self._update_result(
             uploaded_bytes=network.uplink.byte_count - uploaded_bytes,
             downloaded_bytes=network.downlink.byte_count - downloaded_bytes,
@@ -130,7 +130,7 @@ class SimulatedSite:
         )
         self._report_result(self._result)
 
-    async def _upload(self, update: GeneratedUpdate) -> UpdateSender:
+    async def _upload_update(self, update: GeneratedUpdate) -> UpdateSender:
         """Return the sender once `update` is accepted. A crash loses all but the update."""
         on_progress = None if self._plan.crash_fraction is None else self._inject_crash
         while True:
@@ -162,10 +162,10 @@ class SimulatedSite:
             self._update_result(refusal_reason=error.reason)
         self._report_result(self._result)
 
-    async def _fetch(self, number: int) -> None:
+    async def _fetch_version(self, number: int) -> None:
         after = max(number - 1, self._version.number)
         started_at = self._clock.get_time()
-        self._version, manifest = await self._fetcher.fetch(
+        self._version, manifest = await self._fetcher.fetch_version(
             self._sink, list(self._plan.example_counts), after=after
         )
         fetch = Fetch(

@@ -62,7 +62,7 @@ class SiteGroup:
             await run_all(connection.close() for connection in self._connections)
 
     async def _receive_starts(self, starts: asyncio.Queue[RoundStart]) -> None:
-        while (start := await self._channel.receive(RoundStart)).number:
+        while (start := await self._channel.receive_message(RoundStart)).number:
             starts.put_nowait(start)
 
     async def _run_sites(self, clock: DriverClock, starts: asyncio.Queue[RoundStart]) -> None:
@@ -76,12 +76,12 @@ class SiteGroup:
             SimulatedSite(plan, connection, profile, table, clock, self._add_result)
             for plan, connection in zip(self._plans, self._connections, strict=True)
         ]
-        version_number = await self._assume_version(sites, profile, None)
+        version_number = await self._set_initial_version(sites, profile, None)
         gc.freeze()
-        self._channel.send(ProcessReport(hello=self._build_hello()))
+        self._channel.send_message(ProcessReport(hello=self._build_hello()))
         start = await starts.get()
         if start.number - 1 != version_number:  # a deadline passed during the set-up
-            await self._assume_version(sites, profile, start.number - 1)
+            await self._set_initial_version(sites, profile, start.number - 1)
 
         async def announce_rounds(start: RoundStart) -> None:
             while True:
@@ -91,7 +91,7 @@ class SiteGroup:
 
         await run_all([announce_rounds(start), self._send_reports(), *(s.run() for s in sites)])
 
-    async def _assume_version(
+    async def _set_initial_version(
         self, sites: list[SimulatedSite], profile: Profile, number: int | None
     ) -> int:
         connection, bases = self._connections[0], None
@@ -100,7 +100,7 @@ class SiteGroup:
             bases = StepBases(self._shared_directory, profile.layout)
             await bases.fetch_version(connection.direct_leader, profile, version.number)
         for site in sites:
-            site.assume_version(version, manifest, bases)
+            site.set_initial_version(version, manifest, bases)
         return version.number
 
     def _build_hello(self) -> Hello:
@@ -128,7 +128,7 @@ class SiteGroup:
                 results=tuple(self._results),
             )
             self._results.clear()
-            self._channel.send(report)
+            self._channel.send_message(report)
 
 
 async def run_assignment(assignment: Assignment) -> None:
@@ -140,7 +140,7 @@ async def run_assignment(assignment: Assignment) -> None:
     try:
         await SiteGroup(assignment, channel).run()
     except BlockfedError as error:
-        channel.send(ProcessReport(error=str(error)))
+        channel.send_message(ProcessReport(error=str(error)))
         raise
     finally:
         channel.close()

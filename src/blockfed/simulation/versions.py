@@ -17,12 +17,12 @@ class _SampleSink(ChunkSink):
         self.samples: dict[int, NDArray[np.float32]] = {}
         self._reference = reference
 
-    async def begin(
+    async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         return [chunk for chunk in chunks if chunk.index not in self.samples]
 
-    async def store(self, chunk: Chunk, payload: memoryview) -> None:
+    async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         if self._reference:
             self.samples[chunk.index] = self._reference.sample_chunk(chunk, payload)
 
@@ -32,7 +32,7 @@ async def fetch_manifest(
 ) -> tuple[VersionId, Manifest]:
     """Return version `number`, or else the latest one, once it is above `after`."""
     fetcher = VersionFetcher(leader, profile)
-    return await fetcher.fetch(_SampleSink(None), (), number=number, after=after)
+    return await fetcher.fetch_version(_SampleSink(None), (), number=number, after=after)
 
 
 async def fetch_samples(
@@ -41,5 +41,5 @@ async def fetch_samples(
     """Download every chunk of version `number`, and keep the elements that are checked."""
     sink = _SampleSink(reference)
     fetcher = VersionFetcher(leader, profile)
-    _, manifest = await fetcher.fetch(sink, list(profile.layout.blocks), number=number)
+    _, manifest = await fetcher.fetch_version(sink, list(profile.layout.blocks), number=number)
     return manifest, sink.samples

@@ -41,7 +41,7 @@ class BodyWriter:
         await self.stream.write(prefix, payload)
         await self.stream.yield_if_due()
 
-    async def finish(self) -> None:
+    async def finish_body(self) -> None:
         await self.stream.write(self._prefix + LAST_CHUNK)
 
 

@@ -68,7 +68,7 @@ class HttpNetwork:
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
-        async with self._post(address, endpoint, request, None, timeout) as body:
+        async with self._post_request(address, endpoint, request, None, timeout) as body:
             return framing.decode_message(endpoint.reply_type, await _read_reply(body))
 
     async def upload(
@@ -79,18 +79,18 @@ class HttpNetwork:
         frames: AsyncIterable[Frame],
         timeout: float,
     ) -> Reply:
-        async with self._post(address, endpoint, request, frames, timeout) as body:
+        async with self._post_request(address, endpoint, request, frames, timeout) as body:
             return framing.decode_message(endpoint.reply_type, await _read_reply(body))
 
     @asynccontextmanager
     async def download(
         self, address: Address, endpoint: Download[Request], request: Request, timeout: float
     ) -> AsyncIterator[FrameReader]:
-        async with self._post(address, endpoint, request, None, timeout) as body:
+        async with self._post_request(address, endpoint, request, None, timeout) as body:
             yield framing.BodyFrameReader(body)
 
     @asynccontextmanager
-    async def _post(
+    async def _post_request(
         self,
         address: Address,
         endpoint: Endpoint[Request],
@@ -175,7 +175,7 @@ async def _send_upload(stream: TlsStream, message: bytes, frames: AsyncIterable[
         await writer.write_chunk(framing.MESSAGE_LENGTH.pack(len(message)), message)
         async for frame in frames:
             await writer.write_chunk(*framing.encode_frame(frame))
-        await writer.finish()
+        await writer.finish_body()
     except ConnectionLostError:
         if not stream.is_broken:  # raised by `frames`
             raise

@@ -22,9 +22,9 @@ class ChunkDownloader:
         self._network = network
         self._timeout = timeout
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
-        self.silent_replicas: set[Address] = set()  # not answering other calls; tried last
+        self.unresponsive_replicas: set[Address] = set()  # not answering other calls; tried last
 
-    async def download(
+    async def download_chunks(
         self,
         sources: Mapping[Digest, Address | None],
         store: StoreChunk,
@@ -45,7 +45,7 @@ class ChunkDownloader:
 
         async def read_group(address: Address) -> RequestError | None:
             async with streams:
-                return await self._read(address, groups[address], remaining, store)
+                return await self._read_chunks(address, groups[address], remaining, store)
 
         # A random order spreads simultaneous downloads evenly over the workers.
         errors = await run_all(map(read_group, random.sample(list(groups), len(groups))))
@@ -60,14 +60,14 @@ class ChunkDownloader:
         self, remaining: dict[Digest, None], store: StoreChunk
     ) -> RequestError | None:
         last_error = None
-        for address in sorted(self._replicas, key=self.silent_replicas.__contains__):
-            if error := await self._read(address, list(remaining), remaining, store):
+        for address in sorted(self._replicas, key=self.unresponsive_replicas.__contains__):
+            if error := await self._read_chunks(address, list(remaining), remaining, store):
                 last_error = error
                 self._replicas.remove(address)
                 self._replicas.append(address)
         return last_error
 
-    async def _read(
+    async def _read_chunks(
         self,
         address: Address,
         digests: Sequence[Digest],

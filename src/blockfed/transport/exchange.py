@@ -60,13 +60,13 @@ class Exchange:
         except Exception as exception:
             error = _convert_handler_error(self._path, exception)
             if error.code is ErrorCode.BAD_REQUEST:
-                self._router.charge(self._peer, WASTED_REQUEST_UNITS)
+                self._router.charge_units(self._peer, WASTED_REQUEST_UNITS)
             status, content = HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
         self._stream.stop_watching()
         self._stream.is_low_priority = False
         is_reusable = self._body is not None and self._body.is_finished
         if content is not None:
-            self._router.charge(self._peer, len(content) / REPLY_UNIT_BYTES)
+            self._router.charge_units(self._peer, len(content) / REPLY_UNIT_BYTES)
             head = _encode_head(status, len(content), is_reusable, self._content_type)
             await self._stream.write(head, content)
         return is_reusable
@@ -79,14 +79,14 @@ class Exchange:
         self._path = head.target.decode()
         if head.method == b"GET" and self._path in self._router.pages:
             page, render = self._router.pages[self._path]
-            self._router.authorize(self._peer, page)
+            self._router.authorize_peer(self._peer, page)
             text, self._content_type = render(), PAGE_TYPE
             return text
         if head.method != b"POST" or self._path not in self._router.routes:
             detail = f"no endpoint {head.method.decode()} {self._path}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
         endpoint, handler = self._router.routes[self._path]
-        self._router.authorize(self._peer, endpoint)
+        self._router.authorize_peer(self._peer, endpoint)
         is_site = self._peer.role == Role.SITE
         is_site_call = is_site and isinstance(endpoint, Call)
         if is_site_call:
@@ -127,7 +127,7 @@ class Exchange:
             if isinstance(frames, AsyncGenerator):
                 await frames.aclose()
         self._stream.stop_watching()
-        await writer.finish()
+        await writer.finish_body()
 
 
 async def refuse_connection(stream: TlsStream, error: RequestError) -> None:

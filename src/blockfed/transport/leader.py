@@ -56,7 +56,7 @@ class LeaderClient:
                         raise
                     self._errors[address.node] = error
                     if self.presumed_leader is address:  # else a concurrent call has moved on
-                        self._advance(error)
+                        self._select_next_replica(error)
                 else:
                     self._errors.clear()
                     return reply
@@ -66,7 +66,7 @@ class LeaderClient:
         """Return each replica's last error, if the last call has not succeeded yet."""
         return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
 
-    def _advance(self, error: RequestError) -> None:
+    def _select_next_replica(self, error: RequestError) -> None:
         """Move to the leader that `error` names, unless it just failed; else to the next one."""
         self._candidates.rotate(-1)
         names = [address.node for address in self._candidates]

@@ -16,12 +16,12 @@ async def poll_descriptor(descriptor: int, event: int, timeout: float | None) ->
     loop = asyncio.get_running_loop()
     is_ready: asyncio.Future[bool] = loop.create_future()
 
-    def finish(result: bool) -> None:
+    def set_result(result: bool) -> None:
         if not is_ready.done():
             is_ready.set_result(result)
 
-    (loop.add_reader if event == EVENT_READ else loop.add_writer)(descriptor, finish, True)
-    timer = None if timeout is None else loop.call_later(timeout, finish, False)
+    (loop.add_reader if event == EVENT_READ else loop.add_writer)(descriptor, set_result, True)
+    timer = None if timeout is None else loop.call_later(timeout, set_result, False)
     try:
         return await is_ready
     finally:

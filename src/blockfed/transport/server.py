@@ -106,7 +106,7 @@ class _Server:
         if error := self._site_connections.find_refusal(peer):
             await refuse_connection(stream, error)
             return
-        with self._site_connections.register(peer, task):
+        with self._site_connections.register_connection(peer, task):
             expires_at = certificate.not_valid_after_utc.timestamp()
             await self._answer_requests(stream, peer, expires_at, task)
 

@@ -115,7 +115,7 @@ class TlsSession:
         """
         if not _records:
             start = payload[:IO_BYTES]
-            return len(start), self._encrypt(memoryview(prefix), start)
+            return len(start), self._encrypt_pieces(memoryview(prefix), start)
         ssl, bio = self._pointers
         size, ciphertext = _records.send_payload(ssl, bio, connection.fileno(), prefix, payload)
         if size < 0:
@@ -141,7 +141,7 @@ class TlsSession:
                     raise
         return offset
 
-    def _encrypt(self, *pieces: memoryview) -> memoryview:
+    def _encrypt_pieces(self, *pieces: memoryview) -> memoryview:
         capacity = lib.BIO_get_mem_data(self._outgoing_bio, ffi.NULL)
         for piece in pieces:
             capacity += len(piece) + (len(piece) // RECORD_BYTES + 2) * RECORD_OVERHEAD_BYTES

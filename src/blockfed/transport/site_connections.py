@@ -28,7 +28,7 @@ class SiteConnections:
         return self._find_revocation(peer)
 
     @contextmanager
-    def register(self, peer: Peer, task: asyncio.Task[None]) -> Iterator[None]:
+    def register_connection(self, peer: Peer, task: asyncio.Task[None]) -> Iterator[None]:
         if peer.is_external:
             self._tasks[peer].add(task)
         try:

@@ -96,7 +96,7 @@ class TlsStream:
                 size, ciphertext = self._session.send_payload(self._socket, prefix, view)
                 self._turn_size += size
                 if ciphertext:
-                    await self._send(memoryview(ciphertext))
+                    await self._send_ciphertext(memoryview(ciphertext))
                 prefix, view = b"", view[size:]
                 if not view:
                     return
@@ -115,11 +115,11 @@ class TlsStream:
     def start_watching(self, callback: Callable[[], object]) -> None:
         """Call `callback` once if the peer, which is expected to be silent, sends or closes."""
 
-        def notify() -> None:
+        def handle_input() -> None:
             self.stop_watching()
             callback()
 
-        self._loop.add_reader(self._socket.fileno(), notify)
+        self._loop.add_reader(self._socket.fileno(), handle_input)
 
     def stop_watching(self) -> None:
         self._loop.remove_reader(self._socket.fileno())
@@ -166,7 +166,7 @@ class TlsStream:
                 raise self._create_error(error) from None
             await self._wait_for_socket(EVENT_READ, self.timeout)
 
-    async def _send(self, ciphertext: memoryview) -> None:
+    async def _send_ciphertext(self, ciphertext: memoryview) -> None:
         while ciphertext:
             with contextlib.suppress(BlockingIOError):
                 ciphertext = ciphertext[self._socket.send(ciphertext) :]

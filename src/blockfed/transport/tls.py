@@ -73,9 +73,9 @@ class Credentials:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.reload()
+        self.reload_files()
 
-    def reload(self) -> None:
+    def reload_files(self) -> None:
         """Use the current files for new connections. An invalid file changes nothing."""
         path = self.directory / CREDENTIAL_FILE_NAME
         certificate = _load_pem_file(path, "certificate", x509.load_pem_x509_certificate)
@@ -93,7 +93,7 @@ class Credentials:
 
     @cached_property
     def client_context(self) -> ssl.SSLContext:
-        """A standard-library context, for asyncio streams. `reload` does not update it."""
+        """A standard-library context, for asyncio streams. `reload_files` does not update it."""
         return self._create_standard_context(ssl.PROTOCOL_TLS_CLIENT)
 
     @cached_property

@@ -14,10 +14,10 @@ class Accumulators:
         self._layout = layout
         self._values: dict[tuple[int, Stamp], Values] = {}
 
-    def put(self, chunk_index: int, batch_id: Stamp, values: Values) -> None:
+    def store_values(self, chunk_index: int, batch_id: Stamp, values: Values) -> None:
         self._values[chunk_index, batch_id] = values
 
-    def get(self, chunk: Chunk, batch_id: Stamp) -> Values:
+    def get_values(self, chunk: Chunk, batch_id: Stamp) -> Values:
         """Return the accumulator. A missing one is lost, and never means "no contribution"."""
         values = self._values.get((chunk.index, batch_id))
         if values is None:

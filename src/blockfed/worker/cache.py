@@ -22,53 +22,55 @@ class ChunkCache:
         self._unpinned: dict[Digest, memoryview] = {}
         self._unpinned_bytes = 0
 
-    def pin(self, digests: Iterable[Digest]) -> None:
+    def pin_chunks(self, digests: Iterable[Digest]) -> None:
         """Make `digests` the only pinned chunks."""
-        self._pinned = {digest: self._get(digest) for digest in digests}
+        self._pinned = {digest: self._get_payload(digest) for digest in digests}
 
-    def add_pinned(self, payload: memoryview) -> Digest:
+    def add_pinned_chunk(self, payload: memoryview) -> Digest:
         digest = compute_digest(payload)
         self._pinned[digest] = payload
         return digest
 
-    def list_missing(self) -> list[Digest]:
+    def list_missing_digests(self) -> list[Digest]:
         return [digest for digest, payload in self._pinned.items() if payload is None]
 
-    async def load(self, digests: Sequence[Digest]) -> dict[Digest, memoryview]:
+    async def load_chunks(self, digests: Sequence[Digest]) -> dict[Digest, memoryview]:
         """Return the chunks of `digests` that this worker or some replica has."""
         payloads: dict[Digest, memoryview] = {}
 
         def find_missing() -> list[Digest]:
-            payloads.update((d, payload) for d in digests if (payload := self._get(d)) is not None)
+            payloads.update(
+                (d, payload) for d in digests if (payload := self._get_payload(d)) is not None
+            )
             return [digest for digest in digests if digest not in payloads]
 
-        async def store(digest: Digest, payload: memoryview) -> None:
+        async def store_chunk(digest: Digest, payload: memoryview) -> None:
             payloads[digest] = payload
-            self._put(digest, payload)
+            self._store_payload(digest, payload)
 
         if find_missing():
             async with self._download_lock:
                 try:
                     if missing := find_missing():
-                        await self._downloader.download(dict.fromkeys(missing), store)
+                        await self._downloader.download_chunks(dict.fromkeys(missing), store_chunk)
                 except RequestError as error:
                     if error.code is not ErrorCode.NOT_FOUND:
                         raise RequestError(ErrorCode.UNAVAILABLE, str(error)) from None
         return payloads
 
-    async def stream(self, digests: Sequence[Digest]) -> AsyncIterator[Frame]:
+    async def stream_frames(self, digests: Sequence[Digest]) -> AsyncIterator[Frame]:
         for start in range(0, len(digests), CHUNKS_PER_READ):
             group = digests[start : start + CHUNKS_PER_READ]
-            payloads = await self.load(group)
+            payloads = await self.load_chunks(group)
             for position, digest in enumerate(group, start):
                 if digest in payloads:
                     yield Frame(position, payloads[digest])
 
-    def _get(self, digest: Digest) -> memoryview | None:
+    def _get_payload(self, digest: Digest) -> memoryview | None:
         payload = self._pinned.get(digest)
         return self._unpinned.get(digest) if payload is None else payload
 
-    def _put(self, digest: Digest, payload: memoryview) -> None:
+    def _store_payload(self, digest: Digest, payload: memoryview) -> None:
         if digest in self._pinned:
             self._pinned[digest] = payload
         elif digest not in self._unpinned:

@@ -36,7 +36,7 @@ from blockfed.worker.cache import CHUNKS_PER_READ, ChunkCache
 from blockfed.worker.shard import Shard
 from blockfed.worker.staging import StagedUpload, Staging
 
-SILENCE_SECONDS = 2  # without a reconcile, after which the worker registers again
+RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, after which the worker registers again
 REGISTRATION_INTERVAL_SECONDS = 0.2
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
 
@@ -82,17 +82,17 @@ class Worker:
         add_chunk_route(router, self._read_chunks)
         router.add_call(workers.RECONCILE, self._apply_reconcile)
         router.add_call(workers.LIST_ACCUMULATORS, self._list_accumulators)
-        router.add_call(workers.ASSIGN, self._assign)
-        router.add_call(workers.PREPARE, self._prepare)
-        router.add_call(workers.FOLD, self._fold)
-        router.add_call(workers.FINALIZE, self._finalize)
+        router.add_call(workers.ASSIGN, self._assign_shard)
+        router.add_call(workers.PREPARE, self._prepare_uploads)
+        router.add_call(workers.FOLD, self._fold_batch)
+        router.add_call(workers.FINALIZE, self._finalize_chunks)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
 
     async def run(self) -> NoReturn:
-        await run_until_first(*map(self._stay_registered, self._replicas), self._warm_cache())
+        await run_until_first(*map(self._maintain_registration, self._replicas), self._warm_cache())
 
-    async def drain(self, timeout: float) -> None:
+    async def drain_shard(self, timeout: float) -> None:
         """Return once the other workers have taken over this one's chunks, or after `timeout`."""
         self._is_draining = True
         deadline = get_monotonic_time() + timeout
@@ -105,30 +105,30 @@ class Worker:
         return self._staging
 
     def has_leader(self) -> bool:
-        return get_monotonic_time() - self._reconciled_at < SILENCE_SECONDS
+        return get_monotonic_time() - self._reconciled_at < RECONCILE_TIMEOUT_SECONDS
 
-    async def _stay_registered(self, replica: Address) -> NoReturn:
+    async def _maintain_registration(self, replica: Address) -> NoReturn:
         while True:
             if not self.has_leader():
-                await self._register(replica)
+                await self._send_registration(replica)
             await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
 
-    async def _register(self, replica: Address) -> None:
+    async def _send_registration(self, replica: Address) -> None:
         """Also notes whether `replica` answers, so that a lost leader costs no second timeout."""
-        self._downloader.silent_replicas.add(replica)
+        self._downloader.unresponsive_replicas.add(replica)
         try:
             await self._network.call(replica, workers.REGISTER_WORKER, self.info, self._timeout)
         except RequestError as error:
             if error.code is ErrorCode.UNREACHABLE:
                 return
-        self._downloader.silent_replicas.discard(replica)
+        self._downloader.unresponsive_replicas.discard(replica)
 
     async def _warm_cache(self) -> NoReturn:
         """Read newly owned chunks before a site or `finalize` needs them."""
         while True:
-            missing = self._cache.list_missing()[:CHUNKS_PER_READ]
+            missing = self._cache.list_missing_digests()[:CHUNKS_PER_READ]
             with contextlib.suppress(RequestError):
-                if missing and await self._cache.load(missing):
+                if missing and await self._cache.load_chunks(missing):
                     continue
             await self._changed.wait()
 
@@ -200,13 +200,13 @@ class Worker:
         return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
 
     async def _read_chunks(self, peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
-        async for frame in self._cache.stream(request.digests):
+        async for frame in self._cache.stream_frames(request.digests):
             yield frame
             self._has_served_sites |= peer.role is Role.SITE
 
     # Commands from the coordinator, and from other workers on its behalf.
 
-    def _fence(self, command: Command) -> None:
+    def _fence_command(self, command: Command) -> None:
         if command.worker_id != self.info.worker_id:
             raise RequestError(ErrorCode.STALE_COMMAND, "the command is for an earlier process")
         if command.stamp.epoch < self._epoch:
@@ -215,14 +215,14 @@ class Worker:
         self._epoch = command.stamp.epoch
 
     def _get_shard(self, command: ShardCommand) -> Shard:
-        self._fence(command)
+        self._fence_command(command)
         if self._shard is None or self._shard.id != command.assignment_id:
             detail = f"assignment {command.assignment_id} is not the current one"
             raise RequestError(ErrorCode.MISSING_STATE, detail)
         return self._shard
 
     async def _apply_reconcile(self, _: Peer, command: Reconcile) -> workers.WorkerReport:
-        self._fence(command)
+        self._fence_command(command)
         if self._reconcile is None or command.stamp > self._reconcile.stamp:
             self._reconcile, self._reconciled_at = command, get_monotonic_time()
             self._accumulators.remove_obsolete(command)
@@ -255,48 +255,50 @@ class Worker:
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:
-        self._fence(command)
+        self._fence_command(command)
         return ChunkIndexes(chunk_indexes=tuple(self._accumulators.list_chunks(command.heads)))
 
-    async def _assign(self, _: Peer, command: workers.Assign) -> Empty:
-        self._fence(command)
+    async def _assign_shard(self, _: Peer, command: workers.Assign) -> Empty:
+        self._fence_command(command)
         if self._shard and command.stamp < self._shard.id:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
         self._shard = shard
         self._staging.remove_chunks(lambda index: index not in shard.chunks)
-        self._cache.pin(workers.list_digests(command.owned_chunks))
+        self._cache.pin_chunks(workers.list_digests(command.owned_chunks))
         self._changed.notify()
         await shard.restore_accumulators()
         return Empty()
 
-    async def _prepare(self, _: Peer, command: workers.Prepare) -> workers.PrepareReply:
+    async def _prepare_uploads(self, _: Peer, command: workers.Prepare) -> workers.PrepareReply:
         self._get_shard(command)
         uploads = map(self._staging.uploads.get, command.upload_ids)
         return workers.PrepareReply(
-            summaries=tuple(upload.summarize() if upload else StagedSummary() for upload in uploads)
+            summaries=tuple(
+                upload.summarize_chunks() if upload else StagedSummary() for upload in uploads
+            )
         )
 
-    async def _fold(self, _: Peer, command: workers.Fold) -> Empty:
-        await self._get_shard(command).fold(command, self._staging)
+    async def _fold_batch(self, _: Peer, command: workers.Fold) -> Empty:
+        await self._get_shard(command).fold_batch(command, self._staging)
         return Empty()
 
-    async def _finalize(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
-        return await self._get_shard(command).finalize(command, self._cache)
+    async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
+        return await self._get_shard(command).finalize_chunks(command, self._cache)
 
     async def _store_backup(self, _: Peer, command: Command, frames: FrameReader) -> Empty:
-        self._fence(command)
+        self._fence_command(command)
         while header := await frames.read_header():
             values = view_values(await frames.read_payload())
-            self._accumulators.put(header.index, command.stamp, values)
+            self._accumulators.store_values(header.index, command.stamp, values)
         return Empty()
 
     async def _read_accumulators(
         self, _: Peer, request: workers.ReadAccumulators
     ) -> AsyncIterator[Frame]:
-        self._fence(request)
+        self._fence_command(request)
         for index in request.chunk_indexes:
             chunk = self._layout.chunks[index]
             yield Frame(
-                index, view_bytes(self._accumulators.get(chunk, request.heads[chunk.block]))
+                index, view_bytes(self._accumulators.get_values(chunk, request.heads[chunk.block]))
             )

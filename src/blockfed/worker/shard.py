@@ -54,7 +54,7 @@ class Shard:
     async def restore_accumulators(self) -> None:
         await run_all(map(self._copy_accumulators, self._assignment.sources))
 
-    async def fold(self, command: Fold, staging: Staging) -> None:
+    async def fold_batch(self, command: Fold, staging: Staging) -> None:
         """Create the batch's accumulators, and stream each to the backup as it is computed."""
         frames = self._compute_accumulators(command, staging)
         backup = self._assignment.backup
@@ -63,17 +63,17 @@ class Shard:
                 pass
             return
         request = Command(stamp=command.stamp, worker_id=backup.worker_id)
-        with _blame_peer(backup):
+        with _convert_peer_errors(backup):
             await self._network.upload(
                 backup.address, BACK_UP_ACCUMULATORS, request, frames, self._peer_timeout
             )
 
-    async def finalize(self, command: Finalize, cache: ChunkCache) -> FinalizeReply:
+    async def finalize_chunks(self, command: Finalize, cache: ChunkCache) -> FinalizeReply:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
-        cache.pin(list_digests(command.owned_chunks))
+        cache.pin_chunks(list_digests(command.owned_chunks))
         chunks = [chunk for chunk in self.chunks.values() if chunk.block in command.total_weights]
         digests = [d for chunk in chunks for d in command.owned_chunks[chunk.index].state_digests]
-        payloads = await cache.load(digests)
+        payloads = await cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
         new_chunks = {}
@@ -86,7 +86,7 @@ class Shard:
                 chunk,
                 view_values(payloads[old.digest]),
                 [view_values(payloads[digest]) for digest in old.optimizer_digests],
-                self._accumulators.get(chunk, command.heads[chunk.block]),
+                self._accumulators.get_values(chunk, command.heads[chunk.block]),
                 command.total_weights[chunk.block],
             )
             if step is None:
@@ -108,12 +108,12 @@ class Shard:
                 continue
             parent_id = command.parents.get(chunk.block)
             values = fold_chunks(
-                self._accumulators.get(chunk, parent_id) if parent_id else None,
+                self._accumulators.get_values(chunk, parent_id) if parent_id else None,
                 [await staging.read_payload(member.upload_id, chunk) for member in members],
                 [member.weights[chunk.block] for member in members],
                 chunk.upload_encoding,
             )
-            self._accumulators.put(chunk.index, command.stamp, values)
+            self._accumulators.store_values(chunk.index, command.stamp, values)
             yield Frame(chunk.index, view_bytes(values))
             await asyncio.sleep(0)
 
@@ -125,28 +125,31 @@ class Shard:
             heads=heads,
             chunk_indexes=source.chunk_indexes,
         )
-        with _blame_peer(source.worker):
+        with _convert_peer_errors(source.worker):
             async with self._network.download(
                 source.worker.address, READ_ACCUMULATORS, request, self._peer_timeout
             ) as frames:
                 while header := await frames.read_header():
                     batch_id = heads[self._layout.chunks[header.index].block]
                     values = view_values(await frames.read_payload())
-                    self._accumulators.put(header.index, batch_id, values)
+                    self._accumulators.store_values(header.index, batch_id, values)
 
 
 def _pin_result(cache: ChunkCache, old: StoredChunk, step: ChunkStep) -> StoredChunk:
     digest, *optimizer_digests = (
-        cache.add_pinned(view_bytes(values)) for values in (step.values, *step.optimizer_state)
+        cache.add_pinned_chunk(view_bytes(values))
+        for values in (step.values, *step.optimizer_state)
     )
     stored_step = None
     if step.encoded_step is not None:
-        stored_step = StoredStep(digest=cache.add_pinned(step.encoded_step), base_digest=old.digest)
+        stored_step = StoredStep(
+            digest=cache.add_pinned_chunk(step.encoded_step), base_digest=old.digest
+        )
     return StoredChunk(digest=digest, optimizer_digests=tuple(optimizer_digests), step=stored_step)
 
 
 @contextmanager
-def _blame_peer(peer: WorkerInfo) -> Iterator[None]:
+def _convert_peer_errors(peer: WorkerInfo) -> Iterator[None]:
     """Tell the coordinator that a failed transfer may be the other worker's fault."""
     try:
         yield

@@ -35,7 +35,7 @@ class StagedUpload:
         self.spill_file: ChunkFile | None = None
         self.stream_count = 0
 
-    def summarize(self) -> StagedSummary:
+    def summarize_chunks(self) -> StagedSummary:
         squared_norms: dict[str, float] = defaultdict(float)
         non_finite_index = None
         for index, staged in self.chunks.items():
@@ -76,11 +76,11 @@ class Staging:
         squared_norm = compute_payload_squared_norm(payload, chunk.upload_encoding)
         is_spilled = self.memory_bytes + chunk.upload_size > self._memory_budget
         if is_spilled:
-            await self._spill(upload, chunk, payload)
+            await self._spill_chunk(upload, chunk, payload)
         check()
         staged = StagedChunk(chunk, None if is_spilled else payload, checksum, squared_norm)
         upload.chunks[chunk.index] = staged
-        self._account(staged, 1)
+        self._update_usage(staged, 1)
 
     async def read_payload(self, upload_id: Stamp, chunk: Chunk) -> memoryview:
         upload = self.uploads.get(upload_id)
@@ -105,15 +105,15 @@ class Staging:
 
     def _remove_chunks(self, upload: StagedUpload, is_obsolete: Callable[[int], bool]) -> None:
         for index in list(filter(is_obsolete, upload.chunks)):
-            self._account(upload.chunks.pop(index), -1)
+            self._update_usage(upload.chunks.pop(index), -1)
 
-    def _account(self, staged: StagedChunk, sign: int) -> None:
+    def _update_usage(self, staged: StagedChunk, sign: int) -> None:
         if staged.payload is None:
             self.disk_bytes += sign * staged.chunk.upload_size
         else:
             self.memory_bytes += sign * staged.chunk.upload_size
 
-    async def _spill(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
+    async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
         if self.disk_bytes + chunk.upload_size > self._disk_budget:
             raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are used up")
         self.disk_bytes += chunk.upload_size
@@ -123,7 +123,7 @@ class Staging:
             upload.spill_file = upload.spill_file or ChunkFile.create_anonymous(
                 self._spill_directory
             )
-            await asyncio.to_thread(upload.spill_file.write, chunk, payload)
+            await asyncio.to_thread(upload.spill_file.write_chunk, chunk, payload)
         except OSError as error:
             raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
         finally:
