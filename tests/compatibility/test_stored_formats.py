@@ -70,5 +70,5 @@ def test_replica_and_site_directories_open_whole(tmp_path, format_version):
         assert len(ledger.actions) >= 2
 
     private_tensors = {"local.weight": torch.zeros(4)}
-    PrivateStore(stored / "site").restore(private_tensors)
+    PrivateStore(stored / "site").restore_tensors(private_tensors)
     assert private_tensors["local.weight"].tolist() == [1] * 4

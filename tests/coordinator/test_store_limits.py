@@ -35,7 +35,7 @@ class CheckedLeadership:
     def __init__(self):
         self.keys = set()
 
-    async def write(self, transaction):
+    async def write_transaction(self, transaction):
         build_transaction_request(transaction)
         self.keys = self.keys.difference(transaction.deletes).union(transaction.puts)
         return True

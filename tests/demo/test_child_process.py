@@ -16,8 +16,8 @@ from blockfed.errors import BlockfedError
 )
 def test_receive_names_the_failure_of_the_child(handle, request_value, expected_message):
     with ChildProcess("sites-0") as child:
-        child.configure(partial(partial, handle))
-        child.send(request_value)
+        child.set_handler(partial(partial, handle))
+        child.send_request(request_value)
 
         with pytest.raises(BlockfedError, match=expected_message):
-            child.receive()
+            child.receive_reply()

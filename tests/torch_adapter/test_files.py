@@ -66,17 +66,17 @@ def test_private_tensors_survive_a_restart(tmp_path):
     source, model = TiedModel(), TiedModel()
     source.hidden.weight = nn.Parameter(torch.randn(4, 4).t())
 
-    PrivateStore(tmp_path).save(source.state_dict())
-    PrivateStore(tmp_path).restore(model.state_dict())
+    PrivateStore(tmp_path).save_tensors(source.state_dict())
+    PrivateStore(tmp_path).restore_tensors(model.state_dict())
 
     assert_close(model.state_dict(), source.state_dict())
 
 
 def test_save_keeps_tensors_that_the_model_omits(tmp_path):
     store = PrivateStore(tmp_path)
-    store.save({"first": torch.ones(1), "second": torch.ones(1)})
+    store.save_tensors({"first": torch.ones(1), "second": torch.ones(1)})
 
-    store.save({"first": torch.zeros(1)})
+    store.save_tensors({"first": torch.zeros(1)})
 
     assert_close(load_file(store.path), {"first": torch.zeros(1), "second": torch.ones(1)})
 
@@ -87,11 +87,11 @@ def test_failed_save_keeps_the_previous_file(tmp_path, monkeypatch):
         raise OSError("disk full")
 
     store = PrivateStore(tmp_path)
-    store.save({"weight": torch.ones(1)})
+    store.save_tensors({"weight": torch.ones(1)})
     monkeypatch.setattr(storage, "save_file", write_partially)
 
     with pytest.raises(OSError, match="disk full"):
-        store.save({"weight": torch.zeros(1)})
+        store.save_tensors({"weight": torch.zeros(1)})
 
     assert list(tmp_path.iterdir()) == [store.path]
     assert_close(load_file(store.path), {"weight": torch.ones(1)})
@@ -100,10 +100,10 @@ def test_failed_save_keeps_the_previous_file(tmp_path, monkeypatch):
 def test_diverged_private_tensors_are_restored_instead_of_saved(tmp_path):
     store = PrivateStore(tmp_path)
     expected_tensors = {"weight": torch.ones(1), "bias": torch.ones(1)}
-    store.save(expected_tensors)
+    store.save_tensors(expected_tensors)
     tensors = {"weight": torch.tensor([torch.nan]), "bias": torch.zeros(1)}
 
-    store.save(tensors)
+    store.save_tensors(tensors)
 
     assert_close(tensors, expected_tensors)
     assert_close(load_file(store.path), expected_tensors)
@@ -111,10 +111,10 @@ def test_diverged_private_tensors_are_restored_instead_of_saved(tmp_path):
 
 def test_private_file_with_another_shape_or_no_header_is_an_error(tmp_path):
     store = PrivateStore(tmp_path)
-    store.save({"weight": torch.ones(1)})
+    store.save_tensors({"weight": torch.ones(1)})
 
     with pytest.raises(ConfigurationError, match="'weight' have other shapes"):
-        store.restore({"weight": torch.ones(2)})
+        store.restore_tensors({"weight": torch.ones(2)})
     store.path.write_bytes(b"damaged")
     with pytest.raises(ConfigurationError, match="cannot read"):
-        store.restore({"weight": torch.ones(1)})
+        store.restore_tensors({"weight": torch.ones(1)})

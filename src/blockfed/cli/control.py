@@ -84,7 +84,7 @@ def check_health(
         sys.exit(1)
 
 
-def back_up(
+def create_backup(
     backup_directory: Annotated[Path, typer.Argument(help="A new directory, or an old backup.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -99,7 +99,7 @@ def back_up(
         print(f"Backed up version {version.number} to {backup_directory}.")
 
 
-def restore(
+def restore_replica(
     backup_directory: Annotated[Path, typer.Argument(help="Written by `blockfed backup`.")],
     node_directory: NodeArgument,
     highest_version: Annotated[

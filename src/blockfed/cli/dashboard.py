@@ -17,10 +17,10 @@ def show_dashboard(
 ) -> None:
     """Show the dashboard to a browser on this machine, until interrupted."""
 
-    async def serve() -> None:
+    async def serve_dashboard() -> None:
         network, connection = open_network(directory)
-        async with network, Forwarder(network, connection.replicas).serve(port) as url:
+        async with network, Forwarder(network, connection.replicas).serve_dashboard(port) as url:
             print(f"Open this link, which works once: {url}", flush=True)
             await wait_for_shutdown()
 
-    asyncio.run(serve())
+    asyncio.run(serve_dashboard())

@@ -64,6 +64,6 @@ def run_demo(
         comparison = show_progress(comparisons, console)
     report_path = write_report(comparison, output_directory).absolute()
     if as_json:
-        typer.echo(json.dumps(comparison.summarize() | {"report": str(report_path)}))
+        typer.echo(json.dumps(comparison.summarize_results() | {"report": str(report_path)}))
     else:
         typer.echo(f"Report: {report_path}")

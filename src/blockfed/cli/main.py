@@ -17,7 +17,7 @@ from blockfed.cli import (
 )
 from blockfed.cli.dashboard import show_dashboard
 from blockfed.cli.demo import run_demo
-from blockfed.cli.simulate import simulate
+from blockfed.cli.simulate import run_simulation
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.errors import BlockfedError
 
@@ -36,7 +36,7 @@ def add_group(name: str, description: str) -> typer.Typer:
 
 
 app.command("demo")(run_demo)
-app.command("simulate")(simulate)
+app.command("simulate")(run_simulation)
 app.command("init")(nodes.create_federation)
 app.command("replica")(nodes.start_replica)
 app.command("worker")(nodes.start_worker)
@@ -45,8 +45,8 @@ app.command("submit")(exchange.submit_update)
 app.command("status")(rounds.show_status)
 app.command("dashboard")(show_dashboard)
 app.command("health")(control.check_health)
-app.command("backup")(control.back_up)
-app.command("restore")(control.restore)
+app.command("backup")(control.create_backup)
+app.command("restore")(control.restore_replica)
 app.command("gateway")(topology.configure_gateway)
 app.add_typer(topology.app, name="node")
 app.add_typer(sites.app, name="site")

@@ -44,7 +44,7 @@ LOCAL_PANEL = "New local cluster"
 RUNNING_PANEL = "Running cluster"
 
 
-def _option(panel: str, description: str, *names: str, **settings: Any) -> Any:
+def _create_option(panel: str, description: str, *names: str, **settings: Any) -> Any:
     return typer.Option(*names, help=description, rich_help_panel=panel, **settings)
 
 
@@ -52,7 +52,7 @@ _NUMBER = {"parser": parse_positive_number, "metavar": "NUMBER"}
 _SIZE = {"parser": parse_size, "metavar": "SIZE"}
 
 
-def simulate(
+def run_simulation(
     workload_name: Annotated[
         str,
         typer.Argument(
@@ -61,47 +61,57 @@ def simulate(
     ],
     sites: Annotated[
         int | None,
-        _option(WORKLOAD_PANEL, "Site count; the mix is kept.", min=1, max=MAX_SITE_COUNT),
+        _create_option(WORKLOAD_PANEL, "Site count; the mix is kept.", min=1, max=MAX_SITE_COUNT),
     ] = None,
-    scale: Annotated[float, _option(WORKLOAD_PANEL, "Factor on parameter counts.", **_NUMBER)] = 1,
-    rounds: Annotated[int, _option(WORKLOAD_PANEL, "Round count.", min=1)] = 3,
+    scale: Annotated[
+        float, _create_option(WORKLOAD_PANEL, "Factor on parameter counts.", **_NUMBER)
+    ] = 1,
+    rounds: Annotated[int, _create_option(WORKLOAD_PANEL, "Round count.", min=1)] = 3,
     links: Annotated[
-        str | None, _option(WORKLOAD_PANEL, "Use another workload's links.", metavar="WORKLOAD")
+        str | None,
+        _create_option(WORKLOAD_PANEL, "Use another workload's links.", metavar="WORKLOAD"),
     ] = None,
     round_seconds: Annotated[
-        float | None, _option(WORKLOAD_PANEL, "Round duration; link rates follow it.", **_NUMBER)
+        float | None,
+        _create_option(WORKLOAD_PANEL, "Round duration; link rates follow it.", **_NUMBER),
     ] = None,
     encoding: Annotated[
-        Encoding | None, _option(WORKLOAD_PANEL, "Of uploads; int8 also applies to downloads.")
+        Encoding | None,
+        _create_option(WORKLOAD_PANEL, "Of uploads; int8 also applies to downloads."),
     ] = None,
     as_json: JsonOption = False,
-    site_processes: Annotated[int | None, _option(SITE_PANEL, "Process count.", min=1)] = None,
-    site_cores: Annotated[
-        str | None, _option(SITE_PANEL, "Cores to run on, such as 16-31.", metavar="CORES")
+    site_processes: Annotated[
+        int | None, _create_option(SITE_PANEL, "Process count.", min=1)
     ] = None,
-    replicas: Annotated[int, _option(LOCAL_PANEL, "Replica count.", min=1)] = 3,
-    workers: Annotated[int | None, _option(LOCAL_PANEL, "Worker count.", min=1)] = None,
+    site_cores: Annotated[
+        str | None, _create_option(SITE_PANEL, "Cores to run on, such as 16-31.", metavar="CORES")
+    ] = None,
+    replicas: Annotated[int, _create_option(LOCAL_PANEL, "Replica count.", min=1)] = 3,
+    workers: Annotated[int | None, _create_option(LOCAL_PANEL, "Worker count.", min=1)] = None,
     server_cores: Annotated[
-        str | None, _option(LOCAL_PANEL, "Cores to run on, such as 0-15.", metavar="CORES")
+        str | None, _create_option(LOCAL_PANEL, "Cores to run on, such as 0-15.", metavar="CORES")
     ] = None,
     staging_memory: Annotated[
-        int | None, _option(LOCAL_PANEL, "Staging memory per worker, such as 2GiB.", **_SIZE)
+        int | None, _create_option(LOCAL_PANEL, "Staging memory per worker, such as 2GiB.", **_SIZE)
     ] = None,
     staging_disk: Annotated[
-        int | None, _option(LOCAL_PANEL, "Staging disk space per worker.", **_SIZE)
+        int | None, _create_option(LOCAL_PANEL, "Staging disk space per worker.", **_SIZE)
     ] = None,
     output_directory: Annotated[
         Path | None,
-        _option(RUNNING_PANEL, "Only write the inputs of `blockfed init`.", "--write-federation"),
+        _create_option(
+            RUNNING_PANEL, "Only write the inputs of `blockfed init`.", "--write-federation"
+        ),
     ] = None,
     federation: Annotated[
-        Path | None, _option(RUNNING_PANEL, "The directory that `blockfed init` wrote.")
+        Path | None, _create_option(RUNNING_PANEL, "The directory that `blockfed init` wrote.")
     ] = None,
     shard: Annotated[
-        str, _option(RUNNING_PANEL, "This machine's part of the sites.", metavar="INDEX/COUNT")
+        str,
+        _create_option(RUNNING_PANEL, "This machine's part of the sites.", metavar="INDEX/COUNT"),
     ] = "0/1",
     driver: Annotated[
-        str | None, _option(RUNNING_PANEL, "Where shard 0 listens.", metavar="HOST:PORT")
+        str | None, _create_option(RUNNING_PANEL, "Where shard 0 listens.", metavar="HOST:PORT")
     ] = None,
 ) -> None:
     """Run rounds with synthetic sites, time them, and verify every committed version."""
@@ -147,7 +157,7 @@ def simulate(
             run_event_loop(run_follower(own_shard, driver_address))
             return
         report = run_event_loop(run_driver(own_shard, federation, rounds, driver_address))
-    _finish(report, as_json)
+    _report_results(report, as_json)
 
 
 def _build_workload(
@@ -196,7 +206,7 @@ def _start_cluster(
             yield cluster
 
 
-def _finish(report: Report, as_json: bool) -> None:
+def _report_results(report: Report, as_json: bool) -> None:
     if as_json:
         typer.echo(report.model_dump_json())
     else:

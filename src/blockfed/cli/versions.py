@@ -37,7 +37,7 @@ def list_versions(
     with Operator(directory) as operator:
         status = operator.get_status(timeout)
         summaries: list[dict[str, Any]] = [
-            _summarize(operator.get_record(number, timeout))
+            _summarize_version(operator.get_record(number, timeout))
             | {"is_retained": number in status.retained_versions}
             | {"is_pinned": number in status.pinned_versions}
             for number in range(status.latest.number + 1)[-limit:]
@@ -76,7 +76,7 @@ def show_version(
         number = operator.get_status(timeout).latest.number if number is None else number
         record = operator.get_record(number, timeout)
         evaluation = operator.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
-    summary, ledger = _summarize(record), record.ledger
+    summary, ledger = _summarize_version(record), record.ledger
     blocks = {
         name: {"revision": entry.revision}
         | (ledger.blocks[name].model_dump() if name in ledger.blocks else {})
@@ -172,7 +172,7 @@ def format_time(unix_time: float) -> str:
     return datetime.fromtimestamp(unix_time, UTC).isoformat("T", "seconds")
 
 
-def _summarize(record: VersionRecord) -> dict[str, Any]:
+def _summarize_version(record: VersionRecord) -> dict[str, Any]:
     manifest, ledger = record.manifest, record.ledger
     return {
         "number": manifest.number,

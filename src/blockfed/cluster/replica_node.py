@@ -40,10 +40,10 @@ def run_replica(directory: Path, data_directory: Path | None = None) -> None:
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
     tune_process()
     with _lock_directory(data_directory):
-        run_event_loop(_serve(directory, data_directory, config, binary))
+        run_event_loop(_serve_replica(directory, data_directory, config, binary))
 
 
-async def _serve(
+async def _serve_replica(
     directory: Path, data_directory: Path, config: ReplicaConfig, etcd_binary: Path | None
 ) -> None:
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
@@ -90,7 +90,7 @@ async def _serve(
 
 async def _run_until_shutdown(replica: Replica) -> None:
     await run_until_first(wait_for_shutdown(), replica.run())
-    await replica.coordinator.election.resign()  # while the etcd member still runs
+    await replica.coordinator.election.resign_leadership()  # while the etcd member still runs
 
 
 @contextmanager

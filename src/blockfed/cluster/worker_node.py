@@ -72,7 +72,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         weight=config.weight,
     )
     tune_process(memory_bytes)
-    run_event_loop(_serve(Credentials(directory), data_directory, federation, config, info))
+    run_event_loop(_serve_worker(Credentials(directory), data_directory, federation, config, info))
 
 
 def resolve_staging_budgets(
@@ -96,7 +96,7 @@ def resolve_staging_budgets(
     return memory_bytes, disk_bytes
 
 
-async def _serve(
+async def _serve_worker(
     credentials: Credentials,
     data_directory: Path,
     federation: Federation,

@@ -218,7 +218,9 @@ class Recorder:
 
     @serialize_calls
     async def save_placement(self, placement: Placement) -> None:
-        await self._leadership.write_transaction(Transaction(puts={keys.PLACEMENT_KEY: placement.encode()}))
+        await self._leadership.write_transaction(
+            Transaction(puts={keys.PLACEMENT_KEY: placement.encode()})
+        )
         self.placement = placement
 
     @serialize_calls
@@ -271,7 +273,9 @@ class Recorder:
         oldest_number = self.state.latest.number - MAX_STALENESS_LIMIT
         expired_records = [r for r in self.refusals.values() if r.round_number < oldest_number]
         for part in _split_refusals(expired_records):
-            await self._leadership.write_transaction(Transaction(deletes=[record.key for record in part]))
+            await self._leadership.write_transaction(
+                Transaction(deletes=[record.key for record in part])
+            )
             for record in part:
                 del self.refusals[record.site, record.update_id]
                 self._stored_refusal_counts[record.site] -= 1

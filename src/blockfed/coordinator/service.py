@@ -112,7 +112,7 @@ class Coordinator:
     async def run(self) -> NoReturn:
         has_led = False
         while True:
-            leadership = await self.election.campaign(prefer_others=has_led)
+            leadership = await self.election.acquire_leadership(prefer_others=has_led)
             has_led = True
             try:
                 await run_until_first(leadership.keep_alive(), self._run_term(leadership))

@@ -40,7 +40,7 @@ class Forwarder:
         self._session_key = secrets.token_urlsafe()
 
     @asynccontextmanager
-    async def serve(self, port: int) -> AsyncIterator[str]:
+    async def serve_dashboard(self, port: int) -> AsyncIterator[str]:
         """Listen on loopback, and yield the URL that works once."""
         application = web.Application()
         application.add_routes(web.get(path, _get_asset) for path in ASSETS)

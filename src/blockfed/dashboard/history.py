@@ -30,8 +30,8 @@ class Curve:
 
     @property
     def coordinates(self) -> list[tuple[float, float]]:
-        xs = _scale(list(self.values), CURVE_WIDTH)
-        ys = _scale([-value for value in self.values.values()], CURVE_HEIGHT)
+        xs = _scale_values(list(self.values), CURVE_WIDTH)
+        ys = _scale_values([-value for value in self.values.values()], CURVE_HEIGHT)
         return list(zip(xs, ys, strict=True))
 
 
@@ -87,7 +87,7 @@ def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
     return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(names)]
 
 
-def _scale(values: Sequence[float], length: float) -> list[float]:
+def _scale_values(values: Sequence[float], length: float) -> list[float]:
     halves = [value / 2 for value in values]  # the range of two finite values can overflow
     low, span = min(halves), max(halves) - min(halves)
     return [round((half - low) / span * length, 1) if span else length / 2 for half in halves]

@@ -25,7 +25,7 @@ class ChildProcess(Generic[Request, Reply]):
     def __init__(self, name: str) -> None:
         context = multiprocessing.get_context("spawn")
         self._connection, child_connection = context.Pipe()
-        self._process = context.Process(target=_serve, args=(child_connection,), name=name)
+        self._process = context.Process(target=_serve_requests, args=(child_connection,), name=name)
         self._process.start()
         child_connection.close()
 
@@ -37,14 +37,14 @@ class ChildProcess(Generic[Request, Reply]):
         self._process.join()
         self._connection.close()
 
-    def configure(self, create_handler: Callable[[], Callable[[Request], Reply]]) -> None:
+    def set_handler(self, create_handler: Callable[[], Callable[[Request], Reply]]) -> None:
         """Separate from the constructor, so that several children import PyTorch concurrently."""
         self._connection.send(create_handler)
 
-    def send(self, request: Request) -> None:
+    def send_request(self, request: Request) -> None:
         self._connection.send(request)
 
-    def receive(self) -> Reply:
+    def receive_reply(self) -> Reply:
         try:
             reply: Reply | BlockfedError = self._connection.recv()
         except (EOFError, ConnectionError):
@@ -57,7 +57,7 @@ class ChildProcess(Generic[Request, Reply]):
         return reply
 
 
-def _serve(connection: Connection) -> None:
+def _serve_requests(connection: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent handles Ctrl-C
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     torch.set_num_threads(1)

@@ -32,7 +32,7 @@ class Comparison:
     fedavg_aucs: list[TaskAucs] = field(default_factory=list)
     elapsed_seconds: float = 0
 
-    def summarize(self) -> dict[str, object]:
+    def summarize_results(self) -> dict[str, object]:
         aucs, fedavg_aucs = self.results[-1].aucs, self.fedavg_aucs[-1]
         return {
             "site_count": len(self.federation.sites),
@@ -64,13 +64,13 @@ def compare_methods(federation: Federation) -> Generator[Comparison, None, None]
     comparison, started_at = Comparison(federation), time.monotonic()
     results = train_on_cluster(federation, choose_process_count(len(federation.sites)))
     with ChildProcess[None, TaskAucs]("fedavg") as fedavg, closing(results):
-        fedavg.configure(partial(_start_fedavg, federation))
-        fedavg.send(None)
+        fedavg.set_handler(partial(_start_fedavg, federation))
+        fedavg.send_request(None)
         for result in results:
             comparison.results.append(result)
-            comparison.fedavg_aucs.append(fedavg.receive())
+            comparison.fedavg_aucs.append(fedavg.receive_reply())
             if result.number < federation.schedule.round_count:
-                fedavg.send(None)
+                fedavg.send_request(None)
             comparison.elapsed_seconds = time.monotonic() - started_at
             yield comparison
 

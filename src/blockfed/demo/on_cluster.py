@@ -55,8 +55,10 @@ def train_on_cluster(
                 submitting_jobs=[job for job in federation.jobs if job.submit_round == number],
             )
             for host in hosts:
-                host.send(plan)
-            refusals = {index: why for host in hosts for index, why in host.receive().items()}
+                host.send_request(plan)
+            refusals = {
+                index: reason for host in hosts for index, reason in host.receive_reply().items()
+            }
             cluster.close_round(ROUND_TIMEOUT_SECONDS)
             tensors = evaluator.fetch_version(number, timeout=ROUND_TIMEOUT_SECONDS).tensors
             ledger = cluster.operator.get_record(number, ROUND_TIMEOUT_SECONDS).ledger
@@ -91,7 +93,7 @@ def _assign_sites(
     for host, positions in zip(hosts, np.array_split(range(len(sites)), len(hosts)), strict=True):
         hosted_sites = [replace(sites[position], test_examples=None) for position in positions]
         paths = {site.index: directories[site.name] for site in hosted_sites}
-        host.configure(partial(SiteHost, replace(federation, sites=hosted_sites), paths))
+        host.set_handler(partial(SiteHost, replace(federation, sites=hosted_sites), paths))
 
 
 def _enroll_sites(cluster: LocalCluster, sites: Sequence[Site]) -> dict[str, Path]:

@@ -39,7 +39,7 @@ class Hospital:
         self._directory = directory
         self._resources = AsyncExitStack()
 
-    async def connect(self) -> None:
+    async def open_client(self) -> None:
         network, connection = open_network(self._directory)
         await self._resources.enter_async_context(network)
         self._site = Site(self._directory, LeaderClient(network, connection.replicas))
@@ -54,7 +54,7 @@ class Hospital:
         self.refusal_reason = None
         try:
             if self.update.job.is_crashing:
-                await self.connect()
+                await self.open_client()
                 (pending_update,) = self._site.pending_updates.values()
             else:
                 pending_update = await self._site.submit_update(
@@ -89,7 +89,7 @@ class SiteHost:
         self._loop = asyncio.new_event_loop()
         self._loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT))
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
-        self._run_all(hospital.connect() for hospital in self._hospitals.values())
+        self._run_all(hospital.open_client() for hospital in self._hospitals.values())
 
     def __call__(self, plan: RoundPlan) -> dict[int, RefusalReason]:
         """Return the reason for each refused update, by site index."""

@@ -96,9 +96,11 @@ class SiteTrainer:
             yield Update(job, trained, dict.fromkeys(shared_blocks, len(site.training_examples)))
 
     def _train_stacked(self, bases: Sequence[Arrays], batches: Sequence[Examples]) -> Arrays:
-        parameters = {name: values.requires_grad_() for name, values in _stack(bases).items()}
-        inputs = _stack([batch.inputs for batch in batches])
-        labels = _stack([batch.labels for batch in batches])
+        parameters = {
+            name: values.requires_grad_() for name, values in _stack_arrays(bases).items()
+        }
+        inputs = _stack_arrays([batch.inputs for batch in batches])
+        labels = _stack_arrays([batch.labels for batch in batches])
         optimizer = self.federation.create_optimizer(list(parameters.values()))
         compute_site_losses = vmap(
             partial(compute_loss, self.federation.model), randomness="different"
@@ -115,7 +117,7 @@ class SiteTrainer:
         return {name: values.detach().numpy() for name, values in parameters.items()}
 
 
-def _stack(arrays_by_site: Sequence[Arrays]) -> dict[str, Tensor]:
+def _stack_arrays(arrays_by_site: Sequence[Arrays]) -> dict[str, Tensor]:
     return {
         name: torch.from_numpy(np.stack([arrays[name] for arrays in arrays_by_site]))
         for name in arrays_by_site[0]

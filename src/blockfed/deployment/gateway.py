@@ -47,12 +47,12 @@ def render_haproxy_config(port_counts: Mapping[Address, int], bind: str) -> str:
         last_port = min(address.port + count - 1, MAX_PORT)
         values = {"node": address.node, "domain": SERVER_DOMAIN}
         routes.append(_ROUTE.format(**values, first_port=address.port, last_port=last_port))
-        backends.append(_BACKEND.format(**values, host=_check_word(address.host)))
-    head = _HEAD.format(domain=SERVER_DOMAIN, bind=_check_word(bind))
+        backends.append(_BACKEND.format(**values, host=_check_host(address.host)))
+    head = _HEAD.format(domain=SERVER_DOMAIN, bind=_check_host(bind))
     return "".join([head, *routes, *backends])
 
 
-def _check_word(text: str) -> str:
+def _check_host(text: str) -> str:
     if not re.fullmatch(r"[A-Za-z0-9._:*-]+", text):
         raise ConfigurationError(f"{text!r} is not a host name or an IP address")
     return text

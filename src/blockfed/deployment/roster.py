@@ -120,7 +120,9 @@ def _find_header(text: str) -> tuple[str, list[str], Iterator[Row]]:
         rows = _read_rows(text, delimiter)
         try:
             for _, cells in rows:
-                if {"name", "modalities"} <= {FIELDS_BY_HEADING.get(_fold(c)) for c in cells}:
+                if {"name", "modalities"} <= {
+                    FIELDS_BY_HEADING.get(_normalize_heading(c)) for c in cells
+                }:
                     return delimiter, cells, rows
         except ConfigurationError as error:
             if delimiter == ",":  # under another delimiter, valid quoting can look invalid
@@ -143,7 +145,7 @@ def _index_columns(header: list[str]) -> dict[str, int]:
         raise ConfigurationError(f"a roster has at most {MAX_COLUMN_COUNT} columns")
     indexes: dict[str, int] = {}
     for index, heading in enumerate(header):
-        if field := FIELDS_BY_HEADING.get(_fold(heading)):
+        if field := FIELDS_BY_HEADING.get(_normalize_heading(heading)):
             if indexes.setdefault(field, index) != index:
                 other = header[indexes[field]]
                 raise ConfigurationError(f"the headings {other!r} and {heading!r} are both {field}")
@@ -153,5 +155,5 @@ def _index_columns(header: list[str]) -> dict[str, int]:
     return indexes
 
 
-def _fold(heading: str) -> str:
+def _normalize_heading(heading: str) -> str:
     return re.sub(r"[\s_-]", "", heading.lower())

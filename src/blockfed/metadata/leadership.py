@@ -124,7 +124,7 @@ class Election:
         self._replica = replica
         self._timeout = timeout
 
-    async def resign(self) -> None:
+    async def resign_leadership(self) -> None:
         """Let another replica take over at once. Call this only after the last term has ended."""
         with contextlib.suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(RESIGNATION_TIMEOUT_SECONDS):
@@ -135,7 +135,7 @@ class Election:
                     puts = {LEADER_KEY: record.replace(is_resigned=True).encode()}
                     await self._store.transact(Transaction({LEADER_KEY: value}, puts))
 
-    async def campaign(self, *, prefer_others: bool = False) -> Leadership:
+    async def acquire_leadership(self, *, prefer_others: bool = False) -> Leadership:
         """Watch the leader, and return once this replica has replaced it.
 
         `prefer_others` doubles this replica's timeout, but only at first: once every replica has

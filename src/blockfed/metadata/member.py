@@ -42,7 +42,7 @@ MAINTENANCE_INTERVAL_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.025
 MAX_RETRY_DELAY_SECONDS = 5.0
 STABLE_RUN_SECONDS = 60.0
-DAMAGED_DATA_CRASH_COUNT = 3
+CORRUPT_DATA_CRASH_COUNT = 3
 
 
 class MemberSupervisor:
@@ -140,7 +140,7 @@ class MemberSupervisor:
         return identity_file.identity.must_rejoin and len(self._peer_urls) > 1
 
     async def _wait_until_startable(self, identity_file: IdentityFile) -> InitialCluster:
-        if self._unexplained_crash_count >= DAMAGED_DATA_CRASH_COUNT:
+        if self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT:
             # The data is probably corrupt. Without a quorum elsewhere, it is tried again as is.
             await self._peers.exchange_identities()
             if cluster := await self._rejoin_cluster(identity_file):

@@ -143,14 +143,14 @@ class Route:
         while True:
             caller, (_, port) = self._listener.accept()
             connection = Connection((port, self._advertised_port), self._node)
-            start_thread(self._serve, caller, connection)
+            start_thread(self._serve_connection, caller, connection)
             if self._firewall.is_refusing(self._node):
                 self._listener.shutdown(socket.SHUT_RDWR)  # refuses callers, but stays bound
                 while self._firewall.is_refusing(self._node):
                     time.sleep(POLL_INTERVAL_SECONDS)
                 self._listener.listen(socket.SOMAXCONN)
 
-    def _serve(self, caller: socket.socket, connection: Connection) -> None:
+    def _serve_connection(self, caller: socket.socket, connection: Connection) -> None:
         self._firewall.wait_until_open(connection, is_reply=False)
         with caller, socket.socket() as callee, contextlib.suppress(OSError):
             if callee.connect_ex(self._target) != 0:
@@ -159,11 +159,11 @@ class Route:
                 return
             for endpoint in (caller, callee):
                 endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            reply_thread = start_thread(self._forward, callee, caller, connection, True)
-            self._forward(caller, callee, connection, False)
+            reply_thread = start_thread(self._forward_bytes, callee, caller, connection, True)
+            self._forward_bytes(caller, callee, connection, False)
             reply_thread.join()
 
-    def _forward(
+    def _forward_bytes(
         self, source: socket.socket, sink: socket.socket, connection: Connection, is_reply: bool
     ) -> None:
         with contextlib.suppress(OSError):

@@ -68,7 +68,7 @@ class ModelBinding:
         self.shared_blocks = self.block_tensors.keys() - private_blocks
         self.shared_tensors = self.get_tensors(self.shared_blocks)
         self.private_tensors = self.get_tensors(self.block_tensors.keys() & private_blocks)
-        self._validate(state.keys() - model_names.values() - alias_names)
+        self._validate_tensors(state.keys() - model_names.values() - alias_names)
 
     @property
     def has_site_blocks_only(self) -> bool:
@@ -118,7 +118,7 @@ class ModelBinding:
                 alias_names.update(names)
         return alias_names
 
-    def _validate(self, unexpected_names: Collection[str]) -> None:
+    def _validate_tensors(self, unexpected_names: Collection[str]) -> None:
         required_blocks = self.permitted_blocks | self.block_tensors.keys()
         missing_names = [
             name

@@ -135,12 +135,12 @@ class _Site:
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)
         self._private_store = PrivateStore(client.directory)
-        self._private_store.restore(self.binding.private_tensors)
+        self._private_store.restore_tensors(self.binding.private_tensors)
         self.save_private_blocks()
 
     def save_private_blocks(self) -> None:
-        self._bind_again()
-        self._private_store.save(self.binding.private_tensors)
+        self._rebind_model()
+        self._private_store.save_tensors(self.binding.private_tensors)
 
     def load_version(self, after: int | None) -> Version:
         """Load the latest version, once no update is pending and its number is above `after`.
@@ -158,7 +158,7 @@ class _Site:
             version = self.client.wait_for_version(
                 after, site_blocks_only=site_blocks_only, timeout=self.timeout
             )
-        self._bind_again()
+        self._rebind_model()
         if site_blocks_only and not self.binding.has_site_blocks_only:
             return self.load_version(after=None)  # the site lost a modality during the fetch
         self.binding.load_version(version.tensors)
@@ -167,7 +167,7 @@ class _Site:
     def close(self) -> None:
         self.observer.close()
 
-    def _bind_again(self) -> None:
+    def _rebind_model(self) -> None:
         """A move to another device replaces buffers, and an operator can change modalities."""
         modalities = self.client.get_modalities(self.timeout)
         self.binding = ModelBinding(self.binding.model, self.binding.schema, modalities)

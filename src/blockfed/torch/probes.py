@@ -28,7 +28,8 @@ class GradientProbe:
         for parameter in parameters:
             # A frozen parameter needs a hook too, because the site may unfreeze it in the round.
             requires_grad = parameter.requires_grad
-            self._handles.append(parameter.requires_grad_(True).register_hook(self._record))  # type: ignore[no-untyped-call]
+            handle = parameter.requires_grad_(True).register_hook(self._record_gradient)  # type: ignore[no-untyped-call]
+            self._handles.append(handle)
             parameter.requires_grad_(requires_grad)
 
     @property
@@ -39,7 +40,7 @@ class GradientProbe:
         for handle in self._handles:
             handle.remove()
 
-    def _record(self, gradient: torch.Tensor | None) -> None:
+    def _record_gradient(self, gradient: torch.Tensor | None) -> None:
         if gradient is None:
             return
         values = gradient.coalesce().values() if gradient.is_sparse else gradient
@@ -74,14 +75,18 @@ class InputProbe:
         self.first_call_time = None
         # Compiled code never removes the hook. Replacing it would recompile in every round.
         if self._handle is None:
-            self._handle = self.module.register_forward_pre_hook(self._record, with_kwargs=True)
+            self._handle = self.module.register_forward_pre_hook(
+                self._record_input, with_kwargs=True
+            )
 
     def remove_hook(self) -> None:
         if self._handle is not None:
             self._handle.remove()
             self._handle = None
 
-    def _record(self, module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+    def _record_input(
+        self, module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> None:
         if torch.compiler.is_compiling() or not torch.is_grad_enabled():
             return
         if self.first_call_time is None:
@@ -108,12 +113,12 @@ class ModuleIndex:
 
         Of several, the outermost callable one is chosen: it sees the input before preprocessing.
         """
-        return self._descend(self._model, [id(tensor) for tensor in tensors])
+        return self._search_submodules(self._model, [id(tensor) for tensor in tensors])
 
-    def _descend(self, module: nn.Module, tensor_ids: list[int]) -> nn.Module:
+    def _search_submodules(self, module: nn.Module, tensor_ids: list[int]) -> nn.Module:
         for child in self._children[module, tensor_ids[0]]:
             if all(child in self._children[module, tensor_id] for tensor_id in tensor_ids):
-                inner = self._descend(child, tensor_ids)
+                inner = self._search_submodules(child, tensor_ids)
                 is_container = getattr(module.forward, "__func__", None) is nn.Module.forward
                 has_more_parameters = self._parameter_counts[module] > self._parameter_counts[inner]
                 return inner if is_container or has_more_parameters else module
@@ -122,7 +127,7 @@ class ModuleIndex:
 
 def _is_zero_input(arguments: Any) -> bool:
     """Return whether `arguments` has tensors, all of them zero, and otherwise only flags."""
-    leaves = [leaf for leaf in _flatten(arguments) if not isinstance(leaf, bool | None)]
+    leaves = [leaf for leaf in _flatten_arguments(arguments) if not isinstance(leaf, bool | None)]
     return bool(leaves) and all(_is_zero_tensor(leaf) for leaf in leaves)
 
 
@@ -131,9 +136,9 @@ def _is_zero_tensor(value: Any) -> bool:
     return is_dense and not value.is_nested and not value.any()
 
 
-def _flatten(value: Any) -> list[Any]:
+def _flatten_arguments(value: Any) -> list[Any]:
     if isinstance(value, Mapping):
         value = list(value.values())
     if isinstance(value, list | tuple):
-        return [leaf for item in value for leaf in _flatten(item)]
+        return [leaf for item in value for leaf in _flatten_arguments(item)]
     return [value]

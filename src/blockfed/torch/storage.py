@@ -42,9 +42,9 @@ class PrivateStore:
         for abandoned in site_directory.glob(f".{PRIVATE_FILE_NAME}.*{TEMPORARY_SUFFIX}"):
             shutil.rmtree(abandoned)
 
-    def restore(self, tensors: Mapping[str, torch.Tensor]) -> None:
+    def restore_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value."""
-        saved = {name: value for name, value in self._read().items() if name in tensors}
+        saved = {name: value for name, value in self._read_tensors().items() if name in tensors}
         if names := [name for name, value in saved.items() if value.shape != tensors[name].shape]:
             raise ConfigurationError(
                 f"the private tensors {format_names(names)} have other shapes in {self.path} than "
@@ -52,9 +52,9 @@ class PrivateStore:
             )
         copy_tensors(saved, tensors)
 
-    def save(self, tensors: Mapping[str, torch.Tensor]) -> None:
+    def save_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         """Save `tensors` if they changed. If training diverged, restore the saved values."""
-        saved = self._read()
+        saved = self._read_tensors()
         changed_names = [
             name
             for name, tensor in tensors.items()
@@ -70,11 +70,11 @@ class PrivateStore:
                 format_names(diverged_names),
                 self.path,
             )
-            self.restore(tensors)
+            self.restore_tensors(tensors)
         elif changed_names:
             save_tensors(self.path, {**saved, **tensors})
 
-    def _read(self) -> dict[str, torch.Tensor]:
+    def _read_tensors(self) -> dict[str, torch.Tensor]:
         try:
             return load_file(self.path) if self.path.exists() else {}
         except SafetensorError as error:

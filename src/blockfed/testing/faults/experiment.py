@@ -109,7 +109,7 @@ class Experiment:
     def probe_replicas(self, replicas: Iterable[LocalNode]) -> None:
         """Ask each replica itself for the latest version, and record the ones that answer."""
 
-        async def probe(node: LocalNode) -> None:
+        async def probe_replica(node: LocalNode) -> None:
             network, _ = open_network(self.cluster.federation_directory)
             started_at, timeout = time.monotonic(), PROBE_TIMEOUT_SECONDS
             with contextlib.suppress(RequestError):
@@ -118,12 +118,12 @@ class Experiment:
                 event = LatestRead(actor=OPERATOR, number=reply.number, replica=node.name)
                 self.recorder.append(event, started_at)
 
-        asyncio.run(run_all(map(probe, replicas)))
+        asyncio.run(run_all(map(probe_replica, replicas)))
 
     def read_chunks(self, node: LocalNode, digests: Sequence[str]) -> dict[str, bytes]:
         """Return the chunks of `digests` that `node` serves, without verifying them."""
 
-        async def read() -> dict[str, bytes]:
+        async def read_payloads() -> dict[str, bytes]:
             network, _ = open_network(self.cluster.federation_directory)
             request, payloads = ChunkRequest(digests=tuple(digests)), {}
             async with network, network.download(node.address, READ_CHUNKS, request, 30) as frames:
@@ -131,7 +131,7 @@ class Experiment:
                     payloads[digests[header.index]] = bytes(await frames.read_payload())
             return payloads
 
-        return asyncio.run(read())
+        return asyncio.run(read_payloads())
 
     def read_disks(self, number: int | None = None) -> tuple[int, dict[str, set[str]]]:
         """Return what each replica holds of version `number`, by default the last acknowledged."""

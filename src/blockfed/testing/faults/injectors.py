@@ -32,7 +32,7 @@ def slow_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     """Let `nodes` run for a tenth of the time, in pauses that are shorter than any timeout."""
     stop_requested, pause_seconds = threading.Event(), experiment.random.uniform(0.2, 1)
 
-    def throttle() -> None:
+    def throttle_nodes() -> None:
         while not stop_requested.wait(pause_seconds / 9):
             for node in nodes:
                 node.pause()
@@ -40,7 +40,7 @@ def slow_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
             for node in nodes:
                 node.resume()
 
-    thread = threading.Thread(target=throttle)
+    thread = threading.Thread(target=throttle_nodes)
     thread.start()
     try:
         yield

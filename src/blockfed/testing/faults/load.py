@@ -20,7 +20,7 @@ class Load:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._is_aborted = False
         self._lock = threading.Lock()
-        self._threads = {s: threading.Thread(target=self._supervise, args=[s]) for s in sites}
+        self._threads = {s: threading.Thread(target=self._supervise_site, args=[s]) for s in sites}
 
     def __enter__(self) -> Self:
         for site, thread in self._threads.items():
@@ -51,7 +51,7 @@ class Load:
                 if (status := self._processes[site].returncode) != 0:
                     raise BlockfedError(f"{site} has exit status {status}; expected 0")
 
-    def _supervise(self, site: str) -> None:
+    def _supervise_site(self, site: str) -> None:
         module = "blockfed.testing.faults.workload"
         command = [sys.executable, "-P", "-m", module, str(self._run_directory.path), site]
         environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}

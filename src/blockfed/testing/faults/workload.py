@@ -95,14 +95,14 @@ class Trainer:
         crash_fraction = self._random.random()
         chunk_seconds = self._random.uniform(0, 0.08) * self._plan.round_seconds
 
-        def crash(completed_bytes: int, total_bytes: int) -> None:
+        def crash_process(completed_bytes: int, total_bytes: int) -> None:
             if completed_bytes >= crash_fraction * total_bytes:
                 os.kill(os.getpid(), signal.SIGKILL)
 
-        def delay(_completed_bytes: int, _total_bytes: int) -> None:
+        def delay_upload(_completed_bytes: int, _total_bytes: int) -> None:
             time.sleep(min(chunk_seconds, 0.5))
 
-        return {"crash": crash, "slow_upload": delay}.get(behavior)
+        return {"crash": crash_process, "slow_upload": delay_upload}.get(behavior)
 
     def _sleep_rounds(self, round_count: float) -> None:
         time.sleep(round_count * self._plan.round_seconds)
