@@ -4,7 +4,6 @@ import contextlib
 import json
 import logging
 import os
-import tempfile
 import time
 import weakref
 from collections.abc import Mapping
@@ -13,10 +12,17 @@ from typing import Literal
 
 from blockfed.chunk_file import ChunkFile
 from blockfed.client.delta import DeltaEncoder
+from blockfed.client.spare_file import (
+    SPARE_FILE_NAME,
+    claim_spare_file,
+    open_locked_file,
+    retire_file,
+    unlock_file,
+)
 from blockfed.client.threads import short_switch_interval
 from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
+from blockfed.files import create_directory, write_file_durably
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import VersionId
@@ -62,8 +68,8 @@ class Outbox:
         self, base: VersionId, encoder: DeltaEncoder, metrics: Mapping[str, float]
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a temporary file, which is deleted with the entry unless stored."""
-        descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=self._directory)
-        file, temporary_path, checksums = ChunkFile(descriptor), Path(name), {}
+        temporary_path, checksums = claim_spare_file(self._directory), {}
+        file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_file = weakref.finalize(file, temporary_path.unlink, missing_ok=True)
 
         def write_chunk(chunk: Chunk, payload: memoryview) -> None:
@@ -107,18 +113,22 @@ class Outbox:
         for path in list(self._directory.iterdir()):
             with contextlib.suppress(FileNotFoundError):
                 if path.suffix == ".json":
-                    file = ChunkFile(os.open(path.with_suffix(".chunks"), os.O_RDONLY))
+                    file = open_locked_file(path.with_suffix(".chunks"), os.O_RDONLY)
                     try:
                         entries.append(OutboxEntry(read_record(path, OutboxRecord), file))
                     except ConfigurationError as error:
                         logger.error("skipping an update in the outbox: %s", error)
                 elif (
-                    not path.with_suffix(".json").exists()
-                    and time.time() - path.stat().st_mtime > ORPHAN_AGE_SECONDS
+                    path.name != SPARE_FILE_NAME
+                    and not path.with_suffix(".json").exists()
+                    and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS
                 ):
                     path.unlink()
         return sorted(entries, key=lambda entry: entry.declaration.base.number)
 
-    def remove_entry(self, update_id: str) -> None:
-        for suffix in (".json", ".chunks"):
-            (self._directory / f"{update_id}{suffix}").unlink(missing_ok=True)
+    def remove_entry(self, entry: OutboxEntry) -> None:
+        """Delete `entry`, whose chunks can no longer be read."""
+        path = self._directory / f"{entry.declaration.update_id}.json"
+        path.unlink(missing_ok=True)
+        retire_file(path.with_suffix(".chunks"))
+        unlock_file(entry.file)

@@ -214,10 +214,10 @@ class Site:
             outcome = await sender.wait_until_committed()
         except (UpdateRefusedError, CorruptOutboxError):
             await wait_until_stored()
-            self._outbox.remove_entry(entry.declaration.update_id)
+            self._outbox.remove_entry(entry)
             raise
         await wait_until_stored()
-        await asyncio.to_thread(self._outbox.remove_entry, entry.declaration.update_id)
+        await asyncio.to_thread(self._outbox.remove_entry, entry)
         return outcome
 
     async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:

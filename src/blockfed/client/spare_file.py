@@ -1,0 +1,54 @@
+"""Reuse of the outbox's and the cache's files. See journal/site-throughput.md.
+
+Overwriting a file costs less than freeing its pages and disk blocks and allocating new ones. So a
+directory keeps its last obsolete file as a spare.
+
+Invariant: a file that a process reads or maps never receives other content. That process holds a
+shared lock, which lasts until its last descriptor and mapping are closed.
+"""
+
+import contextlib
+import fcntl
+import os
+import tempfile
+from pathlib import Path
+
+from blockfed.chunk_file import ChunkFile
+from blockfed.files import TEMPORARY_SUFFIX
+
+SPARE_FILE_NAME = "spare"
+
+
+def open_locked_file(path: Path, flags: int) -> ChunkFile:
+    while True:
+        file = ChunkFile(os.open(path, flags, 0o600))
+        fcntl.flock(file.descriptor, fcntl.LOCK_SH)
+        with contextlib.suppress(FileNotFoundError):  # it may have been claimed before the lock
+            if os.path.samestat(os.fstat(file.descriptor), path.stat()):
+                return file
+
+
+def unlock_file(file: ChunkFile) -> None:
+    fcntl.flock(file.descriptor, fcntl.LOCK_UN)
+
+
+def retire_file(path: Path) -> None:
+    """Make `path`, if it exists, the spare of its directory."""
+    with contextlib.suppress(FileNotFoundError):
+        path.replace(path.with_name(SPARE_FILE_NAME))
+
+
+def claim_spare_file(directory: Path) -> Path:
+    """Return a new temporary path. If a file exists there, nobody uses its content."""
+    descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=directory)
+    os.close(descriptor)
+    path = Path(name)
+    try:
+        with (directory / SPARE_FILE_NAME).replace(path).open("r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
+    except FileNotFoundError:
+        pass
+    except BlockingIOError:
+        path.unlink(missing_ok=True)
+    return path
