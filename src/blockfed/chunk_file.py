@@ -1,5 +1,6 @@
 """A sparse file that holds each chunk at its offset in the layout."""
 
+import errno
 import os
 import sys
 import tempfile
@@ -25,6 +26,10 @@ class ChunkFile:
 
     def read_chunk(self, chunk: Chunk) -> memoryview:
         return memoryview(os.pread(self.descriptor, chunk.size, chunk.offset))
+
+    def read_into(self, chunk: Chunk, buffer: memoryview) -> None:
+        if os.preadv(self.descriptor, [buffer], chunk.offset) < len(buffer):
+            raise OSError(errno.EIO, f"the file ends within chunk {chunk.index}")
 
     def read_upload(self, chunk: Chunk) -> memoryview:
         return memoryview(os.pread(self.descriptor, chunk.upload_size, chunk.offset))

@@ -62,7 +62,7 @@ def test_client_update_is_refused(federation, base, changes, counts, expected_me
         with pytest.raises(UpdateRefusedError, match=expected_message):
             client.submit_update(base, tensors, counts, timeout=TIMEOUT)
 
-    assert list((client.directory / "outbox").iterdir()) == []
+    assert {path.name for path in (client.directory / "outbox").iterdir()} <= {"spare"}
 
 
 def test_unknown_base_takes_precedence_and_a_refusal_does_not_use_up_the_base(federation):

@@ -1,9 +1,10 @@
-"""An upload overlaps the sync of its outbox file, but never completes before it."""
+"""The files of a site's outbox and cache."""
 
 import errno
 import threading
 import time
 
+import numpy as np
 import pytest
 
 from blockfed.client.outbox import Outbox
@@ -33,3 +34,36 @@ def test_update_is_not_counted_if_its_sync_fails_after_the_upload(federation, mo
     federation.close_round()
 
     assert submission.wait(TIMEOUT).version_number == number + 1
+
+
+def test_rounds_reuse_their_files(federation):
+    [client], inodes = federation.add_clients(1), []
+    version = client.fetch_version(timeout=TIMEOUT)
+    for seed in range(4):
+        submission = client.submit_update(
+            version, add_noise(version, seed), {"fusion": 1}, timeout=TIMEOUT
+        )
+        paths = sorted(client.directory.glob("*/*.chunks"))
+        for index, path in enumerate(paths):  # a deleted file's inode number could be used again
+            (client.directory / f"link-{seed}-{index}").hardlink_to(path)
+        inodes.append([path.stat().st_ino for path in paths])
+        federation.close_round()
+        version = client.fetch_version(submission.wait(TIMEOUT).version_number, timeout=TIMEOUT)
+
+    cache_inodes, outbox_inodes = zip(*inodes, strict=True)
+    assert (len(set(cache_inodes)), len(set(outbox_inodes))) == (2, 1)
+
+
+def test_tensors_keep_their_values_after_later_fetches(federation):
+    clients = federation.add_clients(3)
+    tensor = clients[0].fetch_version(timeout=TIMEOUT).tensors["fusion.weight"]
+    expected = tensor.copy()
+
+    for _ in range(3):
+        for seed, client in enumerate(clients):
+            base = client.fetch_version(timeout=TIMEOUT)
+            client.submit_update(base, add_noise(base, seed), {"fusion": 1}, timeout=TIMEOUT)
+        federation.close_round()
+
+    assert not np.array_equal(base.tensors["fusion.weight"], expected)
+    assert np.array_equal(tensor, expected)

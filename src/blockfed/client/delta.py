@@ -9,7 +9,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.aggregation.kernels import Values, compute_payload_squared_norm, encode_values
+from blockfed.aggregation.kernels import (
+    Values,
+    compute_payload_squared_norm,
+    encode_values,
+    view_bytes,
+)
 from blockfed.client.threads import map_chunks
 from blockfed.client.version_cache import Version
 from blockfed.model.dtypes import get_dtype, is_bfloat16
@@ -65,14 +70,16 @@ class DeltaEncoder:
 
     @np.errstate(all="ignore")
     def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
+        if chunk.kind is not TensorKind.PARAMETER:
+            return np.concatenate(parts, dtype=np.float32, casting="unsafe")
+        assert self._base.file is not None
         values = np.empty(chunk.size // 4, np.float32)
+        self._base.file.read_into(chunk, view_bytes(values))
+        if chunk.dtype != "F32":  # the delta is relative to the rounded values that the site loaded
+            values[:] = values.astype(get_dtype(chunk.dtype))
         for piece, part in zip(chunk.slices, parts, strict=True):
-            values[piece.chunk_range] = part
-        if chunk.kind is TensorKind.PARAMETER:
-            assert self._base.file is not None
-            # Relative to what the site loaded, which is rounded for a 16-bit tensor.
-            master = np.frombuffer(self._base.file.read_chunk(chunk), np.float32)
-            values -= master.astype(get_dtype(chunk.dtype), copy=False)
+            window = values[piece.chunk_range]
+            np.subtract(part, window, out=window, dtype=np.float32, casting="unsafe")
         return values
 
     def _convert_count(self, block_name: str, count: Any) -> int:

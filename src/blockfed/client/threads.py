@@ -11,7 +11,7 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-THREAD_COUNT = 4
+THREAD_COUNT = 2  # more only contend for the GIL and for the write lock of the file
 BATCH_BYTES = 4 << 20  # for one thread; less work than this starts no thread
 SWITCH_INTERVAL_SECONDS = 1e-4
 
