@@ -118,3 +118,20 @@ def test_private_file_with_another_shape_or_no_header_is_an_error(tmp_path):
     store.path.write_bytes(b"damaged")
     with pytest.raises(ConfigurationError, match="cannot read"):
         store.restore_tensors({"weight": torch.ones(1)})
+
+
+VALUES, SPECTRUM = torch.arange(12.0), torch.tensor([1 + 2j])
+
+
+@pytest.mark.parametrize(
+    "tensors",
+    [
+        pytest.param({"whole": VALUES, "part": VALUES[2:8]}, id="overlapping_views"),
+        pytest.param({"kernel": SPECTRUM.conj()}, id="conjugate_view"),
+        pytest.param({"kernel": SPECTRUM.conj().imag}, id="negative_view"),
+    ],
+)
+def test_saved_views_keep_their_values(tmp_path, tensors):
+    storage.save_tensors(tmp_path / "views.safetensors", tensors)
+
+    assert_close(load_file(tmp_path / "views.safetensors"), tensors)

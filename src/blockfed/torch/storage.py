@@ -13,7 +13,6 @@ from blockfed.errors import ConfigurationError
 from blockfed.files import TEMPORARY_SUFFIX, stage_file
 from blockfed.model.schema import format_names
 from blockfed.torch.binding import copy_tensors
-from blockfed.torch.naming import find_ties
 
 PRIVATE_FILE_NAME = "private.safetensors"
 
@@ -24,12 +23,13 @@ def save_tensors(
     path: Path, tensors: Mapping[str, torch.Tensor], metadata: Mapping[str, str] | None = None
 ) -> None:
     """Replace `path` atomically. `tensors` may be tied, non-contiguous and on any device."""
-    # safetensors refuses tensors that share memory.
-    tied_names = {name for names in find_ties(tensors) for name in names[1:]}
-    contents = {
-        name: tensor.detach().to("cpu", copy=name in tied_names).contiguous()
-        for name, tensor in tensors.items()
-    }
+    contents, storage_addresses = {}, set()
+    for name, tensor in tensors.items():
+        # safetensors writes raw memory, without a view's lazy sign, and refuses any overlap.
+        content = tensor.detach().cpu().resolve_conj().resolve_neg().contiguous()
+        address = content.untyped_storage().data_ptr()
+        contents[name] = content.clone() if address in storage_addresses else content
+        storage_addresses.add(contents[name].untyped_storage().data_ptr())
     with stage_file(path) as staged_path:
         save_file(contents, staged_path, {"format": "pt", **(metadata or {})})
 
