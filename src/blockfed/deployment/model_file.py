@@ -2,7 +2,6 @@
 
 import json
 import mmap
-import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -13,7 +12,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from blockfed.errors import ConfigurationError
-from blockfed.files import TEMPORARY_SUFFIX
+from blockfed.files import stage_file
 from blockfed.model.dtypes import NUMPY_NAMES, get_dtype
 from blockfed.model.schema import TensorHeader
 
@@ -64,7 +63,7 @@ def write_safetensors(
     read_tensor: Callable[[str], NDArray[Any]],
     metadata: Mapping[str, str] | None = None,
 ) -> None:
-    """Replace `path` atomically. The library's own writer needs every tensor in memory at once."""
+    """Replace `path` durably, with mode 0600. The library's writer needs all tensors at once."""
     # Wider elements go first, which aligns every tensor.
     names = sorted(headers, key=lambda name: (-get_dtype(headers[name].dtype).itemsize, name))
     index: dict[str, Any] = {"__metadata__": dict(metadata)} if metadata else {}
@@ -77,13 +76,8 @@ def write_safetensors(
     encoded_index = json.dumps(index, separators=(",", ":")).encode()
     encoded_index += b" " * (-len(encoded_index) % 8)
 
-    temporary_path = path.with_name(f"{path.name}.{os.getpid()}{TEMPORARY_SUFFIX}")
-    try:
-        with temporary_path.open("wb") as file:
-            file.write(struct.pack("<Q", len(encoded_index)) + encoded_index)
-            for name in names:
-                tensor = np.ascontiguousarray(read_tensor(name), get_dtype(headers[name].dtype))
-                file.write(tensor.reshape(headers[name].element_count).view(np.uint8).data)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
+    with stage_file(path) as staged_path, staged_path.open("wb") as file:
+        file.write(struct.pack("<Q", len(encoded_index)) + encoded_index)
+        for name in names:
+            tensor = np.ascontiguousarray(read_tensor(name), get_dtype(headers[name].dtype))
+            file.write(tensor.reshape(headers[name].element_count).view(np.uint8).data)
