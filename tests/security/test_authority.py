@@ -64,3 +64,14 @@ def test_missing_or_mismatched_key_names_the_cause(tmp_path, authority):
         CertificateAuthority(tmp_path / "other")
     with pytest.raises(ConfigurationError, match=r"not the EC key of ca\.pem"):
         CertificateAuthority(tmp_path / "authority")
+
+
+@pytest.mark.parametrize("role", Role)
+def test_only_the_monitor_which_cannot_renew_is_valid_as_long_as_the_authority(
+    tmp_path, authority, role
+):
+    authority.issue_credentials(Peer(role, "a", generate_credential_id()), tmp_path / "peer")
+
+    authority_expiry = x509.load_pem_x509_certificate(authority.certificate_pem).not_valid_after_utc
+    expiry = Credentials(tmp_path / "peer").certificate.not_valid_after_utc
+    assert (expiry >= authority_expiry) == (role is Role.MONITOR)

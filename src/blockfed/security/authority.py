@@ -108,6 +108,8 @@ class CertificateAuthority:
         validity: timedelta | None = None,
     ) -> bytes:
         """Return a PEM certificate for `peer`. Only replicas and workers can act as servers."""
+        if peer.role is Role.MONITOR:  # Prometheus cannot renew; it can be revoked instead
+            validity = validity or AUTHORITY_VALIDITY
         is_server = peer.role in (Role.REPLICA, Role.WORKER)
         server_names = [x509.DNSName(get_wildcard_name(peer.name))] if is_server else []
         return self._sign_certificate(build_subject(peer), public_key, server_names, validity)
