@@ -93,17 +93,22 @@ def configure_gateway(
     ],
     bind: Annotated[str | None, typer.Option(help="ADDRESS:PORT for HAProxy to listen on.")] = None,
     worker_port_count: Annotated[
-        int, typer.Option(min=1, help="Ports to forward to a worker without a process_count.")
-    ] = 128,
+        int | None,
+        typer.Option(min=1, help="The processes of each worker that has no process_count."),
+    ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
 ) -> None:
     """Write an HAProxy configuration for one public port, and use that port in new tokens."""
     host, given_port = parse_host_and_port(address)
     port, connection = given_port or GATEWAY_PORT, read_site_connection(directory)
-    port_counts = dict.fromkeys(connection.replicas, 1) | {
-        config.address: config.process_count or worker_port_count
-        for config in expansion.read_worker_configs(directory).values()
-    }
+    port_counts = dict.fromkeys(connection.replicas, 1)
+    for worker_path, config in expansion.read_worker_configs(directory).items():
+        if not (port_count := config.process_count or worker_port_count):
+            raise ConfigurationError(
+                f"{worker_path} has no process_count, so pass --worker-port-count. A worker uses "
+                "one port for each core; a higher count would expose its machine's other services"
+            )
+        port_counts[config.address] = port_count
     config_text = render_haproxy_config(port_counts, bind or f"{get_listen_host(host)}:{port}")
     write_file_durably(path := directory / GATEWAY_CONFIG_FILE_NAME, config_text.encode())
     write_record(directory / GATEWAY_FILE_NAME, Gateway(host=host, port=port))
