@@ -53,12 +53,13 @@ def test_verify_finds_damage_on_one_replica_which_then_repairs_it(tmp_path):
 def test_sites_that_saw_lost_versions_continue_after_a_restore(tmp_path, uses_survivor):
     backup_directory = tmp_path / "backup"
     with create_cluster(tmp_path) as cluster:
-        sites = [cluster.enroll_site(name) for name in "ab"]
+        *sites, revoked_site = [cluster.enroll_site(name) for name in "abc"]
         run_round(cluster, sites)
         write_backup(cluster.operator, backup_directory, 60)
         run_command(cluster, "version", "pin", 1)
         run_round(cluster, sites)
         run_command(cluster, "backup", backup_directory)
+        run_command(cluster, "site", "revoke", "c")
         run_round(cluster, sites)
         verify_history(cluster.operator, 60)  # waits until every replica stores version 3
         cluster.replicas[2].stop()
@@ -80,6 +81,9 @@ def test_sites_that_saw_lost_versions_continue_after_a_restore(tmp_path, uses_su
         restored_number = 3 if uses_survivor else 2
         assert numbers == (restored_number, 6)
         assert fetch_trunk_value(sites[0]) == (6, restored_number)
+        if uses_survivor:  # version 3 was committed after the revocation
+            with pytest.raises(RequestError, match="revoked"):
+                fetch_trunk_value(revoked_site)
         assert run_round(cluster, sites) == 7
         assert fetch_trunk_value(sites[1]) == (7, restored_number + 1)
         status = cluster.operator.get_status(60)

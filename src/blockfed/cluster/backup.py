@@ -12,7 +12,7 @@ from pathlib import Path
 from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
 from blockfed.coordinator.audit import append_actions, build_action, list_new_actions
-from blockfed.coordinator.state import STATE_KEY, ClusterState
+from blockfed.coordinator.state import SITE_PREFIX, STATE_KEY, ClusterState
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
@@ -22,6 +22,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
+from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.replica.chunk_store import ChunkStore
 from blockfed.replica.maintenance_api import RESTORE_POINT_FILE_NAME
@@ -127,6 +128,7 @@ def restore_backup(
     with tempfile.TemporaryDirectory(dir=create_directory(data_directory.parent)) as temporary:
         draft = VersionDirectory(Path(temporary, "data"))
         pinned_versions = _copy_versions(source, draft, latest, state, federation)
+        values, state = _repeat_revocations(source, latest, snapshot, state)
         # A site compares a new version's parent with the highest version that it has seen.
         record = restored
         while record.manifest.number < highest_number + 2:
@@ -143,7 +145,7 @@ def restore_backup(
             daily_versions={},
             pinned_versions=pinned_versions,
         )
-        values = snapshot.values | {STATE_KEY: state.model_dump_json()}
+        values[STATE_KEY] = state.model_dump_json()
         write_record(draft.path / RESTORE_POINT_FILE_NAME, Snapshot(values=values))
         draft.path.replace(data_directory)
     sync_directory(data_directory.parent)
@@ -167,6 +169,28 @@ def _open_source(
                 return survivor, record.id
     detail = f"has no complete version from the backup's version {state.latest.number} on"
     raise ConfigurationError(f"{survivor_directory} {detail}; restore without it")
+
+
+def _repeat_revocations(
+    source: VersionDirectory, latest: VersionId, snapshot: Snapshot, state: ClusterState
+) -> tuple[dict[str, str], ClusterState]:
+    """Return the snapshot's values and state, with the revocations in the ledgers up to `latest`.
+
+    Otherwise a site could fetch a version that was committed after its revocation.
+    """
+    values, credential_ids = dict(snapshot.values), set(state.revoked_credentials)
+    for number in range(state.latest.number + 1, latest.number + 1):
+        for action in source.read_record(source.versions[number]).ledger.actions:
+            key = f"{SITE_PREFIX}{action.arguments.get('name')}"
+            if action in snapshot.actions:
+                continue
+            if action.command == "node revoke":
+                credential_ids.add(str(action.arguments["credential_id"]))
+            elif action.command == "site revoke" and key in values:
+                site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
+                values[key] = site.model_dump_json()
+                credential_ids.add(site.credential_id)
+    return values, state.replace(revoked_credentials=tuple(sorted(credential_ids)))
 
 
 def _copy_versions(
