@@ -87,12 +87,12 @@ def test_round_with_many_sites_is_voided_and_its_refusals_are_pruned_by_one_comm
     async def scenario():
         await recorder.void_round({upload.site: REFUSAL for upload in uploads[:350]})
         await recorder.commit_version(PARENT, {})
-        assert leadership.count_refusals() == len(recorder.refusals) == 350
+        assert leadership.count_refusals() == len(recorder.refusals.records) == 350
 
         latest = PARENT.id.replace(number=MAX_STALENESS_LIMIT + 2)
         recorder.state = recorder.state.replace(latest=latest)
         await recorder.commit_version(PARENT, {})
-        assert leadership.count_refusals() == len(recorder.refusals) == 0
+        assert leadership.count_refusals() == len(recorder.refusals.records) == 0
 
     asyncio.run(scenario())
 

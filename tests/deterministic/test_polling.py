@@ -2,7 +2,7 @@
 
 import asyncio
 
-from blockfed.coordinator import site_api
+from blockfed.coordinator.api import versions
 from blockfed.protocol.control import SET_PAUSED, PauseRequest
 from blockfed.protocol.sites import SUBMIT_UPDATE
 from tests.deterministic.config import BASE_PROBE
@@ -11,7 +11,7 @@ from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 def test_sites_of_a_large_federation_poll_less_often(monkeypatch):
     poll_seconds, site_count = 30, len(BASE_PROBE.site_names)
-    monkeypatch.setattr(site_api, "POLLING_SITES_PER_SECOND", site_count / poll_seconds)
+    monkeypatch.setattr(versions, "POLLING_SITES_PER_SECOND", site_count / poll_seconds)
     paths = []
 
     async def scenario(simulation):

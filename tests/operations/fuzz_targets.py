@@ -17,7 +17,7 @@ if __name__ == "__main__":
 
     atheris.instrument_imports(include=["blockfed", "h11", "tomllib"]).__enter__()
 
-from blockfed.coordinator.membership import _parse_public_key
+from blockfed.coordinator.api.certificates import _parse_public_key
 from blockfed.deployment.connection import Connection
 from blockfed.deployment.roster import parse_roster
 from blockfed.deployment.token import TOKEN_PREFIX, Invitation, decode_token, encode_token

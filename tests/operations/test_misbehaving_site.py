@@ -1,19 +1,16 @@
 import asyncio
 import time
 from contextlib import ExitStack
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from blockfed import Client
 from blockfed.concurrency import run_all, run_until_first
-from blockfed.coordinator import recorder
-from blockfed.coordinator.recorder import Recorder
-from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
-from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest, build_refusal
+from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest
 from tests.operations.harness import (
     capture_error,
     request_plan,
@@ -116,22 +113,6 @@ def test_read_ends_soon_after_an_unknown_digest_and_is_then_limited(site):
             assert ErrorCode.RATE_LIMITED in {error and error.code for error in errors}
 
     misbehave(site, read_all)
-
-
-def test_stored_refusals_of_one_site_grow_slowly_above_the_threshold():
-    subject = Recorder(None, None, None, SimpleNamespace(number=0))
-    refusal = build_refusal(RefusalReason.SCHEMA_MISMATCH, "")
-    for round_number in range(20):
-        subject.round.number = round_number
-        subject.round_refusal_counts.clear()
-        with pytest.raises(RequestError, match="rate_limited"):  # noqa: PT012
-            for index in range(1000):
-                subject.check_refusal_limit("a")
-                update_key = "a", f"{round_number}-{index}"
-                subject._index_refusals(subject._build_refusals({update_key: refusal}))
-
-    assert len(subject.refusals) == recorder.STORED_REFUSAL_THRESHOLD + 2 * 16
-    subject.check_refusal_limit("b")
 
 
 def test_limiter_refills_at_its_rate(monkeypatch):

@@ -5,12 +5,11 @@ import logging
 from collections import defaultdict
 from collections.abc import Mapping
 
-from blockfed.concurrency import get_monotonic_time
 from blockfed.coordinator.admission import Admission
 from blockfed.coordinator.placement import Placement, place_chunks
 from blockfed.coordinator.term import Assignment, Term
+from blockfed.coordinator.voiding import void_round
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.sites import Refusal
 from blockfed.protocol.workers import (
     ASSIGN,
     LIST_ACCUMULATORS,
@@ -31,7 +30,7 @@ logger = logging.getLogger(__name__)
 async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
     """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
 
-    Returns None if no worker is eligible. `may_copy=False` gives the accumulators up.
+    Returns None if no worker is eligible. `may_copy=False` discards the accumulators.
     """
     recorder = term.recorder
     holders = await _locate_accumulators(term) if may_copy else None
@@ -62,15 +61,6 @@ async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
         await recorder.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
     return Assignment(stamp, placement, Admission(term.layout, placement, recorder.site_counts))
-
-
-async def void_round(term: Term, refusals_by_site: Mapping[str, Refusal], cause: str) -> None:
-    sites = list(term.recorder.round.updates)
-    if sites:
-        logger.warning("voiding round %d: %s", term.recorder.round.number, cause)
-        await term.recorder.void_round(refusals_by_site)
-        term.schedule.extend_for_sites(term.recorder.state.voided_sites, get_monotonic_time())
-        term.publish_changes(sites)
 
 
 async def _locate_accumulators(term: Term) -> Holders | None:

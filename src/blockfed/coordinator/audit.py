@@ -1,4 +1,4 @@
-"""The operators' actions, on their way from etcd into the ledgers, which are kept forever."""
+"""The audit log: operator actions, stored in etcd until the next ledger includes them."""
 
 import time
 from collections.abc import Iterable

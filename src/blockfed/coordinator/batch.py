@@ -1,11 +1,10 @@
-"""Accepts one batch of complete uploads: prepare, screen, fold, record."""
+"""Accepts one batch of complete uploads: prepare, validate, fold, record."""
 
 import logging
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from blockfed.coordinator.assignment import void_round
 from blockfed.coordinator.state import BatchRecord
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.uploads import PendingUpload
@@ -62,11 +61,11 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     state, sites = recorder.state, [recorder.sites[site] for site in update_ids]
 
     def is_still_valid() -> bool:
-        """An operator or a concurrent refusal may have changed what the screening relied on."""
+        """An operator or a concurrent refusal may have changed what the validation relied on."""
         return (
             recorder.state is state
             and all(recorder.sites.get(site.name) is site for site in sites)
-            and not any(key in recorder.refusals for key in update_ids.items())
+            and not any(key in recorder.refusals.records for key in update_ids.items())
         )
 
     term.open_batch_id = batch.batch_id
@@ -81,20 +80,6 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     finally:
         term.open_batch_id = None
     term.publish_changes(update_ids)
-
-
-async def refuse_early_outliers(term: Term) -> None:
-    """Apply the norm guard to the updates that a block accepted before it had a median."""
-    max_ratio = term.recorder.state.settings.rounds.max_norm_ratio
-    if refusals := term.recorder.round.find_early_outliers(max_ratio):
-        await void_round(term, refusals, f"the norm guard refuses {format_names(refusals)}")
-
-
-async def refuse_revoked_sites(term: Term) -> None:
-    """Drop the updates that were accepted before their sites' revocation. The others are resent."""
-    if sites := term.recorder.round.updates.keys() - term.recorder.sites.keys():
-        refusal = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked in this round")
-        await void_round(term, dict.fromkeys(sites, refusal), f"{format_names(sites)} is revoked")
 
 
 async def _prepare_uploads(

@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Sequence
 
 from blockfed.coordinator.audit import append_actions
-from blockfed.coordinator.site_api import read_retained_version
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.model.ledger import Ledger
@@ -77,7 +76,7 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
     """Return a candidate with the content of version `number`. Revisions never repeat."""
     parent = term.recorder.round.parent
     # A commit since the operator's request may have ended the version's retention.
-    restored_entries = (await read_retained_version(term, number)).manifest.blocks
+    restored_entries = (await term.recorder.read_retained_version(number)).manifest.blocks
     entries = dict(parent.manifest.blocks)
     for name, restored in restored_entries.items():
         if restored.chunks != entries[name].chunks:
@@ -91,8 +90,7 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
 
 async def commit_candidate(term: Term, record: VersionRecord) -> None:
     """Have a majority store `record`, then publish it and open the next round."""
-    routing = term.assignment.placement.routing if term.assignment else None
-    request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=routing)
+    request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=term.routing)
     offer = asyncio.get_running_loop().call_later(
         PREFETCH_DELAY_SECONDS, _offer_candidate, term, record
     )

@@ -7,10 +7,11 @@ from typing import NoReturn
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.coordinator.admission import find_expired_uploads
 from blockfed.coordinator.assignment import assign_chunks
-from blockfed.coordinator.batch import refuse_early_outliers, refuse_revoked_sites, run_batch
+from blockfed.coordinator.batch import run_batch
 from blockfed.coordinator.commit import build_rollback, commit_candidate, finalize_round
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.uploads import limit_batch
+from blockfed.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
 from blockfed.metadata.leadership import LeadershipLostError
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.sites import Grant

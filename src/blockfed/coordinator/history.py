@@ -12,10 +12,10 @@ class VersionHistory(Protocol):
     def get_digest(self, number: int) -> Digest | None: ...
 
     def append_record(self, record: VersionRecord) -> None:
-        """Note that `record`, the child of a known version, is committed."""
+        """Mark `record`, the child of a known version, as committed."""
 
     async def load_chain(self, latest: VersionId) -> None:
-        """Note that `latest` is committed, and find the digests of all its ancestors."""
+        """Mark `latest` as committed, and find the digests of all its ancestors."""
 
     async def read_record(self, version: VersionId) -> VersionRecord: ...
 

@@ -13,26 +13,21 @@ from blockfed.coordinator import state as keys
 from blockfed.coordinator.audit import list_new_actions
 from blockfed.coordinator.history import VersionHistory, find_outcome
 from blockfed.coordinator.placement import Placement
+from blockfed.coordinator.refusals import RefusalTable
 from blockfed.coordinator.round import OpenRound
 from blockfed.coordinator.state import BatchRecord, ClusterState, RefusalRecord
 from blockfed.metadata.leadership import Leadership
 from blockfed.metadata.store import MetadataStore, Transaction
-from blockfed.model.config import MAX_STALENESS_LIMIT
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 
 # An etcd transaction holds at most 128 operations and 1.5 MiB.
 MAX_REFUSALS_PER_TRANSACTION = 100
 MAX_VOIDED_SITES = 10_000  # a new leader extends the deadline only for these
-# For each site, because a refusal is stored for MAX_STALENESS_LIMIT rounds.
-MAX_REFUSALS_PER_ROUND = 256
-STORED_REFUSAL_THRESHOLD = 1024
-MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD = 2
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -74,9 +69,7 @@ class Recorder:
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placement: Placement | None = None
-        self.refusals: dict[tuple[str, str], RefusalRecord] = {}  # by site and update ID
-        self.round_refusal_counts: Counter[str] = Counter()  # by site
-        self._stored_refusal_counts: Counter[str] = Counter()
+        self.refusals = RefusalTable()
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
         self._leadership = leadership
@@ -98,7 +91,7 @@ class Recorder:
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
         recorder._index_sites([SiteRecord.decode(value) for value in site_values])
         refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
-        recorder._index_refusals([RefusalRecord.decode(value) for value in refusal_values])
+        recorder.refusals.add_records(map(RefusalRecord.decode, refusal_values), open_round.number)
         actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
         recorder.actions = list_new_actions(open_round.parent.ledger, actions)
         report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
@@ -107,6 +100,10 @@ class Recorder:
         if placement_value := await store.get(keys.PLACEMENT_KEY):
             recorder.placement = Placement.decode(placement_value)
         return recorder
+
+    async def read_retained_version(self, number: int) -> VersionRecord:
+        self.state.check_retained(number)
+        return await self.history.read_version(number)
 
     async def look_up_update(self, site: str, declaration: Declaration) -> UpdateStatus | None:
         """Return the update's recorded state, if it has one at the instant of the return."""
@@ -117,21 +114,12 @@ class Recorder:
                 return UpdateStatus(state=UpdateState.COMMITTED, outcome=outcome)
             if self.round is open_round:
                 break
-        if record := self.refusals.get((site, declaration.update_id)):
+        if record := self.refusals.records.get((site, declaration.update_id)):
             return UpdateStatus(state=UpdateState.REFUSED, refusal=record.refusal)
         accepted = open_round.updates.get(site)
         if accepted and accepted.update_id == declaration.update_id:
             return UpdateStatus(state=UpdateState.ACCEPTED)
         return None
-
-    def check_refusal_limit(self, site: str) -> None:
-        count = self.round_refusal_counts[site]
-        if count >= MAX_REFUSALS_PER_ROUND or (
-            count >= MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD
-            and self._stored_refusal_counts[site] >= STORED_REFUSAL_THRESHOLD
-        ):
-            detail = f"site {site!r} had {count} refusals in this round"
-            raise RequestError(ErrorCode.RATE_LIMITED, detail)
 
     def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
         base_digest = self.history.get_digest(declaration.base.number)
@@ -145,10 +133,10 @@ class Recorder:
         if await self.look_up_update(site.name, declaration) is None and (
             refusal := select_refusal([fault, self.check_declaration(site, declaration)])
         ):
-            self.check_refusal_limit(site.name)
+            self.refusals.check_limit(site.name)
             records = self._build_refusals({(site.name, declaration.update_id): refusal})
             await self._leadership.write_transaction(Transaction(puts=_encode_refusals(records)))
-            self._index_refusals(records)
+            self.refusals.add_records(records, self.round.number)
 
     @serialize_calls
     async def record_batch(
@@ -166,7 +154,7 @@ class Recorder:
             Transaction(puts={key: batch.encode()} | _encode_refusals(records))
         )
         self.round.append_batch(batch)
-        self._index_refusals(records)
+        self.refusals.add_records(records, self.round.number)
         return True
 
     @serialize_calls
@@ -189,7 +177,7 @@ class Recorder:
             await self._leadership.write_transaction(Transaction(puts=_encode_refusals(part)))
         self.state = state
         self.round = OpenRound(self.round.layout, self.round.parent)
-        self._index_refusals(records)
+        self.refusals.add_records(records, self.round.number)
 
     @serialize_calls
     async def commit_version(self, record: VersionRecord, votes: Mapping[str, str]) -> bool:
@@ -213,7 +201,7 @@ class Recorder:
         self.round = OpenRound(self.round.layout, record)
         self.actions = list_new_actions(record.ledger, self.actions)
         self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
-        self.round_refusal_counts.clear()
+        self.refusals.round_counts.clear()
         return True
 
     @serialize_calls
@@ -269,16 +257,11 @@ class Recorder:
         self.evaluations.append(report)
 
     async def _prune_refusals(self) -> None:
-        """Delete the refusals of updates whose base is now stale under any configuration."""
-        oldest_number = self.state.latest.number - MAX_STALENESS_LIMIT
-        expired_records = [r for r in self.refusals.values() if r.round_number < oldest_number]
-        for part in _split_refusals(expired_records):
+        for part in _split_refusals(self.refusals.list_expired_records(self.state.latest.number)):
             await self._leadership.write_transaction(
                 Transaction(deletes=[record.key for record in part])
             )
-            for record in part:
-                del self.refusals[record.site, record.update_id]
-                self._stored_refusal_counts[record.site] -= 1
+            self.refusals.remove_records(part)
 
     def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
@@ -296,12 +279,6 @@ class Recorder:
             RefusalRecord(site=site, update_id=update_id, round_number=number, refusal=refusal)
             for (site, update_id), refusal in refusals.items()
         ]
-
-    def _index_refusals(self, records: Sequence[RefusalRecord]) -> None:
-        for record in records:
-            self.refusals[record.site, record.update_id] = record
-            self._stored_refusal_counts[record.site] += 1
-            self.round_refusal_counts[record.site] += record.round_number == self.round.number
 
 
 def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:

@@ -7,7 +7,7 @@ MAX_EXTENSION_SECONDS = 120
 
 
 class Schedule:
-    """One round's deadline, and its bounded extension for sites that a server fault set back."""
+    """One round's deadline, and its bounded extension for sites that must resend after a fault."""
 
     def __init__(self, now: float, seconds_to_deadline: float, duration_seconds: float) -> None:
         # The clamp bounds the effect of an earlier leader's wrong clock.

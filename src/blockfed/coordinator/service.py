@@ -7,15 +7,7 @@ from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, run_until_first
-from blockfed.coordinator import (
-    activity,
-    control_api,
-    evaluation_api,
-    membership,
-    operator_api,
-    site_api,
-    status,
-)
+from blockfed.coordinator import api
 from blockfed.coordinator.driver import Driver
 from blockfed.coordinator.history import VersionHistory
 from blockfed.coordinator.recorder import Recorder, encode_votes
@@ -26,16 +18,8 @@ from blockfed.coordinator.votes import collect_votes
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
-from blockfed.protocol import control, evaluation, operators, sites, workers
+from blockfed.protocol import control, evaluation, membership, operators, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.membership import (
-    ADD_SITES,
-    GET_REQUIREMENTS,
-    LIST_SITES,
-    REVOKE_CREDENTIAL,
-    REVOKE_SITE,
-    UPDATE_SITE,
-)
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
 from blockfed.protocol.sites import Stamp
@@ -69,29 +53,29 @@ class Coordinator:
         self._term_started = Signal()
 
     def add_routes(self, router: Router) -> None:
-        self.add_route(router, sites.GET_PROFILE, site_api.get_profile)
-        self.add_route(router, sites.GET_VERSION, site_api.get_version)
-        self.add_route(router, sites.SUBMIT_UPDATE, site_api.submit_update)
-        self.add_route(router, evaluation.REPORT_EVALUATION, evaluation_api.report_evaluation)
-        self.add_route(router, evaluation.GET_EVALUATION, evaluation_api.get_evaluation)
+        self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
+        self.add_route(router, sites.GET_VERSION, api.versions.get_version)
+        self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
+        self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
+        self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
-        self.add_route(router, operators.GET_STATUS, status.get_status)
-        self.add_route(router, operators.GET_LATEST, operator_api.get_latest)
-        self.add_route(router, operators.GET_RECORD, operator_api.get_record)
-        self.add_route(router, operators.CLOSE_ROUND, operator_api.close_round)
-        self.add_route(router, operators.ROLL_BACK, operator_api.roll_back)
-        self.add_route(router, control.SET_PAUSED, control_api.set_paused)
-        self.add_route(router, control.SET_PINNED, control_api.set_pinned)
-        self.add_route(router, control.CHANGE_SETTINGS, control_api.change_settings)
-        self.add_route(router, control.GET_RECENT_ACTIONS, control_api.get_recent_actions)
-        self.add_route(router, control.GET_SNAPSHOT, partial(control_api.get_snapshot, self._store))
-        self.add_route(router, control.GET_SITE_ACTIVITY, activity.get_site_activity)
-        self.add_route(router, ADD_SITES, membership.add_sites)
-        self.add_route(router, LIST_SITES, membership.list_sites)
-        self.add_route(router, UPDATE_SITE, membership.update_site)
-        self.add_route(router, REVOKE_SITE, membership.revoke_site)
-        self.add_route(router, REVOKE_CREDENTIAL, membership.revoke_credential)
-        self.add_route(router, GET_REQUIREMENTS, membership.get_requirements)
+        self.add_route(router, operators.GET_STATUS, api.status.get_status)
+        self.add_route(router, operators.GET_LATEST, api.versions.get_latest)
+        self.add_route(router, operators.GET_RECORD, api.versions.get_record)
+        self.add_route(router, operators.CLOSE_ROUND, api.commits.close_round)
+        self.add_route(router, operators.ROLL_BACK, api.commits.roll_back)
+        self.add_route(router, control.SET_PAUSED, api.control.set_paused)
+        self.add_route(router, control.SET_PINNED, api.control.set_pinned)
+        self.add_route(router, control.CHANGE_SETTINGS, api.control.change_settings)
+        self.add_route(router, control.GET_RECENT_ACTIONS, api.control.get_recent_actions)
+        self.add_route(router, control.GET_SNAPSHOT, partial(api.control.get_snapshot, self._store))
+        self.add_route(router, control.GET_SITE_ACTIVITY, api.activity.get_site_activity)
+        self.add_route(router, membership.ADD_SITES, api.membership.add_sites)
+        self.add_route(router, membership.LIST_SITES, api.membership.list_sites)
+        self.add_route(router, membership.UPDATE_SITE, api.membership.update_site)
+        self.add_route(router, membership.REVOKE_SITE, api.membership.revoke_site)
+        self.add_route(router, membership.REVOKE_CREDENTIAL, api.membership.revoke_credential)
+        self.add_route(router, membership.GET_REQUIREMENTS, api.membership.get_requirements)
 
     def add_route(
         self,
@@ -110,10 +94,10 @@ class Coordinator:
         router.add_call(endpoint, handle_request)
 
     async def run(self) -> NoReturn:
-        has_led = False
+        has_been_leader = False
         while True:
-            leadership = await self.election.acquire_leadership(prefer_others=has_led)
-            has_led = True
+            leadership = await self.election.acquire_leadership(prefer_others=has_been_leader)
+            has_been_leader = True
             try:
                 await run_until_first(leadership.keep_alive(), self._run_term(leadership))
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:

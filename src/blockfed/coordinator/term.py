@@ -18,8 +18,9 @@ from blockfed.metadata.leadership import Leadership
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
-from blockfed.protocol.rpc import Address, Call, Network, Reply
-from blockfed.protocol.sites import Stamp
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
+from blockfed.protocol.sites import Routing, Stamp
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
 
 CONFIRMATION_TIMEOUT_SECONDS = 2
@@ -82,6 +83,10 @@ class Term:
             self.driver_signal.notify,
         )
 
+    @property
+    def routing(self) -> Routing | None:
+        return self.assignment.placement.routing if self.assignment else None
+
     def issue_stamp(self) -> Stamp:
         return Stamp(self.leadership.epoch, next(self._sequence))
 
@@ -97,6 +102,15 @@ class Term:
         if not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS):
             raise RequestError(ErrorCode.NO_QUORUM, "the leader cannot reach a majority")
 
+    async def get_enrolled_site(self, peer: Peer) -> SiteRecord:
+        """Return the record of the calling site and update its contact time, or raise."""
+        site = self.recorder.sites.get(peer.name)
+        if site and site.credential_id == peer.credential_id:
+            self.contact_times[site.name] = get_monotonic_time()
+            return site
+        await self.confirm_leadership()  # a deposed leader does not know the newest sites
+        raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked or not enrolled")
+
     async def send_commands(
         self,
         workers: Iterable[WorkerInfo],
@@ -104,9 +118,9 @@ class Term:
         build_command: Callable[[int, WorkerInfo], AnyCommand],
         bytes_per_worker: float = 0,
     ) -> list[Reply]:
-        """Send each worker `build_command(position, worker)`. The first failure ends all."""
+        """Send each worker `build_command(index, worker)`. The first failure ends all."""
         timeout = COMMAND_TIMEOUT_SECONDS + bytes_per_worker / MIN_COMMAND_BYTES_PER_SECOND
-        commands = [build_command(position, worker) for position, worker in enumerate(workers)]
+        commands = [build_command(index, worker) for index, worker in enumerate(workers)]
         return await run_all(
             self.pool.send_command(endpoint, command, timeout) for command in commands
         )

@@ -1,4 +1,4 @@
-"""Has a majority of replicas store a candidate version."""
+"""Collects the votes of a majority: each voter has stored the candidate version."""
 
 import asyncio
 from collections.abc import Sequence

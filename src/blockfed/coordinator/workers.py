@@ -35,7 +35,7 @@ class Member:
 
 
 class WorkerPool:
-    """A worker is a member while it answers. A suspended member only lends its accumulators."""
+    """A worker is a member while it answers. A suspended one only serves its accumulators."""
 
     def __init__(
         self,
@@ -87,7 +87,7 @@ class WorkerPool:
     async def send_command(
         self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
     ) -> Reply:
-        """Return the worker's reply. A failure suspends the worker that is to blame."""
+        """Return the worker's reply. A failure suspends the worker that caused it."""
         member = self.members.get(command.worker_id)
         if member is None:
             raise RequestError(ErrorCode.UNREACHABLE, f"worker {command.worker_id} is lost")
@@ -106,7 +106,7 @@ class WorkerPool:
         unreachable = set(addresses)
         members = [m for m in self.members.values() if m.info.address in unreachable]
         if len(members) >= max(len(self.list_eligible_workers()), 2):
-            return  # the fault is the site's
+            return  # the site reaches no worker, so its own network has failed
         for member in members:
             member.reporting_sites.add(site)
             is_idle = get_monotonic_time() - member.active_at > self._timeout

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
-from blockfed.coordinator.status import get_replica_statuses
+from blockfed.coordinator.api.status import get_replica_statuses
 from blockfed.dashboard.history import (
     RECENT_VERSION_COUNT,
     Curve,

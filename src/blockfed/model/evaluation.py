@@ -44,7 +44,7 @@ class Evaluations(Record):
         return sorted(new_reports, key=lambda report: (report.version_number, report.site))
 
     def add_reports(self, number: int, reports: Iterable[EvaluationReport]) -> Self:
-        """Return the evaluations of the ledger of version `number`, which files `reports`."""
+        """Return the evaluations of the ledger of version `number`, which includes `reports`."""
         new_reports = self.list_new_reports(reports)
         summaries = {
             version: dict(summary)

@@ -1,4 +1,4 @@
-"""The ledger: who was counted in one version, and with which weight. For operators only."""
+"""The ledger: the updates that one version counted, and their weights. For operators only."""
 
 from enum import StrEnum
 from functools import cached_property

@@ -7,7 +7,7 @@ from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamil
 from prometheus_client.registry import Collector
 
 from blockfed.concurrency import get_monotonic_time
-from blockfed.coordinator.status import count_updates, describe_blocks
+from blockfed.coordinator.api.status import count_updates, describe_blocks
 from blockfed.coordinator.term import Term
 from blockfed.monitoring.usage import add_usage_route
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
@@ -94,7 +94,7 @@ def _collect_round(term: Term) -> Iterator[Metric]:
     yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
     yield _build_gauges("round_updates", "In the open round.", "state", count_updates(term))
     refusal_counts = dict.fromkeys(map(str, RefusalReason), 0)
-    for record in recorder.refusals.values():
+    for record in recorder.refusals.records.values():
         refusal_counts[record.refusal.reason] += record.round_number == recorder.round.number
     yield _build_gauges("round_refusals", "In the open round.", "reason", refusal_counts)
     for name, description, values in (

@@ -1,4 +1,4 @@
-"""How an operator steers, inspects, verifies and backs up a running cluster."""
+"""The endpoints that configure, inspect, verify and back up a running cluster."""
 
 from typing import Annotated
 

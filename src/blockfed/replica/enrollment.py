@@ -4,7 +4,7 @@ import time
 from collections.abc import AsyncIterator
 from functools import partial
 
-from blockfed.coordinator.membership import join_site, renew_certificate
+from blockfed.coordinator.api.certificates import join_site, renew_certificate
 from blockfed.coordinator.service import Coordinator
 from blockfed.protocol import membership
 from blockfed.protocol.errors import ErrorCode, RequestError

@@ -60,7 +60,7 @@ def count_updates(term: Term) -> dict[str, int]:
     """Return the number of the open round's updates in each state."""
     counts = Counter(upload.state.value for upload in term.uploads.by_site.values())
     counts[UpdateState.ACCEPTED] = len(term.recorder.round.updates)
-    counts[UpdateState.REFUSED] = term.recorder.round_refusal_counts.total()
+    counts[UpdateState.REFUSED] = term.recorder.refusals.round_counts.total()
     return counts
 
 

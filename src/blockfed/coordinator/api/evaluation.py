@@ -1,7 +1,6 @@
-"""The coordinator's handlers for evaluations, which pass through etcd into the next ledger."""
+"""The handlers for evaluations, which pass through etcd into the next ledger."""
 
 from blockfed.coordinator.recorder import Recorder, serialize_calls
-from blockfed.coordinator.site_api import get_enrolled_site
 from blockfed.coordinator.term import Term
 from blockfed.model.evaluation import EVALUATION_WINDOW, MAX_REPORT_DELAY_ROUNDS, EvaluationReport
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
@@ -16,7 +15,7 @@ MAX_REPORTS_PER_ROUND = 4  # for each site
 async def report_evaluation(
     term: Term, peer: Peer, request: EvaluationRequest
 ) -> EvaluationReceipt:
-    site = await get_enrolled_site(term, peer)
+    site = await term.get_enrolled_site(peer)
     await term.confirm_leadership()  # a deposed leader would refuse the newest version as unknown
     return EvaluationReceipt(refusal=await _record_report(term.recorder, site.name, request))
 

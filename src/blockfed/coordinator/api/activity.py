@@ -9,7 +9,9 @@ from blockfed.protocol.sites import UpdateState
 
 async def get_site_activity(term: Term, _peer: Peer, _request: Empty) -> SiteActivities:
     recorder, now = term.recorder, get_monotonic_time()
-    ordered_refusals = sorted(recorder.refusals.values(), key=lambda record: record.round_number)
+    ordered_refusals = sorted(
+        recorder.refusals.records.values(), key=lambda record: record.round_number
+    )
     last_refusals = {record.site: record for record in ordered_refusals}
     activities = []
     for name, site in sorted(recorder.sites.items()):
@@ -33,4 +35,4 @@ def _get_update_state(term: Term, site: str) -> UpdateState | None:
         return UpdateState.ACCEPTED
     if upload := term.uploads.by_site.get(site):
         return upload.state
-    return UpdateState.REFUSED if term.recorder.round_refusal_counts[site] else None
+    return UpdateState.REFUSED if term.recorder.refusals.round_counts[site] else None

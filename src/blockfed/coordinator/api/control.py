@@ -1,4 +1,4 @@
-"""The coordinator's handlers for pauses, pins, settings, the audit log and snapshots."""
+"""The handlers for pauses, pins, settings, the audit log and snapshots."""
 
 from typing import Any
 
@@ -42,7 +42,7 @@ async def set_paused(term: Term, peer: Peer, request: PauseRequest) -> Empty:
 
 
 async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
-    def change_state(state: ClusterState) -> ClusterState:
+    def change_pins(state: ClusterState) -> ClusterState:
         numbers = set(state.pinned_versions) - {request.number}
         if request.is_pinned:
             state.check_retained(request.number)
@@ -51,9 +51,8 @@ async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
 
     await term.confirm_leadership()
     command = "version pin" if request.is_pinned else "version unpin"
-    await term.recorder.change_state(
-        change_state, build_action(peer, command, number=request.number)
-    )
+    action = build_action(peer, command, number=request.number)
+    await term.recorder.change_state(change_pins, action)
     return Empty()
 
 
@@ -61,7 +60,7 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
     """Apply the change to the open round too. Its deadline moves with the round's duration."""
     known_modalities = list_modalities(term.layout.schema.blocks)
 
-    def change_state(state: ClusterState) -> ClusterState:
+    def replace_settings(state: ClusterState) -> ClusterState:
         old, new = state.settings, apply_change(state.settings, request)
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
@@ -71,7 +70,7 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
 
     async def apply_settings() -> None:
         action = build_action(peer, "config set", values=request.values)
-        await term.recorder.change_state(change_state, action)
+        await term.recorder.change_state(replace_settings, action)
         term.schedule.deadline = term.build_schedule().deadline
 
     await term.confirm_leadership()

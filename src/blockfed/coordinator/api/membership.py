@@ -1,34 +1,22 @@
-"""The coordinator's handlers for the registry of sites, and the certificates that it issues."""
-
-import time
-from dataclasses import replace
-
-from cryptography.exceptions import UnsupportedAlgorithm
-from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+"""The handlers for the registry of sites, and for revocations."""
 
 from blockfed.coordinator.audit import build_action
-from blockfed.coordinator.site_api import get_enrolled_site
 from blockfed.coordinator.state import ClusterState
 from blockfed.coordinator.term import Term
 from blockfed.model.config import list_modalities
-from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
-    Certificate,
     Registry,
     Revocation,
     RoundRequirements,
-    SigningRequest,
     SiteBatch,
     SiteChange,
     SiteName,
     SiteRecord,
     SiteState,
 )
-from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
-from blockfed.security.authority import CertificateAuthority
 
 REVOCATION_POLL_SECONDS = 0.05
 
@@ -111,48 +99,9 @@ async def revoke_credential(term: Term, peer: Peer, request: Revocation) -> Empt
     return Empty()
 
 
-async def join_site(
-    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
-) -> Certificate:
-    """Use up the caller's invitation. A request with the same public key is a retry."""
-    public_key = _parse_public_key(request)
-    key_digest = compute_digest(request.public_key_pem.encode())
-
-    def enroll_site() -> list[SiteRecord]:
-        site = term.recorder.registry.get(peer.name)
-        if site is None or site.credential_id != peer.credential_id:
-            problem = "was replaced by a newer one"
-        elif site.state is SiteState.REVOKED:
-            problem = "is revoked"
-        elif site.join_key_digest == key_digest:
-            return [site]
-        elif site.state is SiteState.ENROLLED:
-            problem = "was already used; unless that was you, have the operator revoke the site"
-        elif time.time() > site.invitation_expires_at:
-            problem = "has expired; ask the operator for a new one"
-        else:
-            return [site.replace(state=SiteState.ENROLLED, join_key_digest=key_digest)]
-        raise RequestError(ErrorCode.FORBIDDEN, f"the token of site {peer.name!r} {problem}")
-
-    await term.confirm_leadership()
-    await term.recorder.save_sites(enroll_site, build_action(peer, "site join"))
-    return Certificate(
-        pem=authority.sign_public_key(replace(peer, role=Role.SITE), public_key).decode()
-    )
-
-
-async def renew_certificate(
-    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
-) -> Certificate:
-    """Certify a new key for the caller's own identity."""
-    if peer.role is Role.SITE:
-        await get_enrolled_site(term, peer)
-    return Certificate(pem=authority.sign_public_key(peer, _parse_public_key(request)).decode())
-
-
 async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirements:
     layout = term.layout
-    block_names = layout.get_permitted_blocks((await get_enrolled_site(term, peer)).modalities)
+    block_names = layout.get_permitted_blocks((await term.get_enrolled_site(peer)).modalities)
     return RoundRequirements(
         workers=tuple(member.info.address for member in term.pool.list_responsive_members()),
         upload_bytes=sum(c.upload_size for c in layout.get_trainable_chunks(block_names)),
@@ -161,16 +110,6 @@ async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirement
         ),
         duration_seconds=term.recorder.state.settings.rounds.duration_seconds,
     )
-
-
-def _parse_public_key(request: SigningRequest) -> ec.EllipticCurvePublicKey:
-    try:
-        key = serialization.load_pem_public_key(request.public_key_pem.encode())
-    except (ValueError, UnsupportedAlgorithm):
-        key = None
-    if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
-        return key
-    raise RequestError(ErrorCode.BAD_REQUEST, "public_key_pem is not a P-256 public key")
 
 
 def _get_record(term: Term, name: str) -> SiteRecord:

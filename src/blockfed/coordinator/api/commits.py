@@ -1,25 +1,10 @@
-"""The coordinator's handlers for operators' commands."""
+"""The handlers that request a commit: an early close of the round, or a rollback."""
 
 from blockfed.coordinator.audit import build_action
-from blockfed.coordinator.site_api import read_retained_version
 from blockfed.coordinator.term import Term
-from blockfed.model.manifest import VersionId
-from blockfed.model.version import VersionRecord
 from blockfed.protocol.operators import Progress, RollbackRequest, VersionNumber
-from blockfed.protocol.rpc import Empty, Peer
+from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import POLL_SECONDS
-
-
-async def get_latest(term: Term, _peer: Peer, _request: Empty) -> VersionId:
-    await term.confirm_leadership()
-    return term.recorder.state.latest
-
-
-async def get_record(term: Term, _: Peer, request: VersionNumber) -> VersionRecord:
-    if request.number > term.recorder.state.latest.number:
-        await term.confirm_leadership()
-        await read_retained_version(term, request.number)
-    return await term.recorder.history.read_version(request.number)
 
 
 async def close_round(term: Term, peer: Peer, request: VersionNumber) -> Progress:

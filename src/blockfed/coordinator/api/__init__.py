@@ -1,0 +1,23 @@
+"""The request handlers of the leader. `coordinator.service` maps each endpoint to one."""
+
+from blockfed.coordinator.api import (
+    activity,
+    commits,
+    control,
+    evaluation,
+    membership,
+    status,
+    updates,
+    versions,
+)
+
+__all__ = [
+    "activity",
+    "commits",
+    "control",
+    "evaluation",
+    "membership",
+    "status",
+    "updates",
+    "versions",
+]

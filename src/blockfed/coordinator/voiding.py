@@ -1,0 +1,36 @@
+"""Discards the open round's batches, because an accumulator cannot drop one update."""
+
+import logging
+from collections.abc import Mapping
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.coordinator.term import Term
+from blockfed.model.schema import format_names
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.sites import Refusal, build_refusal
+
+logger = logging.getLogger(__name__)
+
+
+async def void_round(term: Term, refusals_by_site: Mapping[str, Refusal], cause: str) -> None:
+    """Refuse the sites in `refusals_by_site`, and have every other accepted site resend."""
+    sites = list(term.recorder.round.updates)
+    if sites:
+        logger.warning("voiding round %d: %s", term.recorder.round.number, cause)
+        await term.recorder.void_round(refusals_by_site)
+        term.schedule.extend_for_sites(term.recorder.state.voided_sites, get_monotonic_time())
+        term.publish_changes(sites)
+
+
+async def refuse_early_outliers(term: Term) -> None:
+    """Apply the norm guard to the updates that a block accepted before it had a median."""
+    max_ratio = term.recorder.state.settings.rounds.max_norm_ratio
+    if refusals := term.recorder.round.find_early_outliers(max_ratio):
+        await void_round(term, refusals, f"the norm guard refuses {format_names(refusals)}")
+
+
+async def refuse_revoked_sites(term: Term) -> None:
+    """Drop the updates that were accepted before their sites' revocation. The others are resent."""
+    if sites := term.recorder.round.updates.keys() - term.recorder.sites.keys():
+        refusal = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked in this round")
+        await void_round(term, dict.fromkeys(sites, refusal), f"{format_names(sites)} is revoked")
