@@ -18,6 +18,12 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def drop_cached_pages(descriptor: int) -> None:
+    """Remove a synced file from the page cache, so that its next read comes from the disk."""
+    if hasattr(os, "posix_fadvise"):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def create_directory(directory: Path) -> Path:
     """Create `directory` and its missing parents durably, accessible to the owner only."""
     if not directory.is_dir():
@@ -39,8 +45,8 @@ def replace_file(
             file.write(content)
             file.flush()
             os.fsync(descriptor)
-            if not keep_cached and hasattr(os, "posix_fadvise"):
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            if not keep_cached:
+                drop_cached_pages(descriptor)
         os.replace(temporary_path, path)
     except BaseException:
         Path(temporary_path).unlink(missing_ok=True)

@@ -23,8 +23,7 @@ class Auditor:
         # By replica: what an injected fault removed from its disk, until it is whole again.
         self.destroyed_digests = {}
         self.corrupted_digests = {}
-        self._flipped_digests = {}  # by replica, forever: a flip may return with an old disk
-        # By replica and candidate: the flipped files that were on the disk during the vote.
+        # By replica and candidate: the files that were flipped after the first vote request.
         self._excused_digests = {}
         self._cluster = cluster
         self._workload = workload
@@ -38,7 +37,6 @@ class Auditor:
     def note_corruption(self, node, path):
         digests = DIGEST_PATTERN.findall(path)
         self.corrupted_digests.setdefault(node, set()).update(digests)
-        self._flipped_digests.setdefault(node, set()).update(digests)
         for excused_digests in self._excused_digests.get(node, {}).values():
             excused_digests.update(digests)
 
@@ -97,16 +95,9 @@ class Auditor:
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
-            self._excuse_flipped_files(callee, message.record.digest)
+            self._excused_digests.setdefault(callee, {}).setdefault(message.record.digest, set())
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
-
-    def _excuse_flipped_files(self, node, candidate_digest):
-        """A vote does not read existing files back. It must copy those that were deleted."""
-        excused = self._excused_digests.setdefault(node, {}).setdefault(candidate_digest, set())
-        if flipped := self._flipped_digests.get(node):
-            present = DIGEST_PATTERN.findall(" ".join(node.disk.read_durable_image()))
-            excused |= flipped.intersection(present) - self.read_intact_files(node).keys()
 
     def _check_accumulators(self, node):
         """A running worker never deletes an accumulator that the store names as a head."""

@@ -101,6 +101,22 @@ def test_rollback_is_dropped_if_a_commit_ends_the_retention_of_its_target():
     run_scenario(scenario, recent_versions=1)
 
 
+def test_vote_repairs_a_corrupt_chunk_that_the_candidate_reuses():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        record = simulation.auditor.versions[-1]
+        await asyncio.sleep(1)  # until every replica has stored it
+        for node in simulation.cluster.replicas[1:]:
+            for digest in sorted(record.chunk_digests):
+                node.disk.corrupt_file(f"chunks/{digest}")
+
+        # The auditor fails this commit unless a majority of the disks holds it intact.
+        number, operator = record.manifest.number, simulation.workload.operator
+        assert await operator.roll_back(connect_operator(simulation), number, after=number)
+
+    run_scenario(scenario)
+
+
 def test_retried_rollback_is_recognized_after_another_rollback():
     async def scenario(simulation):
         await simulation.wait_for_progress()

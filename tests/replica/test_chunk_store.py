@@ -1,3 +1,4 @@
+import errno
 import sys
 from unittest import mock
 
@@ -17,3 +18,28 @@ def test_chunk_names_are_not_interned(tmp_path):
 
     assert store.list_digests() == []
     assert mock.call(digest) not in intern.call_args_list
+
+
+def test_unreadable_chunk_counts_as_missing_but_is_kept(tmp_path):
+    store, payload = ChunkStore(tmp_path), memoryview(b"chunk")
+    digest = compute_digest(payload)
+    store.write_chunk(digest, payload)
+
+    with mock.patch("builtins.open", side_effect=OSError(errno.EIO, "Input/output error")):
+        assert store.read_chunk(digest) is None
+
+    assert store.list_missing_digests([digest]) == [digest]
+    assert store.read_chunk(digest) == payload
+    assert store.list_missing_digests([digest]) == []
+
+
+def test_verification_reads_the_disk_instead_of_the_page_cache(tmp_path):
+    store, payload = ChunkStore(tmp_path), memoryview(b"chunk")
+    digest = compute_digest(payload)
+    store.write_chunk(digest, payload)
+
+    with mock.patch("os.posix_fadvise") as advise:
+        store.read_chunk(digest)
+        assert advise.call_count == 0
+        assert store.read_chunk(digest, bypass_cache=True) == payload
+        assert advise.call_count == 1

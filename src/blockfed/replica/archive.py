@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Collection, Mapping
 
+from blockfed.concurrency import run_all
 from blockfed.coordinator.state import ClusterState
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
@@ -15,6 +16,7 @@ from blockfed.replica.record_store import RecordStore
 from blockfed.transport.download import ChunkDownloader
 
 MAX_PARALLEL_WRITES = 16  # concurrent syncs share one journal commit
+MAX_PARALLEL_READS = 4
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +44,17 @@ class Archive:
         """Pin `record`, in place of an abandoned candidate, and sync all of it to the disk."""
         async with self._collection_lock:
             self._candidates[record.manifest.number] = record
-        await self._copy_chunks(record.chunk_digests, sources)
+        digests = record.chunk_digests
+        missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
+        # The chunks of held blocks are already here, and are read back while the others arrive.
+        _, damaged_digests = await run_all(
+            [
+                self._copy_chunks(missing_digests, sources),
+                self._find_damaged_chunks(digests.difference(missing_digests)),
+            ]
+        )
+        if damaged_digests:
+            await self._copy_chunks(damaged_digests, sources)
         await asyncio.to_thread(self._records.write_candidate, record)
 
     async def synchronize_versions(
@@ -62,13 +74,14 @@ class Archive:
         await self._history.save_records()
         await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
 
-        present_digests = set(await asyncio.to_thread(self._chunks.list_digests))
+        all_digests = frozenset[Digest]().union(*self._retained_digests.values())
+        missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, all_digests)
         incomplete_numbers = []
         for number, digests in sorted(self._retained_digests.items(), reverse=True):
             if number == skipped_number:
                 continue
             try:
-                if not digests <= present_digests:
+                if not digests.isdisjoint(missing_digests):
                     await self._copy_chunks(digests, {})
                 self.stored_version = max(number, self.stored_version or 0)
             except RequestError as error:
@@ -84,6 +97,19 @@ class Archive:
                 *(candidate.chunk_digests for candidate in self._candidates.values()),
             )
             await asyncio.to_thread(self._chunks.remove_except, kept_digests)
+
+    async def _find_damaged_chunks(self, digests: Collection[Digest]) -> list[Digest]:
+        """Read `digests`, and return those that the chunk store now counts as missing."""
+        unread_digests, damaged_digests = sorted(digests), []
+
+        async def read_chunks() -> None:
+            while unread_digests:
+                digest = unread_digests.pop()
+                if await asyncio.to_thread(self._chunks.read_chunk, digest) is None:
+                    damaged_digests.append(digest)
+
+        await run_all(read_chunks() for _ in range(MAX_PARALLEL_READS))
+        return damaged_digests
 
     async def _copy_chunks(
         self, digests: Collection[Digest], sources: Mapping[Digest, Address]

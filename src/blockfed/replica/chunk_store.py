@@ -6,7 +6,13 @@ import os
 from collections.abc import Container, Iterable
 from pathlib import Path
 
-from blockfed.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
+from blockfed.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    drop_cached_pages,
+    replace_file,
+    sync_directory,
+)
 from blockfed.model.record import Digest, compute_digest
 
 logger = logging.getLogger(__name__)
@@ -16,6 +22,8 @@ class ChunkStore:
     def __init__(self, directory: Path) -> None:
         self.directory = create_directory(directory)
         self.corrupt_count = 0
+        # These count as missing. They are not deleted, because an I/O error may be temporary.
+        self._unreadable_digests: set[Digest] = set()
         for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
 
@@ -23,18 +31,27 @@ class ChunkStore:
         """Store a chunk. It is durable after the next `sync_chunks`."""
         # The next write reuses these pages. In a virtual machine, new ones cost up to 4 s per GB.
         replace_file(self._get_path(digest), payload, keep_cached=False)
+        self._unreadable_digests.discard(digest)
 
     def sync_chunks(self) -> None:
         sync_directory(self.directory)
 
-    def read_chunk(self, digest: Digest) -> memoryview | None:
+    def read_chunk(self, digest: Digest, *, bypass_cache: bool = False) -> memoryview | None:
         """Return the chunk if it is intact. A corrupt one is deleted, so that it gets repaired."""
         path = self._get_path(digest)
         try:
             with open(path, "rb") as file:
+                if bypass_cache:
+                    drop_cached_pages(file.fileno())
                 payload = memoryview(file.read())
         except FileNotFoundError:
             return None
+        except OSError as error:
+            logger.error("cannot read chunk %s: %s", path, error)
+            self._unreadable_digests.add(digest)
+            self.corrupt_count += 1
+            return None
+        self._unreadable_digests.discard(digest)
         if compute_digest(payload) == digest:
             return payload
         logger.error("chunk %s is corrupt", path)
@@ -46,7 +63,8 @@ class ChunkStore:
         return [name for name in os.listdir(self.directory) if not name.endswith(TEMPORARY_SUFFIX)]
 
     def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
-        return sorted(set(digests).difference(self.list_digests()))
+        present_digests = set(self.list_digests()) - self._unreadable_digests
+        return sorted(set(digests) - present_digests)
 
     def remove_except(self, kept_digests: Container[Digest]) -> None:
         for digest in self.list_digests():
@@ -54,6 +72,7 @@ class ChunkStore:
                 self._remove_chunk(digest)
 
     def _remove_chunk(self, digest: Digest) -> None:
+        self._unreadable_digests.discard(digest)
         with contextlib.suppress(FileNotFoundError):
             os.unlink(self._get_path(digest))
 

@@ -34,9 +34,9 @@ class RecordStore:
                     return record
             except FileNotFoundError:
                 continue
-            except ValueError:
+            except (OSError, ValueError):
                 pass
-            logger.error("version record %s is corrupt", path)
+            logger.error("version record %s is corrupt or unreadable", path)
         return None
 
     def write_candidate(self, record: VersionRecord) -> None:

@@ -87,7 +87,7 @@ class Replica:
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
-        add_maintenance_routes(router, data_directory, self.history, self._read_chunk)
+        add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)
 
     async def run(self) -> NoReturn:
         try:
@@ -162,7 +162,7 @@ class Replica:
         while True:
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
             for digest in await asyncio.to_thread(self._chunks.list_digests):
-                size = len(await self._read_chunk(digest) or b"")
+                size = len(await self._verify_chunk(digest) or b"")
                 await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
             for number in range(self.history.highest_number + 1):
                 if self.history.get_digest(number):
@@ -232,9 +232,14 @@ class Replica:
             if (payload := await self._read_chunk(digest)) is not None:
                 yield Frame(position, payload)
 
-    async def _read_chunk(self, digest: str) -> memoryview | None:
+    async def _verify_chunk(self, digest: str) -> memoryview | None:
+        return await self._read_chunk(digest, bypass_cache=True)
+
+    async def _read_chunk(self, digest: str, *, bypass_cache: bool = False) -> memoryview | None:
         corrupt_count = self._chunks.corrupt_count
-        payload = await asyncio.to_thread(self._chunks.read_chunk, digest)
+        payload = await asyncio.to_thread(
+            self._chunks.read_chunk, digest, bypass_cache=bypass_cache
+        )
         if self._chunks.corrupt_count > corrupt_count:
             self._request_maintenance()
         return payload
