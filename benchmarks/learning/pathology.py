@@ -17,13 +17,13 @@ from blockfed.demo.schedule import RARE_MODALITY, Schedule
 
 def add_faults(federation, crash_count=3, late_count=2):
     """Make pathology sites crash in every round, rejoin late, and (one) send 1,000x deltas."""
-    rare_indices = [site.index for site in federation.sites if RARE_MODALITY in site.modalities]
-    late_indices = frozenset(rare_indices[:late_count])
+    rare_indexes = [site.index for site in federation.sites if RARE_MODALITY in site.modalities]
+    late_indexes = frozenset(rare_indexes[:late_count])
     federation = replace(
-        federation, schedule=replace(federation.schedule, late_site_indices=late_indices)
+        federation, schedule=replace(federation.schedule, late_site_indexes=late_indexes)
     )
-    on_time_indices = {job.site_index for job in federation.jobs if job.staleness == 0}
-    faulty_index = min(on_time_indices.intersection(rare_indices))
+    on_time_indexes = {job.site_index for job in federation.jobs if job.staleness == 0}
+    faulty_index = min(on_time_indexes.intersection(rare_indexes))
     schedule = replace(federation.schedule, crash_count=crash_count, faulty_site_index=faulty_index)
     return replace(federation, schedule=schedule)
 

@@ -41,13 +41,13 @@ def run_setting(
     **round_settings,
 ):
     federation = create_reference_federation(seed, FULL_SITE_COUNT, Schedule(round_count))
-    rare_indices = [site.index for site in federation.sites if RARE_MODALITY in site.modalities]
-    late_indices = frozenset(rare_indices[:late_rare_site_count])
+    rare_indexes = [site.index for site in federation.sites if RARE_MODALITY in site.modalities]
+    late_indexes = frozenset(rare_indexes[:late_rare_site_count])
     blocks = merge_into_fusion(federation.model.describe_blocks(), merged_prefixes)
     federation = replace(
         federation,
         blocks=[block.replace(**block_settings or {}) for block in blocks],
-        schedule=Schedule(round_count, late_site_indices=late_indices),
+        schedule=Schedule(round_count, late_site_indexes=late_indexes),
         rounds=RoundConfig(**round_settings),
     )
     return list(train_in_memory(federation, server_class(federation)))

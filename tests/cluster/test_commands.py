@@ -9,7 +9,7 @@ import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
-from blockfed.cli.common import print_json
+from blockfed.cli.output import print_json
 from blockfed.cluster.process import NodeProcess
 from blockfed.model.config import RoundConfig
 from blockfed.testing.ports import HOST, PortReservations
@@ -111,3 +111,29 @@ def test_init_never_overwrites_and_a_small_staging_budget_is_an_error(tmp_path):
 
     assert "already exists" in repeated.stderr
     assert "below the largest possible update" in worker.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        pytest.param(
+            ["--replica=a:1", "--replica=a:3", "--replica=b"], "both need port 3", id="etcd_port"
+        ),
+        pytest.param(["--replica=a", "--worker=a:7401"], "both need port 7401", id="worker_port"),
+        pytest.param(["--worker=a", "--worker=a"], "both need port 7500", id="repeated"),
+        pytest.param(["--replica=a:65535"], "between 1 and 65533", id="no_port_for_etcd"),
+        pytest.param(["--replica=a:0"], "between 1 and 65533", id="zero"),
+    ],
+)
+def test_init_refuses_ports_that_a_node_could_not_bind(tmp_path, options, expected_message):
+    result = run_command("init", *write_inputs(tmp_path), *options, directory=tmp_path)
+
+    assert expected_message in result.stderr
+    assert not (tmp_path / "federation").exists()
+
+
+def test_default_worker_shares_the_ipv6_host_of_the_first_replica(tmp_path):
+    run_command("init", *write_inputs(tmp_path), "--replica=[::1]:7400", directory=tmp_path)
+
+    config = json.loads((tmp_path / "federation/nodes/worker-0/worker.json").read_text())
+    assert config["address"] == {"node": "worker-0", "host": "::1", "port": 7500}

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from blockfed import Client, UpdateRefusedError
-from blockfed.cli.audit import format_csv_cell
+from blockfed.cli.output import format_csv_cell
 from blockfed.client.audit import BrokenChainError, list_actions, walk_chain
 from blockfed.protocol import control
 from blockfed.protocol.errors import RequestError

@@ -9,21 +9,23 @@ from typing import Annotated
 
 import typer
 
-from blockfed.cli.common import (
+from blockfed.cli.options import (
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
+    CsvOption,
     DirectoryOption,
     JsonOption,
     TimeoutOption,
+)
+from blockfed.cli.output import (
+    format_csv_cell,
+    format_time,
     print_json,
     print_table,
 )
-from blockfed.cli.versions import format_time
 from blockfed.client import audit
 from blockfed.client.operator import Operator
 from blockfed.errors import ConfigurationError
-
-CsvOption = Annotated[bool, typer.Option("--csv", help="Print CSV.")]
 
 
 def list_contributions(
@@ -100,19 +102,6 @@ def verify_versions(
             print(f"{name}: {'; '.join(faults) or summary}")
     if any(result.faults.values()):
         sys.exit(1)
-
-
-def format_csv_cell(value: object) -> object:
-    """Prefix text with an apostrophe unless a spreadsheet cannot take it for another type."""
-    if not isinstance(value, str):
-        return value
-    is_number_like = not (value[:1].isalpha() or value.startswith("{"))
-    is_date_like = value[:3].lower() in _MONTHS and any(map(str.isdigit, value))
-    return f"'{value}" if is_number_like or is_date_like or value.lower() in _BOOLEANS else value
-
-
-_MONTHS = {"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"}
-_BOOLEANS = {"true", "false"}
 
 
 def _print_rows(

@@ -40,7 +40,7 @@ def run_demo(
     if missing_names := [name for name in REQUIRED_MODULES if find_spec(name) is None]:
         raise BlockfedError(
             f"the demo needs {', '.join(missing_names)}; install the `demo` extra with "
-            "`pip install 'blockfed[demo]'`, or `pip install '.[demo]'` in the source directory"
+            "`pip install '.[demo]'` in the source directory"
         )
     output_directory.mkdir(parents=True, exist_ok=True)
 

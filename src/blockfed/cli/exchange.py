@@ -6,7 +6,14 @@ from typing import Annotated, TypeVar
 
 import typer
 
-from blockfed.cli.common import JsonOption, print_json, show_transfer
+from blockfed.cli.options import (
+    JsonOption,
+    SiteDirectoryArgument,
+)
+from blockfed.cli.output import (
+    print_json,
+    show_transfer,
+)
 from blockfed.client.client import Client
 from blockfed.client.counts import compute_block_counts
 from blockfed.client.exchange import TrainedFile, read_base_version, write_base_file
@@ -14,14 +21,13 @@ from blockfed.errors import BlockfedError
 
 Number = TypeVar("Number", int, float)
 
-SiteArgument = Annotated[Path, typer.Argument(help="The site's directory.")]
 WaitOption = Annotated[
     float | None, typer.Option(min=0, help="Seconds for each wait. Default: no limit.")
 ]
 
 
 def fetch_version(
-    site_directory: SiteArgument,
+    site_directory: SiteDirectoryArgument,
     output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")],
     after: Annotated[
         int | None, typer.Option(min=0, help="Wait for a version above this number.")
@@ -51,7 +57,7 @@ def fetch_version(
 
 
 def submit_update(
-    site_directory: SiteArgument,
+    site_directory: SiteDirectoryArgument,
     trained_file: Annotated[Path, typer.Argument(help="A safetensors file of trained values.")],
     count: Annotated[
         list[str],

@@ -6,18 +6,21 @@ import typer
 
 from blockfed.cli import (
     audit,
-    control,
+    backup,
+    demo,
+    enrollment,
     exchange,
+    initialize,
     monitoring,
     nodes,
     rounds,
+    settings,
+    simulate,
     sites,
+    status,
     topology,
     versions,
 )
-from blockfed.cli.dashboard import show_dashboard
-from blockfed.cli.demo import run_demo
-from blockfed.cli.simulate import run_simulation
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.errors import BlockfedError
 
@@ -35,21 +38,32 @@ def add_group(name: str, description: str) -> typer.Typer:
     return group
 
 
-app.command("demo")(run_demo)
-app.command("simulate")(run_simulation)
-app.command("init")(nodes.create_federation)
+app.command("demo")(demo.run_demo)
+app.command("simulate")(simulate.run_simulation)
+app.command("init")(initialize.create_federation)
 app.command("replica")(nodes.start_replica)
 app.command("worker")(nodes.start_worker)
 app.command("fetch")(exchange.fetch_version)
 app.command("submit")(exchange.submit_update)
-app.command("status")(rounds.show_status)
-app.command("dashboard")(show_dashboard)
-app.command("health")(control.check_health)
-app.command("backup")(control.create_backup)
-app.command("restore")(control.restore_replica)
+app.command("status")(status.show_status)
+app.command("dashboard")(monitoring.show_dashboard)
+app.command("health")(status.check_health)
+app.command("backup")(backup.create_backup)
+app.command("restore")(backup.restore_replica)
 app.command("gateway")(topology.configure_gateway)
-app.add_typer(topology.app, name="node")
-app.add_typer(sites.app, name="site")
+
+node_group = add_group("node", "Add, replace or revoke a machine.")
+node_group.command("add-worker")(topology.add_worker)
+node_group.command("reissue")(topology.reissue_node)
+node_group.command("revoke")(topology.revoke_node)
+
+site_group = add_group("site", "Manage the sites, or join as one.")
+site_group.command("invite")(sites.create_invitations)
+site_group.command("join")(enrollment.join_with_token)
+site_group.command("check")(enrollment.check_site)
+site_group.command("list")(sites.list_sites)
+site_group.command("update")(sites.update_site)
+site_group.command("revoke")(sites.revoke_site)
 
 cluster_group = add_group("cluster", "Run the nodes.")
 cluster_group.command("up")(nodes.start_cluster)
@@ -60,8 +74,8 @@ round_group.command("pause")(rounds.pause_rounds)
 round_group.command("resume")(rounds.resume_rounds)
 
 config_group = add_group("config", "Show and change the settings of a running cluster.")
-config_group.command("show")(control.show_config)
-config_group.command("set")(control.set_config)
+config_group.command("show")(settings.show_config)
+config_group.command("set")(settings.set_config)
 
 version_group = add_group("version", "Inspect, export and restore versions.")
 version_group.command("list")(versions.list_versions)

@@ -1,17 +1,21 @@
 """Commands that connect a browser, Prometheus or TensorBoard to the cluster."""
 
+import asyncio
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from blockfed.cli.common import (
+from blockfed.cli.options import (
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
     DirectoryOption,
     TimeoutOption,
 )
 from blockfed.client.operator import Operator
+from blockfed.cluster.shutdown import wait_for_shutdown
+from blockfed.dashboard.forwarder import Forwarder
+from blockfed.deployment.connection import open_network
 from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
 from blockfed.errors import ConfigurationError
 from blockfed.monitoring.prometheus import CONFIG_FILE_NAME, write_prometheus_files
@@ -20,6 +24,21 @@ from blockfed.protocol.rpc import Role
 from blockfed.security.authority import CertificateAuthority
 
 OutputArgument = Annotated[Path, typer.Argument(help="A new or empty directory.")]
+
+
+def show_dashboard(
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    port: Annotated[int, typer.Option(min=0, max=65535, help="Default: any free one.")] = 0,
+) -> None:
+    """Show the dashboard to a browser on this machine, until interrupted."""
+
+    async def serve_dashboard() -> None:
+        network, connection = open_network(directory)
+        async with network, Forwarder(network, connection.replicas).serve_dashboard(port) as url:
+            print(f"Open this link, which works once: {url}", flush=True)
+            await wait_for_shutdown()
+
+    asyncio.run(serve_dashboard())
 
 
 def configure_prometheus(

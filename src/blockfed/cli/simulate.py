@@ -11,7 +11,12 @@ from typing import Annotated, Any, Literal
 
 import typer
 
-from blockfed.cli.common import JsonOption, parse_positive_number, parse_size
+from blockfed.cli.options import (
+    JsonOption,
+    parse_host_and_port,
+    parse_positive_number,
+    parse_size,
+)
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
@@ -239,7 +244,7 @@ def _parse_shard(text: str, site_count: int) -> tuple[int, int]:
 
 
 def _parse_address(text: str) -> tuple[str, int]:
-    match = re.fullmatch(r"\[?(.+?)\]?:(\d+)", text)
-    if not (match and 0 < int(match[2]) < 65536):
+    host, port = parse_host_and_port(text)
+    if port is None:
         raise ConfigurationError(f"--driver {text}: expected HOST:PORT")
-    return match[1], int(match[2])
+    return host, port

@@ -1,4 +1,4 @@
-"""Commands that manage the sites, and those that a hospital runs to join and to test its link."""
+"""Commands with which the operator manages the sites."""
 
 import csv
 import sys
@@ -9,43 +9,38 @@ from typing import Annotated
 
 import typer
 
-from blockfed.cli.audit import format_csv_cell
-from blockfed.cli.common import (
+from blockfed.cli.options import (
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
+    CsvOption,
     DirectoryOption,
     JsonOption,
     TimeoutOption,
+)
+from blockfed.cli.output import (
+    format_csv_cell,
     print_json,
     print_table,
 )
-from blockfed.client.diagnosis import Diagnosis
-from blockfed.client.enrollment import enroll_site
 from blockfed.client.invitation import invite_sites, is_invitation_expired
 from blockfed.client.operator import Operator
 from blockfed.deployment.roster import RosterEntry, build_entry, parse_modalities, read_roster
-from blockfed.deployment.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
-from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, write_file_durably
 from blockfed.protocol import membership
 from blockfed.protocol.membership import Registry, SiteChange, SiteName, SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty
-from blockfed.transport.runtime import run_event_loop
 
 COLUMNS = ("name", "state", "modalities", "weight_multiplier")
 REVOCATION_TIMEOUT_SECONDS = 120
 
 NameArgument = Annotated[str, typer.Argument(help="The site's name.")]
-SiteDirectoryArgument = Annotated[Path, typer.Argument(help="The site's directory.")]
 ModalitiesOption = Annotated[
     list[str] | None, typer.Option("--modalities", "-m", help="Such as report,xray.")
 ]
 WeightOption = Annotated[float | None, typer.Option(help="Scales the site's example counts.")]
 
-app = typer.Typer(help="Manage the sites, or join as one.", no_args_is_help=True)
 
-
-@app.command("invite")
 def create_invitations(
     name: Annotated[str | None, typer.Argument(help="The site's name.")] = None,
     modalities: ModalitiesOption = None,
@@ -84,46 +79,13 @@ def create_invitations(
         print(f"A token is a secret until it is used, and expires in {valid_days:g} days.")
 
 
-@app.command("join")
-def join_with_token(
-    token_file: Annotated[Path, typer.Argument(help="The token from the operator.")],
-    site_directory: SiteDirectoryArgument,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-) -> None:
-    """At a hospital: create the site's key and obtain its certificate. Safe to repeat."""
-    if str(token_file).startswith(TOKEN_PREFIX):
-        raise ConfigurationError("pass a file that holds the token; other users can see arguments")
-    try:
-        with token_file.open(encoding="utf-8-sig") as file:
-            invitation = decode_token(file.read(MAX_TOKEN_BYTES + 1))
-    except (OSError, UnicodeDecodeError, ConfigurationError) as error:
-        cause = error.strerror if isinstance(error, OSError) else error
-        raise ConfigurationError(f"token file {token_file}: {cause}") from None
-    name = run_event_loop(enroll_site(invitation, site_directory, timeout))
-    print(f"Joined {invitation.connection.federation!r} as {name!r}.")
-    print(f"Test the network with `blockfed site check {site_directory}`.")
-
-
-@app.command("check")
-def check_site(site_directory: SiteDirectoryArgument, as_json: JsonOption = False) -> None:
-    """At a hospital: test the certificate, the clock, every port and the link's speed."""
-    findings = run_event_loop(Diagnosis(site_directory).run_checks())
-    if as_json:
-        print_json(findings)
-    else:
-        print("\n".join(map(str, findings)))
-    if fault_count := sum(finding.remedy is not None for finding in findings):
-        raise BlockfedError(f"{fault_count} of {len(findings)} checks failed")
-
-
-@app.command("list")
 def list_sites(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
-    as_csv: Annotated[bool, typer.Option("--csv", help="Print a roster.")] = False,
+    as_csv: CsvOption = False,
 ) -> None:
-    """List the invited, enrolled and revoked sites."""
+    """List the invited, enrolled and revoked sites. The CSV output is a valid roster."""
     with Operator(directory) as operator:
         sites = operator.call(membership.LIST_SITES, Empty(), timeout).sites
     if as_json:
@@ -135,7 +97,6 @@ def list_sites(
         print_table(COLUMNS, map(_format_row, sites))
 
 
-@app.command("update")
 def update_site(
     name: NameArgument,
     modalities: ModalitiesOption = None,
@@ -159,7 +120,6 @@ def update_site(
         print_table(COLUMNS, [_format_row(site)])
 
 
-@app.command("revoke")
 def revoke_site(
     name: NameArgument,
     directory: DirectoryOption = DEFAULT_DIRECTORY,

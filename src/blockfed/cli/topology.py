@@ -5,14 +5,14 @@ from typing import Annotated
 
 import typer
 
-from blockfed.cli.common import (
+from blockfed.cli.options import (
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
+    WORKER_PORT,
     DirectoryOption,
     TimeoutOption,
     parse_host_and_port,
 )
-from blockfed.cli.nodes import WORKER_PORT
 from blockfed.client.operator import Operator
 from blockfed.cluster import expansion
 from blockfed.cluster.initialize import get_listen_host
@@ -33,10 +33,7 @@ from blockfed.transport.tls import Credentials
 GATEWAY_PORT = 443
 GATEWAY_CONFIG_FILE_NAME = "haproxy.cfg"
 
-app = typer.Typer(help="Add, replace or revoke a machine.", no_args_is_help=True)
 
-
-@app.command("add-worker")
 def add_worker(
     address: Annotated[str, typer.Argument(metavar="HOST[:PORT]")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
@@ -48,7 +45,6 @@ def add_worker(
     _print_gateway_reminder(directory)
 
 
-@app.command("reissue")
 def reissue_node(
     name: Annotated[str, typer.Argument(help="Such as replica-1.")],
     address: Annotated[
@@ -68,7 +64,6 @@ def reissue_node(
         _print_gateway_reminder(directory)
 
 
-@app.command("revoke")
 def revoke_node(
     node_directory: Annotated[Path, typer.Argument(help="Such as federation/nodes/worker-1.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,

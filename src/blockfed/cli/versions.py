@@ -1,23 +1,26 @@
 """Commands on the history of versions."""
 
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
-from blockfed.cli.common import (
+from blockfed.cli.options import (
+    COMMIT_TIMEOUT_SECONDS,
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
     DirectoryOption,
     JsonOption,
     TimeoutOption,
+)
+from blockfed.cli.output import (
     console,
+    format_time,
     print_json,
+    print_result,
     print_table,
     show_transfer,
 )
-from blockfed.cli.rounds import COMMIT_TIMEOUT_SECONDS
 from blockfed.client.operator import Operator
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import SET_PINNED, PinRequest
@@ -53,11 +56,7 @@ def list_versions(
                 summary["created_at"],
                 summary["update_count"],
                 len(summary["held_blocks"]),
-                "pinned"
-                if summary["is_pinned"]
-                else "retained"
-                if summary["is_retained"]
-                else "deleted",
+                _describe_retention(summary),
                 summary["digest"][:12],
             )
             for summary in summaries
@@ -125,10 +124,8 @@ def export_version(
     """Write a retained version's shared tensors as a safetensors file."""
     with Operator(directory) as operator, show_transfer("Exporting") as on_progress:
         number = operator.export_version(output, number, timeout=timeout, on_progress=on_progress)
-    if as_json:
-        print_json({"version_number": number, "path": output})
-    else:
-        print(f"Wrote version {number} to {output}.")
+    text = f"Wrote version {number} to {output}."
+    print_result({"version_number": number, "path": output}, text, as_json)
 
 
 def roll_back(
@@ -140,10 +137,8 @@ def roll_back(
     """Commit an earlier version's content again, and refuse every update with an older base."""
     with Operator(directory) as operator:
         new_number = operator.roll_back(number, timeout)
-    if as_json:
-        print_json({"version_number": new_number, "rollback_of": number})
-    else:
-        print(f"Committed version {new_number} with the content of version {number}.")
+    text = f"Committed version {new_number} with the content of version {number}."
+    print_result({"version_number": new_number, "rollback_of": number}, text, as_json)
 
 
 def pin_version(
@@ -168,10 +163,6 @@ def unpin_version(
     print(f"Version {number} is not pinned.")
 
 
-def format_time(unix_time: float) -> str:
-    return datetime.fromtimestamp(unix_time, UTC).isoformat("T", "seconds")
-
-
 def _summarize_version(record: VersionRecord) -> dict[str, Any]:
     manifest, ledger = record.manifest, record.ledger
     return {
@@ -183,3 +174,9 @@ def _summarize_version(record: VersionRecord) -> dict[str, Any]:
         "held_blocks": [name for name, health in ledger.blocks.items() if health.hold_reason],
         "metrics": ledger.metrics,
     }
+
+
+def _describe_retention(summary: dict[str, Any]) -> str:
+    if summary["is_pinned"]:
+        return "pinned"
+    return "retained" if summary["is_retained"] else "deleted"

@@ -94,9 +94,8 @@ def get_site_state(site: SiteActivity, absence_seconds: float) -> str:
 
 
 def _rank_site(state: str, site: SiteActivity) -> tuple[int, int]:
-    return SITE_STATES.index(
-        state
-    ), -1 if site.last_counted_base is None else site.last_counted_base
+    last_counted_base = -1 if site.last_counted_base is None else site.last_counted_base
+    return SITE_STATES.index(state), last_counted_base
 
 
 def _render_regions(names: Sequence[str], context: dict[str, object]) -> dict[str, str]:

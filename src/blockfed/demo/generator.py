@@ -55,12 +55,12 @@ class SiteShift:
 def generate_sites(seed: int, site_count: int = FULL_SITE_COUNT) -> list[Site]:
     """Return `site_count` sites with the consortium's proportions of modalities."""
     modalities_by_site = assign_modalities(np.random.default_rng(seed), site_count)
-    test_indices = set()
+    test_indexes = set()
     for name in SITE_COUNTS:
-        indices = [index for index, names in enumerate(modalities_by_site) if name in names]
-        test_indices.update(indices[:TEST_SITES_PER_MODALITY])
+        indexes = [index for index, names in enumerate(modalities_by_site) if name in names]
+        test_indexes.update(indexes[:TEST_SITES_PER_MODALITY])
     return [
-        generate_site(seed, index, modalities, is_test_site=index in test_indices)
+        generate_site(seed, index, modalities, is_test_site=index in test_indexes)
         for index, modalities in enumerate(modalities_by_site)
     ]
 

@@ -17,7 +17,7 @@ class InMemoryServer:
     """Applies the aggregation rule, without the norm guard and Adam.
 
     With `is_whole_model`, it is FedAvg: every site counts in every block, and a block that the site
-    did not train arrives unchanged.
+    did not train has a delta of zero.
     """
 
     def __init__(self, federation: Federation, *, is_whole_model: bool = False) -> None:

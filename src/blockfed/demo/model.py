@@ -122,7 +122,7 @@ def create_encoders() -> dict[str, nn.Module]:
 class ReferenceModel(FusionModel):
     """Adds a low-rank branch from the report to the trunk, which only pathology sites train.
 
-    The other sites outvote them in the report encoder, which therefore ignores what only the
+    The other sites dominate the report encoder, which therefore ignores what only the
     prognosis task needs. See journal/cross-modal-gap.md.
     """
 

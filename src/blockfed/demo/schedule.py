@@ -18,7 +18,7 @@ FAULTY_DELTA_SCALE = 1000
 class Schedule:
     round_count: int
     late_fraction: float = 0.1  # of all sites; half of them are slow and half go offline
-    late_site_indices: frozenset[int] = frozenset()  # late in addition to that random fraction
+    late_site_indexes: frozenset[int] = frozenset()  # late in addition to that random fraction
     crash_count: int = 0  # random pathology sites that crash during their upload, in every round
     faulty_site_index: int | None = None  # a site whose every delta is 1,000 times too large
 
@@ -41,11 +41,11 @@ class TrainingJob:
 def plan_jobs(seed: int, sites: Sequence[Site], schedule: Schedule) -> list[TrainingJob]:
     """Return the jobs of all rounds. A site starts its next job in the round after it submits."""
     rng = np.random.default_rng([seed, 0, 2])
-    indices = [site.index for site in sites]
-    late_indices = rng.choice(indices, round(schedule.late_fraction * len(sites)), replace=False)
+    indexes = [site.index for site in sites]
+    late_indexes = rng.choice(indexes, round(schedule.late_fraction * len(sites)), replace=False)
     delay_ranges = {
         index: (SLOW_DELAY_RANGE, OFFLINE_DELAY_RANGE)[position % 2]
-        for position, index in enumerate([*late_indices, *sorted(schedule.late_site_indices)])
+        for position, index in enumerate([*late_indexes, *sorted(schedule.late_site_indexes)])
     }
     crash_candidates = [
         site.index
@@ -55,15 +55,15 @@ def plan_jobs(seed: int, sites: Sequence[Site], schedule: Schedule) -> list[Trai
         and site.index != schedule.faulty_site_index
     ]
     crash_rng = np.random.default_rng([seed, 0, 3])
-    next_rounds = dict.fromkeys(indices, 1)
+    next_rounds = dict.fromkeys(indexes, 1)
     jobs = []
     for number in range(1, schedule.round_count + 1):
         candidates = [index for index in crash_candidates if next_rounds[index] == number]
-        crashing_indices = crash_rng.permutation(candidates)[: schedule.crash_count].tolist()
-        for index in [index for index in indices if next_rounds[index] == number]:
+        crashing_indexes = crash_rng.permutation(candidates)[: schedule.crash_count].tolist()
+        for index in [index for index in indexes if next_rounds[index] == number]:
             delay_range = delay_ranges.get(index)
             delay = int(rng.integers(*delay_range, endpoint=True)) if delay_range else 0
-            is_crashing = index in crashing_indices
+            is_crashing = index in crashing_indexes
             delay += is_crashing
             scale = FAULTY_DELTA_SCALE if index == schedule.faulty_site_index else 1
             jobs.append(TrainingJob(index, number, number + delay, is_crashing, scale))

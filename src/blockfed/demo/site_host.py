@@ -101,11 +101,11 @@ class SiteHost:
         )
         for update in updates:
             hospitals[update.job.site_index].update = update
-        crashing_indices = [job.site_index for job in starting_jobs if job.is_crashing]
-        self._run_all(hospitals[index].crash_during_upload() for index in crashing_indices)
-        indices = [job.site_index for job in plan.submitting_jobs if job.site_index in hospitals]
-        self._run_all(hospitals[index].submit_update() for index in indices)
-        return {index: reason for index in indices if (reason := hospitals[index].refusal_reason)}
+        crashing_indexes = [job.site_index for job in starting_jobs if job.is_crashing]
+        self._run_all(hospitals[index].crash_during_upload() for index in crashing_indexes)
+        indexes = [job.site_index for job in plan.submitting_jobs if job.site_index in hospitals]
+        self._run_all(hospitals[index].submit_update() for index in indexes)
+        return {index: reason for index in indexes if (reason := hospitals[index].refusal_reason)}
 
     def _run_all(self, operations: Iterable[Awaitable[None]]) -> None:
         future = asyncio.run_coroutine_threadsafe(run_all(operations), self._loop)

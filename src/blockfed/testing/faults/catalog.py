@@ -67,7 +67,7 @@ FAULT_TYPES = {
     "add_worker": FaultType(injectors.add_worker, targets.select_nothing),
     "roll_back": FaultType(injectors.roll_back, targets.select_nothing),
 }
-# One of these may strike any running node while another fault lasts.
+# One of these may be applied to any running node while another fault lasts.
 NESTED_FAULT_TYPES = {
     "nested_kill": FaultType(injectors.kill_nodes, targets.select_any, is_tolerated=False),
     "nested_pause": FaultType(injectors.pause_nodes, targets.select_any, is_tolerated=False),

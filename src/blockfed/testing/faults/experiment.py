@@ -148,7 +148,7 @@ class Experiment:
         self.recorder.append(Failure(actor=OPERATOR, detail=detail))
 
     def _read_record(self) -> int:
-        """Take in the sites' new events, and return the count of updates so far."""
+        """Index the sites' new events, and return the count of updates so far."""
         for event in self._reader.read_new_events():
             if isinstance(event, Submit):
                 self._submit_times[event.actor, event.sequence] = event.started_at

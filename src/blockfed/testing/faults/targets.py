@@ -1,4 +1,4 @@
-"""Selects the nodes that a fault strikes."""
+"""Selects the nodes that a fault applies to."""
 
 from collections.abc import Sequence
 

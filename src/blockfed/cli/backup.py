@@ -1,0 +1,67 @@
+"""Commands that back up a running cluster and restore a stopped one."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.options import (
+    DEFAULT_DIRECTORY,
+    DEFAULT_TIMEOUT_SECONDS,
+    DataOption,
+    DirectoryOption,
+    JsonOption,
+    NodeArgument,
+    TimeoutOption,
+)
+from blockfed.cli.output import print_result
+from blockfed.client.operator import Operator
+from blockfed.cluster.backup import restore_backup, write_backup
+from blockfed.deployment import nodes
+from blockfed.deployment.connection import read_record
+from blockfed.deployment.federation import Federation
+
+
+def create_backup(
+    backup_directory: Annotated[Path, typer.Argument(help="A new directory, or an old backup.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Copy the history, the sites, and the latest and pinned tensors while rounds run."""
+    with Operator(directory) as operator:
+        version = write_backup(operator, backup_directory, timeout)
+    print_result(
+        {"version_number": version.number, "path": backup_directory},
+        f"Backed up version {version.number} to {backup_directory}.",
+        as_json,
+    )
+
+
+def restore_replica(
+    backup_directory: Annotated[Path, typer.Argument(help="Written by `blockfed backup`.")],
+    node_directory: NodeArgument,
+    highest_version: Annotated[
+        int,
+        typer.Option(
+            min=0, help="At least the last version that was ever committed. Too high is harmless."
+        ),
+    ],
+    survivor: Annotated[
+        Path | None, typer.Option(help="An old replica's data directory, with newer versions.")
+    ] = None,
+    data_directory: DataOption = None,
+) -> None:
+    """Put a backup on one replica of a stopped cluster whose data directories are all empty."""
+    read_record(node_directory / nodes.REPLICA_FILE_NAME, nodes.ReplicaConfig)
+    restored_number, new_number = restore_backup(
+        backup_directory,
+        read_record(node_directory / nodes.FEDERATION_FILE_NAME, Federation),
+        data_directory or node_directory / nodes.DATA_DIRECTORY_NAME,
+        highest_version,
+        survivor,
+    )
+    print(
+        f"Version {new_number} has the content of version {restored_number}. Start every node, "
+        "repeat the revocations since the backup, then run `blockfed round resume`."
+    )

@@ -1,0 +1,46 @@
+"""Commands that a site runs to join a federation and to test its connection."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.options import (
+    DEFAULT_TIMEOUT_SECONDS,
+    JsonOption,
+    SiteDirectoryArgument,
+    TimeoutOption,
+)
+from blockfed.cli.output import print_result
+from blockfed.client.diagnosis import Diagnosis
+from blockfed.client.enrollment import enroll_site
+from blockfed.deployment.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.transport.runtime import run_event_loop
+
+
+def join_with_token(
+    token_file: Annotated[Path, typer.Argument(help="The token from the operator.")],
+    site_directory: SiteDirectoryArgument,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """At a hospital: create the site's key and obtain its certificate. Safe to repeat."""
+    if str(token_file).startswith(TOKEN_PREFIX):
+        raise ConfigurationError("pass a file that holds the token; other users can see arguments")
+    try:
+        with token_file.open(encoding="utf-8-sig") as file:
+            invitation = decode_token(file.read(MAX_TOKEN_BYTES + 1))
+    except (OSError, UnicodeDecodeError, ConfigurationError) as error:
+        cause = error.strerror if isinstance(error, OSError) else error
+        raise ConfigurationError(f"token file {token_file}: {cause}") from None
+    name = run_event_loop(enroll_site(invitation, site_directory, timeout))
+    print(f"Joined {invitation.connection.federation!r} as {name!r}.")
+    print(f"Test the network with `blockfed site check {site_directory}`.")
+
+
+def check_site(site_directory: SiteDirectoryArgument, as_json: JsonOption = False) -> None:
+    """At a hospital: test the certificate, the clock, every port and the link's speed."""
+    findings = run_event_loop(Diagnosis(site_directory).run_checks())
+    print_result(findings, "\n".join(map(str, findings)), as_json)
+    if fault_count := sum(finding.remedy is not None for finding in findings):
+        raise BlockfedError(f"{fault_count} of {len(findings)} checks failed")

@@ -1,0 +1,80 @@
+"""`blockfed init`: creates a federation's directory."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.options import (
+    DEFAULT_DIRECTORY,
+    REPLICA_PORT,
+    REPLICA_PORT_COUNT,
+    WORKER_PORT,
+    DirectoryOption,
+    parse_host_and_port,
+)
+from blockfed.cluster.initialize import initialize_federation
+from blockfed.deployment import nodes
+from blockfed.errors import ConfigurationError
+from blockfed.metadata.peers import MemberSpec
+from blockfed.protocol.rpc import Address
+
+LOCAL_REPLICAS = [f"127.0.0.1:{REPLICA_PORT + 10 * index}" for index in range(3)]
+
+
+def create_federation(
+    config: Annotated[Path, typer.Argument(help="The federation.toml file.")],
+    model: Annotated[Path, typer.Argument(help="The initial model, as a safetensors file.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    replica: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="HOST[:PORT]",
+            help="Repeat for each replica. It also uses the next two ports. Default: 3 local ones.",
+        ),
+    ] = None,
+    worker: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="HOST[:PORT]",
+            help="Repeat for each worker machine. It uses one port for each core from PORT on.",
+        ),
+    ] = None,
+) -> None:
+    """Create the certificate authority, the nodes' directories and version 0."""
+    replicas = _parse_addresses("replica", replica or LOCAL_REPLICAS, REPLICA_PORT)
+    default_worker = Address(node="worker-0", host=replicas[0].host, port=WORKER_PORT)
+    workers = _parse_addresses("worker", worker or [], WORKER_PORT) or [default_worker]
+    _check_ports(replicas, workers)
+    members = [
+        MemberSpec(address=a, etcd_peer_port=a.port + 1, etcd_client_port=a.port + 2)
+        for a in replicas
+    ]
+    federation = initialize_federation(config, model, directory, members, workers)
+    layout = federation.layout
+    print(
+        f"Created {federation.name!r} in {directory}: {len(layout.blocks)} shared blocks, "
+        f"{layout.size / 1e6:,.1f} MB, {len(members)} replicas.\n"
+        f"Start it on this machine with `blockfed cluster up --directory {directory}`, or copy "
+        f"each directory in {directory / nodes.NODES_DIRECTORY_NAME} to its machine."
+    )
+
+
+def _parse_addresses(role: str, texts: list[str], default_port: int) -> list[Address]:
+    return [
+        Address(node=f"{role}-{index}", host=host, port=port or default_port)
+        for index, (host, port) in enumerate(map(parse_host_and_port, texts))
+    ]
+
+
+def _check_ports(replicas: list[Address], workers: list[Address]) -> None:
+    """Raise if two nodes need one port. A worker's process count is not known yet."""
+    owners: dict[tuple[str, int], Address] = {}
+    for address in (*replicas, *workers):
+        port_count = REPLICA_PORT_COUNT if address in replicas else 1
+        for port in range(address.port, address.port + port_count):
+            if (owner := owners.setdefault((address.host, port), address)) != address:
+                raise ConfigurationError(
+                    f"{owner} and {address} both need port {port}; "
+                    f"a replica uses {REPLICA_PORT_COUNT} consecutive ports"
+                )

@@ -1,0 +1,76 @@
+"""Commands that show and change the settings of a running cluster."""
+
+import contextlib
+import math
+import tomllib
+from typing import Annotated, Any
+
+import typer
+
+from blockfed.cli.options import (
+    DEFAULT_DIRECTORY,
+    DEFAULT_TIMEOUT_SECONDS,
+    DirectoryOption,
+    JsonOption,
+    TimeoutOption,
+)
+from blockfed.cli.output import (
+    print_json,
+)
+from blockfed.client.operator import Operator
+from blockfed.errors import ConfigurationError
+from blockfed.model.config import Settings
+from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+
+
+def show_config(
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the settings that can change while the cluster runs."""
+    with Operator(directory) as operator:
+        _print_settings(operator.get_status(timeout).settings, as_json)
+
+
+def set_config(
+    assignments: Annotated[
+        list[str],
+        typer.Argument(
+            metavar="KEY=VALUE...",
+            help="Such as rounds.min_contributors=5. The value `default` restores the default.",
+        ),
+    ],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Change K, S, the round's duration or retention, from the open round on."""
+    change = SettingsChange.model_construct(values=dict(map(_parse_assignment, assignments)))
+    with Operator(directory) as operator:
+        _print_settings(operator.call(CHANGE_SETTINGS, change, timeout), as_json)
+
+
+def _parse_assignment(text: str) -> tuple[str, Any]:
+    key, _, value_text = (part.strip() for part in text.partition("="))
+    if value_text == "default":
+        return key, None
+    value = None
+    with contextlib.suppress(tomllib.TOMLDecodeError):
+        value = tomllib.loads(f"value = {value_text.lower()}")["value"]
+    if not isinstance(value, int | float):
+        detail = "expected KEY=VALUE with a number, true, false or default"
+        raise ConfigurationError(f"invalid assignment {text!r}: {detail}")
+    return key, "Infinity" if value == math.inf else value
+
+
+def _print_settings(settings: Settings, as_json: bool) -> None:
+    if as_json:
+        print_json(settings)
+        return
+    tables = {"rounds": settings.rounds, "retention": settings.retention} | {
+        f"modalities.{name}": config for name, config in settings.modalities.items()
+    }
+    for prefix, table in tables.items():
+        for name, value in table:
+            print(f"{prefix}.{name} = {'default' if value is None else str(value).lower()}")

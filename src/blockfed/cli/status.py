@@ -1,0 +1,110 @@
+"""Commands that show the state and the health of the cluster."""
+
+import sys
+import time
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.options import (
+    DEFAULT_DIRECTORY,
+    DEFAULT_TIMEOUT_SECONDS,
+    DirectoryOption,
+    JsonOption,
+    TimeoutOption,
+)
+from blockfed.cli.output import console, print_json, print_table
+from blockfed.client.operator import Operator
+from blockfed.errors import BlockfedError
+from blockfed.protocol.operators import ClusterStatus
+from blockfed.protocol.replicas import GET_REPLICA_STATUS
+from blockfed.protocol.rpc import Address, Empty
+
+HEALTH_TIMEOUT_SECONDS = 2
+HEALTH_INTERVAL_SECONDS = 0.25
+
+
+def show_status(
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the open round, each block's contributors, and the nodes."""
+    with Operator(directory) as operator:
+        status = operator.get_status(timeout)
+    if as_json:
+        print_json(status)
+    else:
+        _print_status(status)
+
+
+def check_health(
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    wait: Annotated[float, typer.Option(min=0, help="Seconds to wait until all are healthy.")] = 0,
+    as_json: JsonOption = False,
+) -> None:
+    """Ask each replica directly, even without a quorum. Exits with 1 unless all are healthy."""
+    deadline = time.monotonic() + wait
+    with Operator(directory) as operator:
+        while True:
+            faults = {a.node: _list_faults(operator, a) for a in operator.connection.replicas}
+            if not any(faults.values()) or time.monotonic() >= deadline:
+                break
+            time.sleep(HEALTH_INTERVAL_SECONDS)
+    if as_json:
+        print_json(faults)
+    else:
+        print_table(("replica", ""), ((n, "; ".join(f) or "healthy") for n, f in faults.items()))
+    if any(faults.values()):
+        sys.exit(1)
+
+
+def _print_status(status: ClusterStatus) -> None:
+    seconds = max(status.seconds_to_deadline, 0)
+    schedule = "is paused" if status.is_paused else f"closes in {seconds:.0f} s"
+    updates = ", ".join(f"{count} {state}" for state, count in status.update_counts.items())
+    console.print(f"{status.federation}: version {status.latest.number} is the latest.")
+    console.print(f"Round {status.latest.number + 1} {schedule}.")
+    console.print(f"Updates of {status.site_count} sites: {updates}.\n")
+    print_table(
+        ("block", "revision", "contributors", "K", "consecutive holds", "last step norm"),
+        (
+            (
+                name,
+                block.revision,
+                block.contributor_count,
+                block.min_contributors,
+                block.last_round.consecutive_holds,
+                f"{block.last_round.step_norm:.3g}",
+            )
+            for name, block in status.blocks.items()
+        ),
+    )
+    console.print()
+    print_table(("node", "state", ""), _list_node_rows(status))
+    for alert in status.alerts:
+        console.print(f"ALERT: {alert}", style="red")
+
+
+def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str]]:
+    rows = []
+    for name, replica in status.replicas.items():
+        role = "leader" if name == status.leader else "follower"
+        detail = "no answer"
+        if replica:
+            free_gigabytes = replica.free_disk_bytes / 1e9
+            detail = f"stores version {replica.stored_version}, {free_gigabytes:,.1f} GB free"
+        rows.append((name, role, detail))
+    for worker in status.workers:
+        staged_megabytes = (worker.staged_memory_bytes + worker.staged_disk_bytes) / 1e6
+        detail = f"owns {worker.chunk_count} chunks, {staged_megabytes:,.0f} MB staged"
+        rows.append((str(worker.address), "active" if worker.is_assigned else "standby", detail))
+    return rows
+
+
+def _list_faults(operator: Operator, address: Address) -> list[str]:
+    try:
+        status = operator.call_replica(address, GET_REPLICA_STATUS, Empty(), HEALTH_TIMEOUT_SECONDS)
+    except (BlockfedError, TimeoutError) as error:
+        return [str(error)]
+    return status.list_faults()
