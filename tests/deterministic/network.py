@@ -6,7 +6,7 @@ from collections import deque
 from contextlib import aclosing, asynccontextmanager
 from dataclasses import dataclass
 
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
 from blockfed.protocol.sites import STAGE_CHUNKS
 from blockfed.testing.history.probe import PRIVATE_MARKER
@@ -93,7 +93,7 @@ class _Stream:
                 timer.cancel()
             if not self._items:
                 detail = f"{self._link[0].name}: no progress for {timeout:g} s"
-                raise RequestError(ErrorCode.UNREACHABLE, detail)
+                raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
         if isinstance(item := self._items.popleft(), RequestError):
             raise RequestError(item.code, item.detail, item.node)
         return item

@@ -1,6 +1,7 @@
 """Fetches whole versions, in increasing order, into any kind of storage."""
 
 import functools
+import logging
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -8,13 +9,12 @@ from typing import Protocol
 
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
-from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import Schema
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import ChunkDownloader
@@ -22,6 +22,8 @@ from blockfed.transport.leader import Backoff, LeaderClient
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
+
+logger = logging.getLogger(__name__)
 
 
 class VersionUnavailableError(BlockfedError):
@@ -71,6 +73,34 @@ class _Offer:
     routing: Routing | None
 
 
+@dataclass(frozen=True)
+class _Sources:
+    routing: Routing | None  # None: no worker is asked
+    use_replicas: bool  # for what the workers do not supply
+    use_steps: bool
+
+
+class _SourcePolicy:
+    """Selects where one fetch reads from, given its failures so far."""
+
+    def __init__(self) -> None:
+        self._failure_count = 0
+        self._has_lost_step = False
+        self._stalled_routing: Routing | None = None
+
+    def select_sources(self, offer: _Offer) -> _Sources:
+        # The same routing after a timeout: the coordinator reaches a worker that this site cannot.
+        routing = None if offer.routing == self._stalled_routing else offer.routing
+        needs_replicas = routing is None or self._failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
+        return _Sources(routing, offer.is_committed and needs_replicas, not self._has_lost_step)
+
+    def record_failure(self, offer: _Offer, error: RequestError) -> None:
+        self._failure_count += 1
+        self._has_lost_step |= error.code is ErrorCode.NOT_FOUND  # from every replica
+        is_stalled = isinstance(error, RequestTimeoutError) and offer.is_committed
+        self._stalled_routing = offer.routing if is_stalled else None
+
+
 @functools.lru_cache(maxsize=1)  # one process may host many sites
 def _parse_manifest(manifest_json: str) -> tuple[VersionId, Manifest]:
     manifest = Manifest.decode(manifest_json)
@@ -106,30 +136,20 @@ class VersionFetcher:
         """Put `block_names` of version `number`, or of the latest above `after`, into `sink`."""
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
-        backoff, failure_count, use_steps = Backoff(), 0, True
+        backoff, policy = Backoff(), _SourcePolicy()
         offer: _Offer | None = None
-        stalled_routing: Routing | None = None
         while True:
             offer = await self._request_version(number, after, offer)
             missing_chunks = list(await sink.begin_version(offer.version, offer.manifest, chunks))
             progress = _Progress(chunks, missing_chunks, on_progress)
-            if offer.routing == stalled_routing:  # the coordinator reaches a worker that we cannot
-                offer = replace(offer, routing=None)
-            started_at = get_monotonic_time()
-            use_replicas = offer.is_committed and (
-                offer.routing is None or failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
-            )
             try:
                 if missing_chunks:
-                    await self._download_chunks(
-                        offer, missing_chunks, use_replicas, use_steps, sink, progress
-                    )
+                    sources = policy.select_sources(offer)
+                    await self._download_chunks(offer, missing_chunks, sources, sink, progress)
             except RequestError as error:
                 self.last_error = error
-                failure_count += 1
-                use_steps &= error.code is not ErrorCode.NOT_FOUND  # every replica lost a step
-                has_timed_out = get_monotonic_time() - started_at >= TRANSFER_TIMEOUT_SECONDS
-                stalled_routing = offer.routing if has_timed_out and offer.is_committed else None
+                logger.info("download of version %d failed: %s", offer.version.number, error)
+                policy.record_failure(offer, error)
                 await backoff.sleep()
                 continue
             self.last_error = None
@@ -190,17 +210,16 @@ class VersionFetcher:
         self,
         offer: _Offer,
         chunks: Sequence[Chunk],
-        use_replicas: bool,
-        use_steps: bool,
+        sources: _Sources,
         sink: ChunkSink,
         progress: "_Progress",
     ) -> None:
-        stored_chunks, routing = offer.manifest.index_chunks(self._profile.layout), offer.routing
+        stored_chunks, routing = offer.manifest.index_chunks(self._profile.layout), sources.routing
         chunks_by_digest: dict[Digest, list[Chunk]] = defaultdict(list)
         step_indexes: set[int] = set()
         for chunk in chunks:
             stored = stored_chunks[chunk.index]
-            if use_steps and stored.step and sink.has_step_base(chunk):
+            if sources.use_steps and stored.step and sink.has_step_base(chunk):
                 step_indexes.add(chunk.index)
                 chunks_by_digest[stored.step.digest].append(chunk)
             else:
@@ -216,16 +235,17 @@ class VersionFetcher:
                     continue
                 progress.add_bytes(chunk.size)
 
-        sources = {
+        addresses = {
             digest: routing.get_address(equal_chunks[0].index) if routing else None
             for digest, equal_chunks in chunks_by_digest.items()
         }
         with short_switch_interval:
             await self._downloader.download_chunks(
-                sources, store_payload, use_replicas=use_replicas
+                addresses, store_payload, use_replicas=sources.use_replicas
             )
         if failed_chunks:
-            await self._download_chunks(offer, failed_chunks, use_replicas, False, sink, progress)
+            sources = replace(sources, use_steps=False)
+            await self._download_chunks(offer, failed_chunks, sources, sink, progress)
 
 
 class _Progress:

@@ -93,3 +93,7 @@ class RequestError(BlockfedError):
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}"
+
+
+class RequestTimeoutError(RequestError):
+    """The peer made no progress in time, as opposed to a reply or a broken connection."""

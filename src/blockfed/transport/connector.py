@@ -10,7 +10,7 @@ from urllib.parse import SplitResult, unquote, urlsplit
 import aiohappyeyeballs
 
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.session import TlsSession
 from blockfed.transport.stream import TlsStream
@@ -64,12 +64,14 @@ async def open_stream(
     try:
         async with asyncio.timeout(timeout):
             connection = await open_connection(host, port, proxy)
+    except TimeoutError:
+        detail = f"{label}: cannot connect: no progress for {timeout:g} s"
+        raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail) from None
     except (OSError, UnicodeError) as error:
         if getattr(error, "errno", None) == errno.ECONNREFUSED:
             detail = f"{label}: connection refused"
             raise RequestError(ErrorCode.CONNECTION_REFUSED, detail) from None
-        cause = str(error) or f"no progress for {timeout:g} s"
-        raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {cause}") from None
+        raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {error}") from None
     session = TlsSession(credentials.context, get_server_name(address))
     if credentials.peer.role is not Role.SITE:
         session.request_priority()

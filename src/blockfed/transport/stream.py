@@ -10,7 +10,7 @@ import socket
 from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE, poll_descriptor
 from blockfed.transport.session import (
     IO_BYTES,
@@ -176,7 +176,7 @@ class TlsStream:
     async def _wait_for_socket(self, event: int, timeout: float | None) -> None:
         if not await poll_descriptor(self._socket.fileno(), event, timeout):
             detail = f"{self.label}: no progress for {timeout:g} s"
-            raise RequestError(ErrorCode.UNREACHABLE, detail)
+            raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
         if self.is_low_priority:
             await TRANSFER_QUEUE.wait_for_turn()
         self._turn_size = 0
