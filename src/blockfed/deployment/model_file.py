@@ -16,6 +16,8 @@ from blockfed.files import stage_file
 from blockfed.model.dtypes import NUMPY_NAMES, get_dtype
 from blockfed.model.schema import TensorHeader
 
+WRITE_BYTES = 1 << 20
+
 
 class ModelFile(Mapping[str, NDArray[Any]]):
     """A safetensors file's tensors, as read-only views of its mapping."""
@@ -80,4 +82,7 @@ def write_safetensors(
         file.write(struct.pack("<Q", len(encoded_index)) + encoded_index)
         for name in names:
             tensor = np.ascontiguousarray(read_tensor(name), get_dtype(headers[name].dtype))
-            file.write(tensor.reshape(headers[name].element_count).view(np.uint8).data)
+            content = tensor.reshape(headers[name].element_count).view(np.uint8)
+            # The copy makes a mapped source resident. Otherwise Linux writes it page by page.
+            for start in range(0, len(content), WRITE_BYTES):
+                file.write(content[start : start + WRITE_BYTES].tobytes())
