@@ -3,6 +3,7 @@
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import workload
 
 from blockfed import Client
@@ -17,10 +18,12 @@ def run_site(directory, site_index):
 
     with Client(directory) as client, ThreadPoolExecutor() as executor:
         version = client.fetch_version()
+        # Like a trainer, the site has its own model. Changing `version` would copy it page by page.
+        model = {name: np.empty_like(tensor) for name, tensor in version.tensors.items()}
         while version.number < settings.round_count:
-            for tensor in version.tensors.values():
-                tensor += workload.get_site_offset(site_index)
-            submission = client.submit_update(version, version.tensors, example_counts)
+            for name, tensor in model.items():
+                np.add(version.tensors[name], workload.get_site_offset(site_index), out=tensor)
+            submission = client.submit_update(version, model, example_counts)
             recording = executor.submit(record_commit, submission)
             version = client.wait_for_version(after=version.number)
             recording.result()
