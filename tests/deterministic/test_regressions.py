@@ -17,7 +17,7 @@ from blockfed.model.config import (
 )
 from blockfed.protocol import operators, replicas, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.transport.leader import LeaderClient
+from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
 from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 
@@ -81,6 +81,24 @@ def test_fetch_avoids_a_worker_that_only_this_site_cannot_reach():
         await simulation.wait_until(fetch_task.done, "the fetch ends", TRANSFER_TIMEOUT_SECONDS + 2)
 
         assert fetch_task.result().number > number
+        simulation.cluster.fabric.blocked_until.clear()
+
+    run_scenario(scenario)
+
+
+def test_leader_that_no_site_can_reach_counts_their_updates_through_another_replica():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        leader, versions = simulation.cluster.find_leader(), simulation.auditor.versions
+        block_links(simulation, leader, [site.node for site in simulation.workload.sites])
+
+        for _ in range(2):  # the second time, sites have tried the direct link again
+            await asyncio.sleep(RELAY_SECONDS)
+            start = len(versions)
+            await asyncio.sleep(20)
+            assert any(record.ledger.updates for record in versions[start:])
+
+        assert simulation.cluster.find_leader() is leader
         simulation.cluster.fabric.blocked_until.clear()
 
     run_scenario(scenario)

@@ -34,7 +34,7 @@ from tests.operations.harness import (
 
 SITE_PATHS = {
     *("/v1/profile", "/v1/version", "/v1/update", "/v1/chunks", "/v1/renew"),
-    *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report"),
+    *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report", "/v1/relay"),
     *("/v1/check/time", "/v1/check/requirements", "/v1/check/upload", "/v1/check/download"),
 }
 NO_DIGESTS = b'{"digests": []}'
@@ -122,6 +122,25 @@ def test_hospital_reaches_no_operator_or_node_endpoint(cluster, site, role, perm
         ]
         # An endpoint is refused wherever it exists, and exists on at least one kind of node.
         assert codes in ([{403}, {404}], [{404}, {403}], [{403}, {403}]), path
+
+
+@pytest.mark.parametrize(
+    ("path", "message", "expected_status"),
+    [
+        ("/v1/profile", "{}", 200),
+        ("/v1/profile", "[", 400),
+        ("/v1/renew", " " * 2001, 413),
+        ("/v1/operator/sites/list", "{}", 403),
+        ("/v1/replica/record", "{}", 403),
+        *[(path, "{}", 400) for path in ("/v1/relay", "/v1/replica/forward", "/v1/chunks", "/")],
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_relayed_call_has_the_limits_of_its_site(cluster, site, path, message, expected_status):
+    body = json.dumps({"path": path, "message_json": message})
+
+    for node in cluster.replicas:
+        assert get_status_code(node, site, "/v1/relay", body) == expected_status
 
 
 def test_site_certificate_does_not_open_etcd(cluster, site):

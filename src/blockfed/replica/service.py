@@ -26,6 +26,7 @@ from blockfed.replica.chunk_store import ChunkStore
 from blockfed.replica.history import History
 from blockfed.replica.maintenance_api import add_maintenance_routes
 from blockfed.replica.record_store import RecordStore
+from blockfed.replica.relay import add_relay_routes
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
 from blockfed.transport.download import ChunkDownloader
@@ -87,6 +88,7 @@ class Replica:
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
+        add_relay_routes(router, network, replicas, self.coordinator.election)
         add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)
 
     async def run(self) -> NoReturn:

@@ -1,16 +1,23 @@
 """Calls to whichever replica leads, retried through outages."""
 
 import asyncio
+import math
 import random
 from collections import deque
 from collections.abc import Sequence
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Address, Call, Network, Reply, Request
+from blockfed.protocol.relay import RELAY, RelayRequest
+from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role
 from blockfed.protocol.sites import POLL_SECONDS
+from blockfed.transport.framing import decode_message
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
 CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
+RELAY_SECONDS = 60  # until the next direct attempt, which can cost one timeout
+RELAYED_ROLES = frozenset({Role.SITE, Role.OPERATOR})  # a worker needs a direct link anyway
+CONNECTION_ERROR_CODES = (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED)
 
 
 class Backoff:
@@ -32,6 +39,7 @@ class LeaderClient:
         self.poll_seconds: float = POLL_SECONDS  # as last recommended by the leader
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
+        self._relayed_until: dict[str, float] = {}  # by replica that led but was unreachable
 
     @property
     def presumed_leader(self) -> Address:
@@ -50,11 +58,11 @@ class LeaderClient:
             for _ in self.replicas:
                 address = self.presumed_leader
                 try:
-                    reply = await self.network.call(address, endpoint, request, timeout)
+                    reply = await self._call_replica(address, endpoint, request, timeout)
                 except RequestError as error:
                     if error.is_permanent:
                         raise
-                    self._errors[address.node] = error
+                    self._record_error(address, error)
                     if self.presumed_leader is address:  # else a concurrent call has moved on
                         self._select_next_replica(error)
                 else:
@@ -65,6 +73,30 @@ class LeaderClient:
     def describe_errors(self) -> str | None:
         """Return each replica's last error, if the last call has not succeeded yet."""
         return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
+
+    async def _call_replica(
+        self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
+    ) -> Reply:
+        """Call `address`. If it names a leader that is unreachable from here, have it relay."""
+        try:
+            return await self.network.call(address, endpoint, request, timeout)
+        except RequestError as error:
+            is_relayed = (
+                error.code is ErrorCode.NOT_LEADER
+                and get_monotonic_time() < self._relayed_until.get(error.node or "", -math.inf)
+                and not RELAYED_ROLES.isdisjoint(endpoint.roles)
+            )
+            if not is_relayed:
+                raise
+        relay_request = RelayRequest(path=endpoint.path, message_json=request.model_dump_json())
+        reply = await self.network.call(address, RELAY, relay_request, timeout)
+        return decode_message(endpoint.reply_type, reply.message_json.encode())
+
+    def _record_error(self, address: Address, error: RequestError) -> None:
+        named_leaders = {e.node for e in self._errors.values() if e.code is ErrorCode.NOT_LEADER}
+        if error.code in CONNECTION_ERROR_CODES and address.node in named_leaders:
+            self._relayed_until[address.node] = get_monotonic_time() + RELAY_SECONDS
+        self._errors[address.node] = error
 
     def _select_next_replica(self, error: RequestError) -> None:
         """Move to the leader that `error` names, unless it just failed; else to the next one."""
