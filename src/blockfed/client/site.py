@@ -206,6 +206,7 @@ class Site:
             on_progress,
             self._upload_bytes_per_second,
             wait_until_stored,
+            entry.record.checksums,
         )
         try:
             await sender.wait_until_accepted()

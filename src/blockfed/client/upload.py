@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Protocol
 
 from blockfed.client.threads import short_switch_interval
@@ -56,6 +56,7 @@ class UpdateSender:
         on_progress: ProgressCallback | None = None,
         bytes_per_second: float | None = None,
         before_completion: Callable[[], Awaitable[None]] | None = None,
+        checksums: Mapping[int, int] | None = None,  # by chunk index, if `source` verifies them
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -67,7 +68,7 @@ class UpdateSender:
         self._chunks = layout.get_trainable_chunks(source.declaration.example_counts)
         self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
         self._sent_bytes = 0
-        self._checksums: dict[int, int] = {}
+        self._checksums = dict(checksums or {})
         self._outcome: Outcome | None = None
 
     async def wait_until_accepted(self) -> None:
@@ -192,7 +193,8 @@ class UpdateSender:
 
     async def _read_chunk(self, chunk: Chunk) -> memoryview:
         payload = await self._source.read_chunk(chunk)
-        self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+        if chunk.index not in self._checksums:
+            self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
         return payload
 
     def _report_progress(self, chunk: Chunk) -> None:
