@@ -66,17 +66,19 @@ def run_command(label, *arguments):
     return {label: run_site("command", *arguments)}
 
 
-def measure_model(paths, directory, site_kind):
+def measure_model(paths, directory, arguments):
     fetched, trained = directory / "fetched.safetensors", directory / "trained.safetensors"
     yield run_command("--help", "--help")
     with tempfile.TemporaryDirectory(dir=directory) as output_directory:
         yield run_command("init", "init", *paths, "--directory", output_directory)
     started_at = time.perf_counter()
-    with LocalCluster(*paths, directory / "cluster", partitionable=False) as cluster:
+    with LocalCluster(
+        *paths, directory / "cluster", worker_count=arguments.workers, partitionable=arguments.relay
+    ) as cluster:
         yield {"init and cluster start": {"seconds": time.perf_counter() - started_at}}
         paths[1].unlink()
         site = cluster.enroll_site("site")
-        yield run_site(site_kind, site)
+        yield run_site(arguments.site_kind, site)
         yield run_site("adapter", site)
         for path in (site / "cache").iterdir():
             path.unlink()
@@ -105,6 +107,8 @@ def main():
         "--encodings", nargs=2, default=["float32"] * 2, metavar=("UPLOAD", "DOWNLOAD")
     )
     parser.add_argument("--scale", type=float, default=1, help="a factor on the tensor sizes")
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--relay", action="store_true", help="keep `LocalCluster`'s relay")
     parser.add_argument(
         "--busy-thread",
         action="store_const",
@@ -121,7 +125,7 @@ def main():
             )
             os.sync()
             print(f"\n{name}: {model_bytes / 2**20:,.1f} MiB")
-            for measurements in measure_model(paths, Path(directory), arguments.site_kind):
+            for measurements in measure_model(paths, Path(directory), arguments):
                 for label, figures in measurements.items():
                     print(f"{label:26}{format_figures(figures, model_bytes)}", flush=True)
 
