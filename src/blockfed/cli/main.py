@@ -1,5 +1,6 @@
 """The command tree, and the one place where errors become messages."""
 
+import gc
 import sys
 
 import typer
@@ -96,6 +97,7 @@ audit_group.command("actions")(audit.list_actions)
 
 
 def main() -> None:
+    gc.freeze()  # later collections, including those at exit, skip the imported modules
     try:
         app(prog_name="blockfed")
     except (BlockfedError, OSError) as error:  # OSError includes TimeoutError
