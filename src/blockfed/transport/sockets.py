@@ -5,10 +5,13 @@ import socket
 import struct
 import sys
 
-SOCKET_OPTIONS = [
+SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
     (socket.IPPROTO_TCP, "TCP_NODELAY", 1),
     # Otherwise thousands of connections queue 4 MiB each. Bytes in flight are not limited.
     (socket.IPPROTO_TCP, "TCP_NOTSENT_LOWAT", 128 << 10),
+    # Hundreds of short streams under BBR never leave its start-up phase, which ignores loss. They
+    # overflow a shared queue, and some then stall for over 10 s. See journal/scale-out.md.
+    (socket.IPPROTO_TCP, "TCP_CONGESTION", b"cubic"),
     # Probes keep an idle connection in NAT tables, and expose a peer that is gone.
     (socket.SOL_SOCKET, "SO_KEEPALIVE", 1),
     (socket.IPPROTO_TCP, "TCP_KEEPIDLE", 60),
