@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from blockfed.coordinator.audit import append_actions
+from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.model.ledger import Ledger
@@ -100,7 +101,9 @@ async def commit_candidate(term: Term, record: VersionRecord) -> None:
             raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
     finally:
         offer.cancel()
-        term.candidate = None
+        if term.prefetch:
+            term.prefetch.close()
+        term.prefetch = None
     logger.info(
         "committed version %d with %d updates", record.manifest.number, len(record.ledger.updates)
     )
@@ -110,7 +113,7 @@ async def commit_candidate(term: Term, record: VersionRecord) -> None:
 
 
 def _offer_candidate(term: Term, record: VersionRecord) -> None:
-    term.candidate = record
+    term.prefetch = Prefetch(record, len(term.pool.members))
     term.version_signal.notify()
 
 

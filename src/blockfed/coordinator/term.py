@@ -9,13 +9,13 @@ from dataclasses import dataclass
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
 from blockfed.coordinator.admission import Admission
 from blockfed.coordinator.placement import Placement
+from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.recorder import Recorder
 from blockfed.coordinator.schedule import Schedule
 from blockfed.coordinator.uploads import UploadTable
 from blockfed.coordinator.workers import WorkerPool
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Leadership
-from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
@@ -71,7 +71,7 @@ class Term:
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
         self.open_batch_id: Stamp | None = None
-        self.candidate: VersionRecord | None = None  # the version that replicas are voting on
+        self.prefetch: Prefetch | None = None  # of the version that replicas are voting on
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.last_error: RequestError | None = None  # of a step in the open round
         self.is_recovering = True  # still collecting the grants of earlier leaders

@@ -37,6 +37,7 @@ REPAIR_INTERVAL_SECONDS = 5
 SCRUB_BYTES_PER_SECOND = 8 << 20
 SCRUB_PAUSE_SECONDS = 10  # between two passes
 MIN_SCRUB_INTERVAL_SECONDS = 0.05  # between two files
+MAX_PARALLEL_STREAMS = 64  # a vote competes with prefetching sites on every worker
 
 logger = logging.getLogger(__name__)
 
@@ -78,7 +79,9 @@ class Replica:
         records = RecordStore(data_directory)
         self._chunks = ChunkStore(data_directory / "chunks")
         self.history = History(records, network, peers)
-        downloader = ChunkDownloader(network, peers, federation.cluster.worker_timeout_seconds)
+        downloader = ChunkDownloader(
+            network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
+        )
         self._archive = Archive(self._chunks, records, self.history, downloader)
         self.coordinator = Coordinator(name, federation, replicas, network, store, self.history)
 

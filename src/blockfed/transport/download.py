@@ -17,10 +17,17 @@ StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
 
 
 class ChunkDownloader:
-    def __init__(self, network: Network, replicas: Sequence[Address], timeout: float) -> None:
+    def __init__(
+        self,
+        network: Network,
+        replicas: Sequence[Address],
+        timeout: float,
+        stream_count: int = MAX_PARALLEL_STREAMS,
+    ) -> None:
         """`timeout` is the time without progress after which a source counts as failed."""
         self._network = network
         self._timeout = timeout
+        self._stream_count = stream_count
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
         self.unresponsive_replicas: set[Address] = set()  # not answering other calls; tried last
 
@@ -41,7 +48,7 @@ class ChunkDownloader:
         for digest, address in sources.items():
             if address:
                 groups[address].append(digest)
-        streams = asyncio.Semaphore(MAX_PARALLEL_STREAMS)
+        streams = asyncio.Semaphore(self._stream_count)
 
         async def read_group(address: Address) -> RequestError | None:
             async with streams:

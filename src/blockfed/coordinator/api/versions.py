@@ -1,5 +1,7 @@
 """The handlers that describe the model and its versions."""
 
+from blockfed.concurrency import get_monotonic_time
+from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.term import Term
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
@@ -23,23 +25,13 @@ async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
 
 
 async def get_version(term: Term, peer: Peer, request: VersionRequest) -> VersionOffer:
-    recorder, after = term.recorder, request.after
+    recorder = term.recorder
     if peer.role is Role.SITE:
         await term.get_enrolled_site(peer)
     await term.confirm_leadership()
     _check_ancestor(term, request.highest_seen)
 
-    def select_record() -> VersionRecord | None:
-        if after is None or recorder.state.latest.number > after:
-            return recorder.round.parent
-        candidate = term.candidate if recorder.state.latest.number == after else None
-        return candidate if candidate and candidate.digest != request.prefetched_digest else None
-
-    # A commit during the wait is itself a write that confirms the leadership.
-    await term.version_signal.wait_until(
-        lambda: select_record() is not None or term.leadership.is_lost, request.poll_seconds
-    )
-    record = select_record()
+    record = await _wait_for_record(term, peer.name, request)
     if request.number is not None:
         record = await recorder.read_retained_version(request.number)
     poll_seconds = choose_poll_seconds(len(recorder.sites))
@@ -66,6 +58,33 @@ async def get_record(term: Term, _: Peer, request: VersionNumber) -> VersionReco
         await term.confirm_leadership()
         term.recorder.state.check_retained(request.number)
     return await term.recorder.history.read_version(request.number)
+
+
+async def _wait_for_record(term: Term, site: str, request: VersionRequest) -> VersionRecord | None:
+    """Return the latest version once it is above `request.after`, or a candidate to prefetch."""
+    recorder, after = term.recorder, request.after
+    deadline = get_monotonic_time() + request.poll_seconds
+
+    def is_committed() -> bool:
+        return after is None or recorder.state.latest.number > after
+
+    def find_prefetch() -> Prefetch | None:
+        prefetch = term.prefetch if recorder.state.latest.number == after else None
+        return (
+            prefetch if prefetch and prefetch.record.digest != request.prefetched_digest else None
+        )
+
+    if term.prefetch and term.prefetch.record.digest == request.prefetched_digest:
+        term.prefetch.release_site(site)
+    # A commit during the wait is itself a write that confirms the leadership.
+    await term.version_signal.wait_until(
+        lambda: is_committed() or bool(find_prefetch()) or term.leadership.is_lost,
+        request.poll_seconds,
+    )
+    prefetch = find_prefetch()
+    if prefetch and await prefetch.admit_site(site, deadline - get_monotonic_time()):
+        return recorder.round.parent if is_committed() else prefetch.record
+    return recorder.round.parent if is_committed() else None
 
 
 def choose_poll_seconds(site_count: int) -> float:
