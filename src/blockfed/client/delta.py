@@ -15,13 +15,16 @@ from blockfed.aggregation.kernels import (
     encode_values,
     view_bytes,
 )
-from blockfed.client.threads import map_chunks
+from blockfed.client.threads import THREAD_COUNT, map_chunks
 from blockfed.client.version_cache import Version
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
+
+# Without 16-bit conversions, more threads only contend for the GIL and the outbox file's lock.
+FLOAT32_THREAD_COUNT = 2
 
 _ChunkInput = tuple[Chunk, list[NDArray[Any]]]  # the trained values of each slice
 
@@ -61,11 +64,15 @@ class DeltaEncoder:
 
         # Each tensor is read once, on this thread: the mapping may convert it on access.
         read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
+        chunks = self._layout.get_trainable_chunks(self._block_names)
         inputs = (
             (chunk, [read_tensor(piece.name)[piece.start : piece.stop] for piece in chunk.slices])
-            for chunk in self._layout.get_trainable_chunks(self._block_names)
+            for chunk in chunks
         )
-        for detail in filter(None, map_chunks(encode_chunk, inputs, lambda item: item[0].size)):
+        is_float32 = all(chunk.dtype == "F32" for chunk in chunks)
+        thread_count = FLOAT32_THREAD_COUNT if is_float32 else THREAD_COUNT
+        details = map_chunks(encode_chunk, inputs, lambda item: item[0].size, thread_count)
+        for detail in filter(None, details):
             self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
 
     @np.errstate(all="ignore")

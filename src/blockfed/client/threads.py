@@ -11,7 +11,7 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-THREAD_COUNT = 2  # more only contend for the GIL and for the write lock of the file
+THREAD_COUNT = 4
 BATCH_BYTES = 4 << 20  # for one thread; less work than this starts no thread
 SWITCH_INTERVAL_SECONDS = 1e-4
 
@@ -20,18 +20,19 @@ def map_chunks(
     function: Callable[[Item], Result],
     items: Iterable[Item],
     get_size: Callable[[Item], int] = operator.attrgetter("size"),
+    thread_count: int = THREAD_COUNT,
 ) -> list[Result]:
     """Return the results in order. `items` is read only as fast as the threads finish them."""
     results: list[Result] = []
     futures: deque[Future[list[Result]]] = deque()
     batch, batch_bytes = [], 0
-    with ThreadPoolExecutor(THREAD_COUNT, "blockfed") as executor:
+    with ThreadPoolExecutor(thread_count, "blockfed") as executor:
         for item in items:
             batch.append(item)
             if (batch_bytes := batch_bytes + get_size(item)) >= BATCH_BYTES:
                 futures.append(executor.submit(list, map(function, batch)))
                 batch, batch_bytes = [], 0
-            if len(futures) > THREAD_COUNT:
+            if len(futures) > thread_count:
                 results += futures.popleft().result()
         last_results = list(map(function, batch))
     return [*results, *(result for future in futures for result in future.result()), *last_results]
