@@ -15,6 +15,7 @@
 enum {
     RECORD_BYTES = 16 << 10,
     MAX_ENCRYPTED_RECORD_BYTES = RECORD_BYTES + 256 + 5,
+    MAX_OVERHEAD_BYTES = 2 * RECORD_BYTES,
     IO_BYTES = 192 << 10, /* per system call; small enough to stay in the L2 cache */
     SSL_ERROR_WANT_READ = 2,
 };
@@ -52,12 +53,13 @@ static int copy_unread_input(Connection connection, void *borrowing_bio) {
 typedef struct {
     Py_ssize_t size;
     int ssl_result;   /* of a failed SSL_read, and otherwise 1 */
-    int socket_error; /* an errno, or -1 at the end of the connection */
+    int socket_error; /* an errno, EPROTO for too much overhead, or -1 at the end */
 } Reception;
 
 static Reception receive_records(Connection connection, Py_buffer output, char *scratch) {
     Reception reception = {.ssl_result = 1};
     void *bio = NULL;
+    Py_ssize_t ciphertext_size = 0;
     while (reception.size < output.len) {
         int limit = (int)Py_MIN(output.len - reception.size, IO_BYTES);
         int result = openssl.SSL_read(connection.ssl, (char *)output.buf + reception.size, limit);
@@ -69,6 +71,11 @@ static Reception receive_records(Connection connection, Py_buffer output, char *
             reception.ssl_result = result;
             break;
         }
+        /* As in session.py: key updates or padding could keep this loop busy without end. */
+        if (ciphertext_size - reception.size > reception.size / 8 + MAX_OVERHEAD_BYTES) {
+            reception.socket_error = EPROTO;
+            break;
+        }
         /* Reading little beyond `output` keeps the final copy small. */
         limit = Py_MIN(limit + MAX_ENCRYPTED_RECORD_BYTES, IO_BYTES);
         ssize_t size = recv(connection.descriptor, scratch, (size_t)limit, 0);
@@ -76,6 +83,7 @@ static Reception receive_records(Connection connection, Py_buffer output, char *
             reception.socket_error = size ? errno : -1;
             break;
         }
+        ciphertext_size += size;
         bio = openssl.BIO_new_mem_buf(scratch, (int)size);
         openssl.SSL_set_bio(connection.ssl, bio, connection.outgoing_bio); /* frees the last one */
         if (!bio) return (Reception){0, 1, ENOMEM};

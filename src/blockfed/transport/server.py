@@ -12,6 +12,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Router
 from blockfed.transport.exchange import Exchange, refuse_connection
+from blockfed.transport.handshakes import PendingHandshakes
 from blockfed.transport.session import TlsSession
 from blockfed.transport.site_connections import SiteConnections
 from blockfed.transport.stream import TlsStream
@@ -26,6 +27,8 @@ LINGER_TIMEOUT_SECONDS = 10.0
 ACCEPT_RETRY_SECONDS = 1.0
 LISTEN_BACKLOG = 4096
 ACCEPTS_PER_ITERATION = 32
+# RFC 8446, section 5.5 allows 389 GB under one AES-GCM key, and OpenSSL never updates it.
+MAX_CONNECTION_BYTES = 128 << 30
 
 
 @asynccontextmanager
@@ -55,6 +58,7 @@ class _Server:
         self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._streams: dict[asyncio.Task[None], TlsStream] = {}
+        self._handshakes = PendingHandshakes()
         self._site_connections = SiteConnections(router)
         self._sweep_task = asyncio.create_task(self._site_connections.run())
         listener.setblocking(False)
@@ -86,6 +90,7 @@ class _Server:
             task = asyncio.create_task(self._serve_connection(stream, session))
             self._streams[task] = stream
             task.add_done_callback(lambda task: self._streams.pop(task).close())
+            self._handshakes.add_task(task, host)
 
     async def _serve_connection(self, stream: TlsStream, session: TlsSession) -> None:
         try:
@@ -103,6 +108,7 @@ class _Server:
         certificate = session.get_peer_certificate()
         peer, task = parse_subject(certificate.subject), asyncio.current_task()
         assert task is not None
+        self._handshakes.remove_task(task)
         if error := self._site_connections.find_refusal(peer):
             await refuse_connection(stream, error)
             return
@@ -116,8 +122,8 @@ class _Server:
         while True:
             async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
                 await stream.wait_for_data()
-            if time.time() > expires_at:  # the caller reconnects, with its renewed certificate
-                return
+            if time.time() > expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
+                return  # the caller reconnects, with its renewed certificate and a new key
             is_reusable = await Exchange(self._router, peer, stream, task.cancel).answer_request()
             if not is_reusable or task.cancelling():  # a handler may have absorbed a cancellation
                 return

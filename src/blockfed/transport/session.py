@@ -26,10 +26,14 @@ except ImportError:  # installed without a C compiler
 IO_BYTES = 256 << 10  # per system call; small enough to stay in the L2 cache
 RECORD_BYTES = 16 << 10
 RECORD_OVERHEAD_BYTES = 22  # header, content type and tag
+# One read may consume this much besides its payload, plus an eighth of the payload. Otherwise a
+# peer could hold the event loop with key updates, padding or tiny records.
+MAX_OVERHEAD_BYTES = 2 * RECORD_BYTES
 ENCRYPTION_STEP_BYTES = 64 << 10  # bounds the outgoing BIO, which never shrinks
 # Offered through ALPN by every client that is not a site. It only orders the server's handshakes.
 PRIORITY_PROTOCOL = b"blockfed-priority"
 CLOSED_MESSAGE = "the peer closed the connection"
+OVERHEAD_MESSAGE = "the peer's TLS records carry too little payload"
 FAILED_SESSION_MESSAGE = "cannot write to a TLS session that has failed"
 NATIVE_FUNCTION_NAMES = (
     *("SSL_read", "SSL_write", "SSL_get_error", "SSL_set_bio", "BIO_s_mem", "BIO_new"),
@@ -102,6 +106,8 @@ class TlsSession:
         size, result, error = _records.receive_into(ssl, bio, connection.fileno(), buffer)
         if result <= 0:
             self._check_read_failure(result, size)
+        elif error == errno.EPROTO:
+            raise TlsError(OVERHEAD_MESSAGE)
         elif not size and error not in (0, errno.EAGAIN, errno.EINTR):
             raise OSError(error, os.strerror(error)) if error > 0 else OSError(CLOSED_MESSAGE)
         return size
@@ -125,6 +131,7 @@ class TlsSession:
 
     def _receive_in_python(self, connection: socket.socket, buffer: memoryview) -> int:
         size, offset, read, handle = len(buffer), 0, lib.SSL_read, self._handle
+        ciphertext_size = 0
         # A traceback may outlive this call, and before Python 3.13 the garbage collector crashes
         # on a memoryview that is still exported. So every export is released explicitly.
         with ffi.from_buffer(buffer, require_writable=True) as pointer:
@@ -133,8 +140,10 @@ class TlsSession:
                     offset += result
                     continue
                 self._check_read_failure(result, offset)
+                if ciphertext_size - offset > offset // 8 + MAX_OVERHEAD_BYTES:
+                    raise TlsError(OVERHEAD_MESSAGE)
                 try:
-                    self.receive_ciphertext(connection, IO_BYTES)
+                    ciphertext_size += len(self.receive_ciphertext(connection, IO_BYTES))
                 except OSError as error:
                     if offset or isinstance(error, BlockingIOError):
                         break

@@ -21,6 +21,7 @@ from blockfed.transport.session import (
 )
 from blockfed.transport.sockets import configure_socket
 
+READ_AHEAD_BYTES = 1024
 TURN_BYTES = 1 << 20
 
 
@@ -38,11 +39,12 @@ class TlsStream:
         self.timeout = timeout  # in seconds, for each wait on the socket
         self.is_low_priority = False  # whether to queue behind other bulk transfers
         self.is_broken = False
+        self.transferred_bytes = 0  # of payload, in both directions
         self._socket = connection
         self._session = session
         self._loop = asyncio.get_running_loop()
         self._plaintext = bytearray()
-        self._turn_size = 0
+        self._turn_start_bytes = 0
         configure_socket(connection)
 
     async def accept_handshake(self) -> None:
@@ -78,6 +80,8 @@ class TlsStream:
             if len(self._plaintext) > RECORD_BYTES:
                 detail = f"{description} is above the limit of {RECORD_BYTES} bytes"
                 raise RequestError(ErrorCode.TOO_LARGE, detail)
+            if len(self._plaintext) >= READ_AHEAD_BYTES:  # a long line must not hold the loop
+                await asyncio.sleep(0)
             await self._extend_plaintext(self.timeout)
         content = bytes(self._plaintext[: index + len(delimiter)])
         del self._plaintext[: len(content)]
@@ -94,7 +98,7 @@ class TlsStream:
         try:
             while True:
                 size, ciphertext = self._session.send_payload(self._socket, prefix, view)
-                self._turn_size += size
+                self.transferred_bytes += size
                 if ciphertext:
                     await self._send_ciphertext(memoryview(ciphertext))
                 prefix, view = b"", view[size:]
@@ -108,9 +112,9 @@ class TlsStream:
 
     async def yield_if_due(self) -> None:
         """Let other tasks run once a turn's bytes have moved. Call this between frames."""
-        if self._turn_size >= TURN_BYTES:
+        if self.transferred_bytes - self._turn_start_bytes >= TURN_BYTES:
             await (TRANSFER_QUEUE.wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
-            self._turn_size = 0
+            self._turn_start_bytes = self.transferred_bytes
 
     def start_watching(self, callback: Callable[[], object]) -> None:
         """Call `callback` once if the peer, which is expected to be silent, sends or closes."""
@@ -146,11 +150,11 @@ class TlsStream:
             size = self._session.receive_into(self._socket, buffer)
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
-        self._turn_size += size
+        self.transferred_bytes += size
         return size
 
     async def _extend_plaintext(self, timeout: float | None) -> None:
-        buffer = memoryview(bytearray(1024))
+        buffer = memoryview(bytearray(READ_AHEAD_BYTES))
         while not (size := self._receive_into(buffer)):
             await self._wait_for_socket(EVENT_READ, timeout)
         self._plaintext += buffer[:size]
@@ -179,7 +183,7 @@ class TlsStream:
             raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
         if self.is_low_priority:
             await TRANSFER_QUEUE.wait_for_turn()
-        self._turn_size = 0
+        self._turn_start_bytes = self.transferred_bytes
 
     def _create_error(self, cause: object) -> ConnectionLostError:
         self.is_broken = True

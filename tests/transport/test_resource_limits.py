@@ -1,0 +1,89 @@
+"""The limits below the request layer."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+
+from blockfed.transport import handshakes, server
+from blockfed.transport.session import TlsError, TlsSession
+from blockfed.transport.stream import TlsStream
+from tests.transport.harness import (
+    EXPECTED_RESULTS,
+    SITE,
+    WORKER,
+    Relay,
+    issue_credentials,
+    send_request,
+    start_pair,
+)
+
+
+@pytest.mark.parametrize("record_bytes", [1, 200])
+def test_read_fails_only_if_its_records_are_mostly_overhead(tmp_path, record_loops, record_bytes):
+    sender = TlsSession(issue_credentials(tmp_path, SITE).context, "unused")
+    receiver = TlsSession(issue_credentials(tmp_path, WORKER).context, None)
+    sockets, record_count = socket.socketpair(), 2000
+
+    async def perform_handshakes():
+        streams = map(TlsStream, sockets, (sender, receiver), "ab", (10, 10))
+        await asyncio.gather(*(stream.perform_handshake() for stream in streams))
+
+    with sockets[0], sockets[1], socket.socket() as unconnected_socket:
+        asyncio.run(perform_handshakes())
+        payload = memoryview(bytes(record_bytes))
+        # The send fails, so each record is returned. One system call then queues many.
+        records = [
+            sender.send_payload(unconnected_socket, b"", payload)[1] for _ in range(record_count)
+        ]
+        sent_size = sockets[0].send(b"".join(records))
+        buffer = memoryview(bytearray(1 << 20))
+
+        if record_bytes == 1:
+            with pytest.raises(TlsError, match="too little payload"):
+                receiver.receive_into(sockets[1], buffer)
+        else:
+            expected_size = sent_size // len(records[0]) * record_bytes
+            assert receiver.receive_into(sockets[1], buffer) == expected_size > 100_000
+
+
+def test_connection_is_replaced_before_the_usage_limit_of_its_key(tmp_path, monkeypatch):
+    async def scenario():
+        async with start_pair(tmp_path) as pair, Relay(pair.address) as relay:
+            for limit, expected_connection_count in [(1000, 1), (1000, 1), (300, 2)]:
+                monkeypatch.setattr(server, "MAX_CONNECTION_BYTES", limit)
+                assert await send_request(pair.network, relay.address, "call")
+                assert len(relay.first_messages) == expected_connection_count
+
+    asyncio.run(scenario())
+
+
+def test_host_with_the_most_pending_handshakes_loses_its_oldest(tmp_path, monkeypatch):
+    monkeypatch.setattr(handshakes, "MAX_PENDING_HANDSHAKES", 4)
+
+    async def is_closed(reader):
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(reader.read(), 1) == b""
+        return False
+
+    async def scenario():
+        async with start_pair(tmp_path) as pair, Relay(pair.address) as relay:
+            await send_request(pair.network, relay.address, "call")
+            connections = [
+                await asyncio.open_connection("127.0.0.1", pair.address.port, local_addr=(host, 0))
+                for host in ["127.0.0.2", *["127.0.0.1"] * 5]
+            ]
+
+            assert (
+                await send_request(pair.network, pair.address, "call") == EXPECTED_RESULTS["call"]
+            )
+
+            states = await asyncio.gather(*(is_closed(reader) for reader, _ in connections))
+            assert states == [False, True, True, True, False, False]
+            await send_request(pair.network, relay.address, "call")
+            assert len(relay.first_messages) == 1  # the authenticated connection stayed open
+            for _, writer in connections:
+                writer.close()
+
+    asyncio.run(scenario())
