@@ -54,11 +54,11 @@ def test_reports_about_the_previous_process_do_not_suspend_a_restarted_worker():
 def test_worker_that_serves_downloads_is_not_suspended():
     async def report_busy_worker():
         pool, workers = create_pool(timeout=6)
-        pool._on_report = lambda report: None
+        pool._on_report = lambda worker, report: None
         member = pool.members["a"]
         member.active_at -= 60
         pool._handle_report(
-            member, member.report.replace(active_upload_ids=(), has_served_sites=True)
+            member, member.report.replace(active_upload_ids=(), served_bytes=1)
         )
 
         assert report_from_two_sites(pool, workers[0]) == workers

@@ -5,7 +5,9 @@ import logging
 from collections import defaultdict
 from collections.abc import Mapping
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.coordinator.admission import Admission
+from blockfed.coordinator.balance import Balancer
 from blockfed.coordinator.placement import Placement, place_chunks
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.voiding import void_round
@@ -27,7 +29,9 @@ Holders = Mapping[int, list[WorkerInfo]]  # by chunk index: the workers with its
 logger = logging.getLogger(__name__)
 
 
-async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
+async def assign_chunks(
+    term: Term, measured_weights: Mapping[str, float] | None, *, may_copy: bool
+) -> Assignment | None:
     """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
 
     Returns None if no worker is eligible. `may_copy=False` discards the accumulators.
@@ -40,7 +44,9 @@ async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
     if holders is None:
         await void_round(term, {}, "an accumulator is lost with its owner and its backup")
 
-    placement = place_chunks(term.layout, workers, recorder.site_counts, recorder.placement)
+    placement = place_chunks(
+        term.layout, workers, recorder.site_counts, recorder.placement, measured_weights
+    )
     stored_chunks = recorder.round.parent.manifest.index_chunks(term.layout)
     stamp = term.issue_stamp()
 
@@ -60,7 +66,8 @@ async def assign_chunks(term: Term, *, may_copy: bool) -> Assignment | None:
     if placement != recorder.placement:
         await recorder.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
-    return Assignment(stamp, placement, Admission(term.layout, placement, recorder.site_counts))
+    admission = Admission(term.layout, placement, recorder.site_counts)
+    return Assignment(stamp, placement, admission, Balancer(placement, get_monotonic_time()))
 
 
 async def _locate_accumulators(term: Term) -> Holders | None:

@@ -116,7 +116,11 @@ class Driver:
         """Return an assignment to exactly the eligible workers, or None if there is no worker."""
         term, old = self._term, self._term.assignment
         worker_ids = {worker.worker_id for worker in term.pool.list_eligible_workers()}
-        if old and self._is_assignment_valid and old.placement.worker_ids == worker_ids:
+        weights = old.balancer.take_weights(get_monotonic_time()) if old else None
+        if term.uploads.by_site or term.recorder.round.updates:
+            weights = None  # a move would cost resent chunks, or copies of accumulators
+        is_current = old and self._is_assignment_valid and old.placement.worker_ids == worker_ids
+        if is_current and not weights:
             self._workers_seen_at = get_monotonic_time()
             return old
         self._is_assignment_valid = False
@@ -125,7 +129,7 @@ class Driver:
             self._workers_seen_at = get_monotonic_time()
             self._assignment_attempt_count += 1
             may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS
-            new = await assign_chunks(term, may_copy=may_copy)
+            new = await assign_chunks(term, weights, may_copy=may_copy)
         self._assignment_attempt_count = 0
         self._is_assignment_valid = True
         term.assignment = new

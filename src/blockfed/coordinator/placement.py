@@ -1,9 +1,12 @@
 """The assignment of chunks to owners, and of owners to backups. Pure functions."""
 
 import heapq
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
+
+from pydantic import Field
 
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.record import Record
@@ -17,6 +20,10 @@ class Placement(Record):
     workers: tuple[WorkerInfo, ...]
     owners: tuple[int, ...]  # by chunk index
     backups: tuple[int | None, ...]  # by worker
+    measured_weights: dict[str, float] = Field(default={}, exclude_if=operator.not_)  # by worker ID
+
+    def get_weight(self, worker: WorkerInfo) -> float:
+        return self.measured_weights.get(worker.worker_id, worker.weight)
 
     @cached_property
     def worker_ids(self) -> frozenset[str]:
@@ -41,10 +48,12 @@ def place_chunks(
     workers: Sequence[WorkerInfo],
     site_counts: Mapping[str, int],
     previous: Placement | None,
+    measured_weights: Mapping[str, float] | None = None,
 ) -> Placement:
     """Divide the expected load, bytes times sites, by weight, and move as few chunks as possible.
 
-    A chunk that moves must be sent again by every site that has staged it.
+    A chunk that moves must be sent again by every site that has staged it. Without
+    `measured_weights`, those of `previous` stay.
     """
     workers = sorted(workers, key=lambda worker: (worker.machine, worker.address.port))
     worker_indexes = {worker.worker_id: worker_index for worker_index, worker in enumerate(workers)}
@@ -53,8 +62,9 @@ def place_chunks(
         return chunk.size * (1 + site_counts.get(chunk.block, 0))
 
     total_load = sum(map(get_load, layout.chunks))
-    total_weight = sum(worker.weight for worker in workers)
-    weights = [worker.weight for worker in workers]
+    measured_weights = measured_weights or (previous.measured_weights if previous else {})
+    weights = [measured_weights.get(worker.worker_id, worker.weight) for worker in workers]
+    total_weight = sum(weights)
     owners = [0] * len(layout.chunks)
     loads = [0] * len(workers)
     kept_counts: Counter[tuple[str, int]] = Counter()
@@ -83,7 +93,16 @@ def place_chunks(
         owners[chunk.index] = owner = heap[0][1]
         loads[owner] += get_load(chunk)
         heapq.heapreplace(heap, (loads[owner] / weights[owner], owner))
-    return Placement(workers=tuple(workers), owners=tuple(owners), backups=_pair_backups(workers))
+    return Placement(
+        workers=tuple(workers),
+        owners=tuple(owners),
+        backups=_pair_backups(workers),
+        measured_weights={
+            w.worker_id: measured_weights[w.worker_id]
+            for w in workers
+            if w.worker_id in measured_weights
+        },
+    )
 
 
 def _pair_backups(workers: Sequence[WorkerInfo]) -> tuple[int | None, ...]:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
 from blockfed.coordinator.admission import Admission
+from blockfed.coordinator.balance import Balancer
 from blockfed.coordinator.placement import Placement
 from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.recorder import Recorder
@@ -39,6 +40,7 @@ class Assignment:
     id: Stamp
     placement: Placement
     admission: Admission
+    balancer: Balancer
 
 
 class Term:
@@ -147,8 +149,10 @@ class Term:
             and self.pool.has_eligible_worker(),
         )
 
-    def _handle_report(self, report: WorkerReport) -> None:
+    def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:
         now = get_monotonic_time()
+        if self.assignment:
+            self.assignment.balancer.record_served_bytes(worker.worker_id, report.served_bytes, now)
         self.uploads.record_progress(report.active_upload_ids, now)
         for grant in report.grants if self.is_recovering else ():
             # Whether the update is already final is checked again before it joins a batch.

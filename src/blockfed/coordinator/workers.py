@@ -42,7 +42,7 @@ class WorkerPool:
         network: Network,
         timeout: float,
         build_reconcile: Callable[[WorkerInfo], Reconcile],
-        on_report: Callable[[WorkerReport], None],
+        on_report: Callable[[WorkerInfo, WorkerReport], None],
         on_change: Callable[[], None],
     ) -> None:
         self.members: dict[str, Member] = {}  # by worker ID
@@ -140,10 +140,10 @@ class WorkerPool:
 
     def _handle_report(self, member: Member, report: WorkerReport) -> None:
         previous, member.report = member.report, report
-        if report.active_upload_ids or report.has_served_sites:
+        if report.active_upload_ids or report.served_bytes:
             member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
-        self._on_report(report)
+        self._on_report(member.info, report)
         if previous is None or previous.is_draining != report.is_draining:
             self._on_change()
 

@@ -17,7 +17,7 @@ class WorkerInfo(Record):
     machine: str  # workers that can fail together
     memory_bytes: int  # staging budgets
     disk_bytes: int
-    weight: PositiveNumber = 1  # its share of the load, relative to the other workers
+    weight: PositiveNumber = 1  # its relative share of the load, until its speed is measured
     credential_id: str = ""  # set by the coordinator, from the certificate that registered it
 
 
@@ -43,7 +43,7 @@ class WorkerReport(Record):
     grants: tuple[Grant, ...]
     ingest_bytes_per_second: float  # since the last report
     cpu_utilization: float = 0  # likewise; 1 is one core
-    has_served_sites: bool = False  # whether a site has received a chunk since the last report
+    served_bytes: int = 0  # of the chunks that sites have received since the last report
     staged_memory_bytes: int
     staged_disk_bytes: int
 

@@ -69,7 +69,7 @@ class Worker:
         self._live_upload_ids: frozenset[Stamp] = frozenset()
         self._active_upload_ids: set[Stamp] = set()
         self._ingested_bytes = 0
-        self._has_served_sites = False
+        self._served_bytes = 0
         self._get_cpu_seconds = get_cpu_seconds
         self._reported_cpu_seconds = 0.0
         self._reported_at = -math.inf
@@ -202,7 +202,8 @@ class Worker:
     async def _read_chunks(self, peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
         async for frame in self._cache.stream_frames(request.digests):
             yield frame
-            self._has_served_sites |= peer.role is Role.SITE
+            if peer.role is Role.SITE:
+                self._served_bytes += frame.payload.nbytes
 
     # Commands from the coordinator, and from other workers on its behalf.
 
@@ -238,7 +239,7 @@ class Worker:
         elapsed_seconds, cpu_seconds = max(now - self._reported_at, 1e-3), self._get_cpu_seconds()
         ingest_rate = self._ingested_bytes / elapsed_seconds
         cpu_utilization = (cpu_seconds - self._reported_cpu_seconds) / elapsed_seconds
-        has_served_sites, self._has_served_sites = self._has_served_sites, False
+        served_bytes, self._served_bytes = self._served_bytes, 0
         self._reported_cpu_seconds = cpu_seconds
         self._ingested_bytes, self._reported_at = 0, now
         active_upload_ids, self._active_upload_ids = self._active_upload_ids, set()
@@ -249,7 +250,7 @@ class Worker:
             grants=tuple(upload.grant for upload in uploads),
             ingest_bytes_per_second=ingest_rate,
             cpu_utilization=cpu_utilization,
-            has_served_sites=has_served_sites,
+            served_bytes=served_bytes,
             staged_memory_bytes=self._staging.memory_bytes,
             staged_disk_bytes=self._staging.disk_bytes,
         )

@@ -1,0 +1,55 @@
+import pytest
+
+from blockfed.coordinator.balance import Balancer
+from blockfed.coordinator.placement import place_chunks
+from tests.coordinator.test_placement import CHUNK_COUNTS, SITE_COUNTS, build_layout, build_workers
+
+LAYOUT = build_layout(CHUNK_COUNTS)
+WORKERS = [w.replace(machine=f"machine-{index}") for index, w in enumerate(build_workers(4))]
+
+
+def measure_weights(megabytes_per_second, workers=WORKERS, megabytes=12_000, idle_seconds=3):
+    """Serve `megabytes` from each worker at its rate, with one report in each second."""
+    balancer = Balancer(place_chunks(LAYOUT, workers, SITE_COUNTS, None), now=0)
+    last_second = megabytes // min(megabytes_per_second)
+    for second in range(1, last_second + 1):
+        for worker, rate in zip(workers, megabytes_per_second, strict=True):
+            size = rate * 10**6 if second * rate <= megabytes else 0
+            balancer.record_served_bytes(worker.worker_id, size, second)
+    weights = balancer.take_weights(last_second + idle_seconds)
+    return weights and [weights[worker.worker_id] for worker in workers]
+
+
+def test_weights_follow_the_speeds_and_keep_their_sum():
+    assert measure_weights([200, 300, 300, 400]) == pytest.approx([2 / 3, 1, 1, 4 / 3])
+
+
+def test_weight_is_at_least_half_of_the_median():
+    assert measure_weights([40, 400, 400, 400]) == pytest.approx([4 / 7, 8 / 7, 8 / 7, 8 / 7])
+
+
+@pytest.mark.parametrize(
+    ("rates", "options"),
+    [
+        pytest.param([300, 300, 310, 320], {}, id="balanced"),
+        pytest.param([20, 30, 30, 40], {}, id="limited_by_links"),
+        pytest.param([200, 300, 300, 400], {"megabytes": 1200}, id="short_download"),
+        pytest.param([200, 300, 300, 400], {"idle_seconds": 1}, id="still_serving"),
+        pytest.param(
+            [200, 300, 300, 400],
+            {"workers": [worker.replace(machine="only") for worker in WORKERS]},
+            id="one_machine",
+        ),
+    ],
+)
+def test_placement_stays(rates, options):
+    assert measure_weights(rates, **options) is None
+
+
+def test_measured_weights_outlast_the_loss_of_a_worker():
+    weights = {w.worker_id: weight for w, weight in zip(WORKERS, [1, 2, 1, 1], strict=True)}
+    measured = place_chunks(LAYOUT, WORKERS, SITE_COUNTS, None, weights)
+
+    shards = place_chunks(LAYOUT, WORKERS[:3], SITE_COUNTS, measured).shards
+
+    assert len(shards[1]) == pytest.approx(len(shards[0]) + len(shards[2]), rel=0.1)
