@@ -15,6 +15,7 @@ import argparse
 import asyncio
 import itertools
 import json
+import math
 import multiprocessing
 import os
 import signal
@@ -42,6 +43,7 @@ from blockfed.transport.tls import Credentials
 
 NODE = "floor"
 PROBE_INTERVAL_SECONDS = 0.25
+PIECE_BYTES = 4 << 20
 
 
 class Arrival(Record):
@@ -106,6 +108,24 @@ async def measure_sites(options, addresses, site_count, engine_name, concurrency
         for link in server_links:
             await link.transfer(size)
 
+    async def transfer_pieces(server_links, pieces):
+        for link, piece in zip(itertools.cycle(server_links), pieces):
+            await link.transfer(piece)
+
+    def start_transfers(size):
+        task_count = concurrency or site_count
+        if not options.balance:
+            return (
+                transfer_all(queue, size) for queue in map(iter, links) for _ in range(task_count)
+            )
+        piece_count = math.ceil(abs(size) / PIECE_BYTES)
+        pieces = itertools.repeat(round(size / piece_count), piece_count * site_count * len(links))
+        return (
+            transfer_pieces(server_links[index::task_count], pieces)
+            for server_links in links
+            for index in range(task_count)
+        )
+
     async def probe_latency():
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
@@ -124,12 +144,7 @@ async def measure_sites(options, addresses, site_count, engine_name, concurrency
         samples = []
         for signed_size in (1, size, -size):
             latencies = [0.0]
-            transfers = run_all(
-                transfer_all(queue, signed_size)
-                for queue in map(iter, links)
-                for _ in range(concurrency or site_count)
-            )
-            await run_until_first(transfers, probe_latency())
+            await run_until_first(run_all(start_transfers(signed_size)), probe_latency())
             server_seconds = sum(state.cpu_seconds for state in await wait_at_barrier())
             samples.append((time.monotonic(), server_seconds, time.process_time(), max(latencies)))
         await run_all(link.close() for link in itertools.chain(*links))
@@ -237,6 +252,11 @@ def parse_options():
         type=int,
         default=[1, 0],
         help="simultaneous transfers between a site process and a server process; 0: no limit",
+    )
+    site.add_argument(
+        "--balance",
+        action="store_true",
+        help="give each piece to the first free server, which amounts to perfect weights",
     )
     site.add_argument("--repeats", type=int, default=1)
     site.add_argument("--json", action="store_true", help="end with one JSON object")
