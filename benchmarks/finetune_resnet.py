@@ -89,7 +89,7 @@ def split_digits(seed):
     return [(images[mask], labels[mask]) for mask in masks]
 
 
-def train(model, images, labels):
+def train_model(model, images, labels):
     optimizer = torch.optim.AdamW(model.train().parameters(), lr=5e-4)
     for batch in torch.randperm(len(labels)).tensor_split(len(labels) // 32 + 1):
         optimizer.zero_grad()
@@ -98,7 +98,7 @@ def train(model, images, labels):
 
 
 @torch.no_grad()
-def evaluate(model, images, labels):
+def evaluate_model(model, images, labels):
     state = model.state_dict()
     variances = [tensor for name, tensor in state.items() if name.endswith("running_var")]
     return {
@@ -126,8 +126,8 @@ def run_seed(seed, round_count, settings, directory):
                 if index not in pending_rounds:
                     pending_rounds[index] = next(loops[index])
                     if index == 0:
-                        evaluations.append(evaluate(models[0], *test_set))
-                    train(models[index], *training_sets[index])
+                        evaluations.append(evaluate_model(models[0], *test_set))
+                    train_model(models[index], *training_sets[index])
                 if latest_version - pending_rounds[index].base_version == staleness:
                     example_counts = {"images": len(training_sets[index][1])}
                     if pending_rounds.pop(index).submit(example_counts) is None:
@@ -135,7 +135,7 @@ def run_seed(seed, round_count, settings, directory):
                     stale_update_count += staleness > 0
             cluster.close_round(timeout=120)
         next(loops[0])
-        evaluations.append(evaluate(models[0], *test_set))
+        evaluations.append(evaluate_model(models[0], *test_set))
         for loop in loops:
             loop.close()
     return {

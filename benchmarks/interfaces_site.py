@@ -38,7 +38,7 @@ class Recorder:
         self.user_bytes = read_memory_bytes("VmRSS")
 
     @contextlib.contextmanager
-    def measure(self, label):
+    def measure_step(self, label):
         time.sleep(IDLE_SECONDS)
         Path("/proc/self/clear_refs").write_text("5")  # resets the peak
         tcp_bytes = count_tcp_bytes()
@@ -57,11 +57,11 @@ def run_busy_thread():
     """Run pure Python, the worst case for the client's thread, which competes for the GIL."""
     is_running = True
 
-    def spin():
+    def run_busy_loop():
         while is_running:
             pass
 
-    (thread := threading.Thread(target=spin)).start()
+    (thread := threading.Thread(target=run_busy_loop)).start()
     try:
         yield
     finally:
@@ -76,7 +76,7 @@ def measure_client(site_directory, context=contextlib.nullcontext):
 
     generator, recorder = np.random.default_rng(1), Recorder()
     with Client(site_directory) as client:
-        with recorder.measure("Client: fetch 0"):
+        with recorder.measure_step("Client: fetch 0"):
             version = client.fetch_version()
         tensors = {name: np.ones_like(tensor) for name, tensor in version.tensors.items()}
         recorder.user_bytes += sum(tensor.nbytes for tensor in tensors.values())
@@ -84,10 +84,10 @@ def measure_client(site_directory, context=contextlib.nullcontext):
         for round_number in (1, 2):
             for name, tensor in tensors.items():
                 tensor[:] = version.tensors[name] + generator.random(tensor.shape, "f4") / 10
-            with recorder.measure(f"Client: submit {round_number}"), context():
+            with recorder.measure_step(f"Client: submit {round_number}"), context():
                 submission = client.submit_update(version, tensors, counts)
             number, version = submission.wait().version_number, None
-            with recorder.measure(f"Client: fetch {round_number}"), context():
+            with recorder.measure_step(f"Client: fetch {round_number}"), context():
                 version = client.fetch_version(number)
             for name, tensor in tensors.items():
                 errors = np.subtract(version.tensors[name][::101], tensor[::101], dtype="f4")
@@ -113,14 +113,14 @@ def measure_adapter(site_directory):
             model[tensor.block].register_parameter(name.partition(".")[2], parameter)
     optimizer, recorder = torch.optim.SGD(model.parameters(), lr=0.1), Recorder()
     with contextlib.closing(join_federation(model, site_directory)) as rounds:
-        with recorder.measure("adapter: start, cached"):
+        with recorder.measure_step("adapter: start, cached"):
             training_round = next(rounds)
         sum(value.dot(torch.rand_like(value)) for value in model.parameters()).backward()
         optimizer.step()
-        with recorder.measure("adapter: submit"):
+        with recorder.measure_step("adapter: submit"):
             submission = training_round.submit({"examples": 1})
         submission.wait()
-        with recorder.measure("adapter: next round"):
+        with recorder.measure_step("adapter: next round"):
             next(rounds)
     return recorder.measurements
 

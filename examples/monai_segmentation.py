@@ -43,7 +43,7 @@ def generate_data(image_count, gain):
     return images * gain, masks
 
 
-def train(model, images, masks):
+def train_model(model, images, masks):
     optimizer = torch.optim.Adam(model.train().parameters(), lr=0.01)
     for batch in torch.randperm(len(images)).split(4):
         loss = DiceLoss(sigmoid=True)(model(images[batch]), masks[batch])
@@ -64,7 +64,7 @@ def run_site(site_directory, gain):
     scores = []
     for training_round in join_federation(model, site_directory, round_count=5, timeout=300):
         scores.append(compute_mean_dice(model, *test_data))
-        loss = train(model, *training_data)
+        loss = train_model(model, *training_data)
         training_round.submit({"mri": 64}, metrics={"loss": loss})
     return [*scores, compute_mean_dice(model, *test_data)]
 

@@ -50,7 +50,7 @@ def generate_data(modalities):
     return {name: noise[name] + signal[name] * labels[:, None] for name in modalities}, labels
 
 
-def train(model, inputs, labels):
+def train_model(model, inputs, labels):
     optimizer = torch.optim.AdamW(model.train().parameters(), lr=0.01)
     for batch in torch.randperm(len(labels)).split(64):
         logits = model({name: values[batch] for name, values in inputs.items()})
@@ -73,7 +73,7 @@ def run_site(site_directory, modalities):
     for training_round in join_federation(model, site_directory, round_count=5, timeout=120):
         accuracies.append(compute_accuracy(model, *test_data))
         training_round.report_evaluation({"accuracy": accuracies[-1]}, EXAMPLE_COUNT)
-        loss = train(model, *training_data)
+        loss = train_model(model, *training_data)
         training_round.submit(dict.fromkeys(modalities, EXAMPLE_COUNT), metrics={"loss": loss})
     return [*accuracies, compute_accuracy(model, *test_data)]
 

@@ -31,13 +31,13 @@ def test_cancellation_wins_over_a_simultaneous_failure(combine, iteration_count)
 
 
 def test_run_all_raises_the_failure_and_cancels_the_rest():
-    async def fail():
+    async def raise_error():
         raise ConnectionError
 
     async def run():
         pending = asyncio.create_task(asyncio.Event().wait())
         with pytest.raises(ConnectionError):
-            await run_all([pending, fail()])
+            await run_all([pending, raise_error()])
         return pending.cancelled()
 
     assert asyncio.run(run())

@@ -36,7 +36,7 @@ def generate_values(size, seed=0):
     return np.float32(generator.normal(size=size) * magnitudes * (generator.random(size) > 0.1))
 
 
-def misalign(payload):
+def misalign_payload(payload):
     return memoryview(b"\0" + bytes(payload))[1:]
 
 
@@ -52,7 +52,7 @@ def test_count_values_inverts_payload_size(encoding):
 def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, size):
     def compute_results():
         parent, *inputs = (generate_values(size, seed) for seed in range(8))
-        payloads = [misalign(encode_values(values, encoding)) for values in inputs]
+        payloads = [misalign_payload(encode_values(values, encoding)) for values in inputs]
         total = fold_chunks(parent, payloads, np.linspace(0.3, 900, 7), encoding)
         return [
             *map(bytes, payloads),
@@ -94,7 +94,7 @@ def test_int8_error_is_at_most_half_a_scale(backend, size):
 @pytest.mark.parametrize("magnitude", [0, 1e-3, 1e30])
 def test_norm_is_that_of_the_decoded_values(backend, encoding, size, magnitude):
     values = np.float32(np.random.default_rng(size).normal(size=size) * magnitude)
-    payload = misalign(encode_values(values, encoding))
+    payload = misalign_payload(encode_values(values, encoding))
 
     expected = np.square(np.float64(decode_values(payload, encoding))).sum()
 

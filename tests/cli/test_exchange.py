@@ -1,6 +1,5 @@
 import json
 import subprocess
-import sys
 import time
 import uuid
 
@@ -12,6 +11,7 @@ from safetensors.numpy import load_file, save_file
 from blockfed.client.exchange import BASE_VERSION_KEY
 from blockfed.deployment.model_file import ModelFile
 from blockfed.testing import LocalCluster
+from tests.support import build_command, write_init_inputs
 
 CONFIG = """
 name = "exchange"
@@ -32,9 +32,8 @@ def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("exchange")
     tensors = {name: np.ones(4, np.float32) for name in ("mri", "fusion", "frozen", "local")}
     tensors["xray"] = np.ones((2, 2), ml_dtypes.bfloat16)
-    save_file(tensors, directory / "model.safetensors", {"format": "pt", "fusion_tie": "fusion"})
-    (directory / "federation.toml").write_text(CONFIG)
-    paths = directory / "federation.toml", directory / "model.safetensors", directory / "cluster"
+    metadata = {"format": "pt", "fusion_tie": "fusion"}
+    paths = *write_init_inputs(directory, CONFIG, tensors, metadata), directory / "cluster"
     with LocalCluster(*paths, replica_count=1, worker_count=1) as cluster:
         yield cluster
 
@@ -45,7 +44,7 @@ def site(cluster):
 
 
 def start_command(*arguments):
-    command = [sys.executable, "-m", "blockfed", *map(str, arguments), "--json", "--timeout", "60"]
+    command = build_command(*arguments, "--json", "--timeout", "60")
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 

@@ -5,7 +5,6 @@ from contextlib import ExitStack
 
 import ml_dtypes
 import numpy as np
-from safetensors.numpy import save_file
 
 from blockfed import Client
 from blockfed.client.fetch import fetch_profile
@@ -15,6 +14,7 @@ from blockfed.protocol import sites
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import Completion, Declaration, SubmitRequest, UpdateState
 from blockfed.testing import LocalCluster
+from tests.support import write_init_inputs
 
 TIMEOUT = 90
 
@@ -57,19 +57,19 @@ private = true
 def build_model():
     generator = np.random.default_rng(0)
 
-    def draw(*shape, dtype=np.float32):
+    def draw_tensor(*shape, dtype=np.float32):
         return generator.normal(size=shape).astype(dtype)
 
     return {
-        "fusion.weight": draw(70, 50),
-        "fusion.bias": draw(70),
-        "xray.weight": draw(3000),
+        "fusion.weight": draw_tensor(70, 50),
+        "fusion.bias": draw_tensor(70),
+        "xray.weight": draw_tensor(3000),
         "xray.float16": np.full(100, 1.5, np.float16),
-        "xray.bfloat16": draw(100, dtype=ml_dtypes.bfloat16),
+        "xray.bfloat16": draw_tensor(100, dtype=ml_dtypes.bfloat16),
         "xray.norm.running_var": np.ones(8, np.float32),
         "xray.norm.num_batches_tracked": np.array(7),
-        "pathology.weight": draw(128, 96),
-        "local.weight": draw(512),
+        "pathology.weight": draw_tensor(128, 96),
+        "local.weight": draw_tensor(512),
     }
 
 
@@ -77,9 +77,7 @@ def write_inputs(directory, duration_seconds=3600, max_staleness=2, fusion=""):
     config = CONFIG.format(
         duration_seconds=duration_seconds, max_staleness=max_staleness, fusion=fusion
     )
-    (directory / "federation.toml").write_text(config)
-    save_file(build_model(), directory / "model.safetensors", {"format": "pt"})
-    return directory / "federation.toml", directory / "model.safetensors"
+    return write_init_inputs(directory, config, build_model(), {"format": "pt"})
 
 
 def add_noise(version, seed, scale=0.01):
@@ -106,14 +104,14 @@ class Federation(ExitStack):
             LocalCluster(*inputs, directory, **{"worker_count": 3} | options)
         )
 
-    def enroll(self, modalities):
+    def enroll_site(self, modalities):
         return self.cluster.enroll_site(f"site-{secrets.token_hex(4)}", modalities)
 
     def add_clients(self, count, modalities=("xray",)):
-        return [self.enter_context(Client(self.enroll(modalities))) for _ in range(count)]
+        return [self.enter_context(Client(self.enroll_site(modalities))) for _ in range(count)]
 
     def add_raw_site(self):
-        return self.enter_context(RawSite(self.enroll(["xray"])))
+        return self.enter_context(RawSite(self.enroll_site(["xray"])))
 
     def close_round(self):
         return self.cluster.close_round(TIMEOUT)
@@ -126,12 +124,12 @@ class RawSite(Session):
         super().__init__(directory)
         self.layout = self.run_coroutine(fetch_profile(self._leader), TIMEOUT).layout
 
-    def declare(self, base, example_counts):
+    def build_declaration(self, base, example_counts):
         return Declaration(
             update_id=secrets.token_hex(16), base=base, example_counts=example_counts
         )
 
-    def submit(self, declaration, completion=None):
+    def submit_declaration(self, declaration, completion=None):
         wait_while = (UpdateState.WAITING, UpdateState.COMPLETE)
         request = SubmitRequest(
             declaration=declaration, completion=completion, wait_while=wait_while
@@ -147,18 +145,18 @@ class RawSite(Session):
             for chunk in self.layout.get_trainable_chunks(declaration.example_counts)
         ]
 
-    def send(self, plan, frames, address=None):
-        async def generate(frame):
+    def send_frames(self, plan, frames, address=None):
+        async def generate_frames(frame):
             yield frame
 
         for frame in frames:
             target = address or plan.routing.get_address(frame.index)
             upload = self._network.upload(
-                target, sites.STAGE_CHUNKS, plan.grant, generate(frame), 30
+                target, sites.STAGE_CHUNKS, plan.grant, generate_frames(frame), 30
             )
             self.run_coroutine(upload, TIMEOUT)
 
-    def complete(self, plan, frames):
+    def report_completion(self, plan, frames):
         checksum = add_checksums(compute_chunk_checksum(*frame) for frame in frames)
         completion = Completion(upload_id=plan.grant.upload_id, checksum=checksum)
-        return self.submit(plan.grant.declaration, completion)
+        return self.submit_declaration(plan.grant.declaration, completion)

@@ -39,7 +39,7 @@ def submit_and_die(directory, seed):
 
 def test_three_of_fourteen_die_mid_upload_and_one_resumes(federation):
     clients = federation.add_clients(11, PATHOLOGY)
-    directories = [federation.enroll(PATHOLOGY) for _ in range(3)]
+    directories = [federation.enroll_site(PATHOLOGY) for _ in range(3)]
     context = multiprocessing.get_context("spawn")
     processes = [
         context.Process(target=submit_and_die, args=(directory, seed))

@@ -92,35 +92,40 @@ def test_unknown_base_takes_precedence_and_a_refusal_does_not_use_up_the_base(fe
 def test_raw_declaration_is_refused(federation, base, counts, expected_reason):
     site = federation.add_raw_site()
 
-    assert site.submit(site.declare(base.id, counts)).refusal.reason == expected_reason
+    assert (
+        site.submit_declaration(site.build_declaration(base.id, counts)).refusal.reason
+        == expected_reason
+    )
 
 
 def test_raw_base_with_another_digest_is_unknown(federation, base):
     site = federation.add_raw_site()
-    declaration = site.declare(VersionId(number=base.number, digest="0" * 64), FUSION)
+    declaration = site.build_declaration(VersionId(number=base.number, digest="0" * 64), FUSION)
 
-    assert site.submit(declaration).refusal.reason == "unknown_base_version"
+    assert site.submit_declaration(declaration).refusal.reason == "unknown_base_version"
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 def test_raw_non_finite_chunk_refuses_every_block(federation, base, value):
     site = federation.add_raw_site()
-    declaration = site.declare(base.id, {"fusion": 1000, "encoder.xray": 1000})
-    plan = site.submit(declaration).plan
+    declaration = site.build_declaration(base.id, {"fusion": 1000, "encoder.xray": 1000})
+    plan = site.submit_declaration(declaration).plan
     frames = site.build_frames(declaration, 0.01)[:-1] + site.build_frames(declaration, value)[-1:]
-    site.send(plan, frames)
+    site.send_frames(plan, frames)
 
-    assert site.complete(plan, frames).refusal.reason == "non_finite_value"
+    assert site.report_completion(plan, frames).refusal.reason == "non_finite_value"
 
 
 def test_raw_bad_chunks_are_rejected(federation, base):
     site, other_site = federation.add_raw_site(), federation.add_raw_site()
-    declaration = site.declare(base.id, FUSION)
-    plan = site.submit(declaration).plan
+    declaration = site.build_declaration(base.id, FUSION)
+    plan = site.submit_declaration(declaration).plan
     index, payload = site.build_frames(declaration, 0.01)[0]
     owner = plan.routing.get_address(index)
     undeclared_index = site.layout.blocks["encoder.xray"].trainable_chunks[0].index
-    wider_grant = plan.grant.replace(declaration=site.declare(base.id, {"encoder.xray": 1}))
+    wider_grant = plan.grant.replace(
+        declaration=site.build_declaration(base.id, {"encoder.xray": 1})
+    )
     cases = [
         (site, plan, Frame(index, payload[:-4]), "has 4092 bytes; expected 4096"),
         (site, plan, Frame(index, memoryview(bytes(8192))), "has 8192 bytes; expected 4096"),
@@ -131,26 +136,26 @@ def test_raw_bad_chunks_are_rejected(federation, base):
     ]
     for sender, used_plan, frame, expected_message in cases:
         with pytest.raises(RequestError, match=expected_message):
-            sender.send(used_plan, [frame], owner)
+            sender.send_frames(used_plan, [frame], owner)
 
 
 def test_raw_partial_upload_that_claims_completion_is_not_accepted(federation, base):
     site = federation.add_raw_site()
-    declaration = site.declare(base.id, {"fusion": 1000, "encoder.xray": 1000})
-    plan, frames = site.submit(declaration).plan, site.build_frames(declaration, 0.01)
-    site.send(plan, frames[:-1])
+    declaration = site.build_declaration(base.id, {"fusion": 1000, "encoder.xray": 1000})
+    plan, frames = site.submit_declaration(declaration).plan, site.build_frames(declaration, 0.01)
+    site.send_frames(plan, frames[:-1])
 
-    assert site.complete(plan, frames[:-1]).state is UpdateState.UPLOADING
+    assert site.report_completion(plan, frames[:-1]).state is UpdateState.UPLOADING
 
 
 def test_raw_chunks_of_two_contents_do_not_blend(federation, base):
     site = federation.add_raw_site()
-    declaration = site.declare(base.id, {"fusion": 1000})
-    plan = site.submit(declaration).plan
+    declaration = site.build_declaration(base.id, {"fusion": 1000})
+    plan = site.submit_declaration(declaration).plan
     first, second = site.build_frames(declaration, 0.01), site.build_frames(declaration, 0.02)
-    site.send(plan, first[:2] + second)
+    site.send_frames(plan, first[:2] + second)
 
-    status = site.complete(plan, second)
+    status = site.report_completion(plan, second)
 
     assert status.state is UpdateState.UPLOADING
     assert status.plan.grant.upload_id != plan.grant.upload_id

@@ -39,11 +39,11 @@ def downloads(monkeypatch):
     def record_calls(method_name, label):
         method = getattr(VersionCache, method_name)
 
-        async def record(cache, chunk, payload):
+        async def record_call(cache, chunk, payload):
             received.add((chunk.block, chunk.kind.value, label))
             return await method(cache, chunk, payload)
 
-        monkeypatch.setattr(VersionCache, method_name, record)
+        monkeypatch.setattr(VersionCache, method_name, record_call)
 
     record_calls("store_chunk", "full")
     record_calls("store_step", "step")
@@ -160,16 +160,18 @@ def test_client_names_the_tensor_that_cannot_be_encoded(int8, value, expected_de
 @pytest.mark.parametrize("scale", [np.nan, np.inf, -1, 3e38])
 def test_server_refuses_a_malformed_scale(int8, scale):
     [client], site = int8.add_clients(1), int8.add_raw_site()
-    plan = site.submit(site.declare(client.fetch_version(timeout=TIMEOUT).id, {"fusion": 1})).plan
+    plan = site.submit_declaration(
+        site.build_declaration(client.fetch_version(timeout=TIMEOUT).id, {"fusion": 1})
+    ).plan
     chunks = site.layout.blocks["fusion"].chunks
     frames = [Frame(chunk.index, memoryview(bytearray(chunk.upload_size))) for chunk in chunks]
     frames[-1].payload[:4] = np.float32(scale).tobytes()
 
     with pytest.raises(RequestError, match=f"expected {chunks[0].upload_size}"):
-        site.send(plan, site.build_frames(plan.grant.declaration, 0))
-    site.send(plan, frames)
+        site.send_frames(plan, site.build_frames(plan.grant.declaration, 0))
+    site.send_frames(plan, frames)
 
-    assert site.complete(plan, frames).refusal.reason == "non_finite_value"
+    assert site.report_completion(plan, frames).refusal.reason == "non_finite_value"
 
 
 def test_bfloat16_uploads_with_lossless_downloads(tmp_path):

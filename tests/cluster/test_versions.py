@@ -49,15 +49,18 @@ def test_rounds_close_on_schedule_and_an_upload_carries_over_a_deadline(tmp_path
     with Federation(tmp_path, replica_count=1, duration_seconds=2, max_staleness=100) as federation:
         site, (client,) = federation.add_raw_site(), federation.add_clients(1)
         base = client.fetch_version(timeout=TIMEOUT)
-        declaration = site.declare(base.id, {"fusion": 1})
-        plan, frames = site.submit(declaration).plan, site.build_frames(declaration, 0.01)
-        site.send(plan, frames[:2])
+        declaration = site.build_declaration(base.id, {"fusion": 1})
+        plan, frames = (
+            site.submit_declaration(declaration).plan,
+            site.build_frames(declaration, 0.01),
+        )
+        site.send_frames(plan, frames[:2])
         passed = client.wait_for_version(after=client.fetch_version().number, timeout=TIMEOUT)
-        site.send(plan, frames[2:])
-        site.complete(plan, frames)
+        site.send_frames(plan, frames[2:])
+        site.report_completion(plan, frames)
         client.wait_for_version(after=client.fetch_version().number, timeout=TIMEOUT)
 
-        assert site.submit(declaration).outcome.version_number > passed.number
+        assert site.submit_declaration(declaration).outcome.version_number > passed.number
 
 
 def test_site_never_goes_back_and_old_tensors_are_deleted(federation):

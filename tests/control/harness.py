@@ -1,14 +1,10 @@
 """A small federation on a real local cluster."""
 
-import subprocess
-import sys
-import time
-
 import numpy as np
-from safetensors.numpy import save_file
 
 from blockfed import Client
 from blockfed.testing import LocalCluster
+from tests.support import run_blockfed, write_init_inputs
 
 CONFIG = """
 name = "control"
@@ -38,10 +34,9 @@ TIMEOUT_SECONDS = 60
 
 
 def write_federation_files(directory, leader_timeout_seconds=3):
-    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
-    config_path.write_text(CONFIG.format(leader_timeout_seconds=leader_timeout_seconds))
-    save_file({name: np.zeros(8, np.float32) for name in TENSOR_NAMES.values()}, model_path)
-    return config_path, model_path
+    config = CONFIG.format(leader_timeout_seconds=leader_timeout_seconds)
+    tensors = {name: np.zeros(8, np.float32) for name in TENSOR_NAMES.values()}
+    return write_init_inputs(directory, config, tensors)
 
 
 def create_cluster(directory, replica_count=3, leader_timeout_seconds=3):
@@ -61,19 +56,6 @@ def submit_increment(site_directory, example_counts, metrics=None):
 
 def run_command(cluster, *arguments, expected_status=0):
     """Return the standard output, or the standard error if the command must fail."""
-    directory_option = f"--directory={cluster.federation_directory}"
-    result = subprocess.run(
-        [sys.executable, "-m", "blockfed", *map(str, arguments), directory_option],
-        capture_output=True,
-        text=True,
-    )
+    result = run_blockfed(*arguments, f"--directory={cluster.federation_directory}")
     assert result.returncode == expected_status, result.stdout + result.stderr
     return result.stderr if expected_status else result.stdout
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"no result within {TIMEOUT_SECONDS} s"
-        time.sleep(0.05)
-    return result

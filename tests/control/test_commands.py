@@ -10,7 +10,8 @@ from blockfed.cli.output import format_csv_cell
 from blockfed.client.audit import BrokenChainError, list_actions, walk_chain
 from blockfed.protocol import control
 from blockfed.protocol.errors import RequestError
-from tests.control.harness import create_cluster, run_command, submit_increment, wait_until
+from tests.control.harness import create_cluster, run_command, submit_increment
+from tests.support import wait_until
 
 
 @pytest.fixture

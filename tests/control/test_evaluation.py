@@ -43,8 +43,8 @@ def test_reports_count_once_across_a_leader_crash_a_commit_and_a_rollback(tmp_pa
         assert "0.875" in run_command(cluster, "version", "show", 0)
         ledgers = [cluster.operator.get_record(number).ledger for number in (1, 2)]
 
-    filed_sites = [[report.site for report in ledger.evaluations.reports] for ledger in ledgers]
-    assert filed_sites == [["first"], ["second"]]
+    recorded_sites = [[report.site for report in ledger.evaluations.reports] for ledger in ledgers]
+    assert recorded_sites == [["first"], ["second"]]
 
 
 def test_limits_and_final_means(tmp_path):

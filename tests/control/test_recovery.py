@@ -12,7 +12,8 @@ from blockfed.deployment.connection import read_record
 from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import RequestError
-from tests.control.harness import create_cluster, run_command, submit_increment, wait_until
+from tests.control.harness import create_cluster, run_command, submit_increment
+from tests.support import wait_until
 
 
 def run_round(cluster, sites):
@@ -27,7 +28,7 @@ def fetch_trunk_value(site):
         return version.number, float(version.tensors["trunk"][0])
 
 
-def test_verify_finds_damage_on_one_replica_which_then_repairs_it(tmp_path):
+def test_verify_finds_corruption_on_one_replica_which_then_repairs_it(tmp_path):
     with create_cluster(tmp_path) as cluster:
         run_round(cluster, [cluster.enroll_site(name) for name in "ab"])
         cluster.close_round()
@@ -109,10 +110,10 @@ def test_restore_refuses_bad_input_and_a_too_low_number_is_detected(tmp_path):
         with pytest.raises(ConfigurationError, match="is not empty"):
             restore_backup(backup_directory, federation, replica.data_directory, 1)
         shutil.rmtree(replica.data_directory)
-        damaged_directory = shutil.copytree(backup_directory, tmp_path / "damaged")
-        next((damaged_directory / "chunks").iterdir()).write_bytes(b"corrupt")
+        corrupt_directory = shutil.copytree(backup_directory, tmp_path / "damaged")
+        next((corrupt_directory / "chunks").iterdir()).write_bytes(b"corrupt")
         with pytest.raises(ConfigurationError, match="is missing or corrupt"):
-            restore_backup(damaged_directory, federation, replica.data_directory, 1)
+            restore_backup(corrupt_directory, federation, replica.data_directory, 1)
 
         restore_backup(backup_directory, federation, replica.data_directory, 0)
         replica.start()
@@ -120,7 +121,7 @@ def test_restore_refuses_bad_input_and_a_too_low_number_is_detected(tmp_path):
         with pytest.raises(RequestError, match="forked_history"):
             fetch_trunk_value(site)
         with pytest.raises(ConfigurationError, match="another backup"):
-            write_backup(cluster.operator, write_foreign_record(damaged_directory), 60)
+            write_backup(cluster.operator, write_foreign_record(corrupt_directory), 60)
 
 
 def write_foreign_record(backup_directory):

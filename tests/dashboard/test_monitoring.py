@@ -17,7 +17,8 @@ from blockfed.protocol import control, operators, replicas, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.transport.tls import get_server_name
-from tests.control.harness import create_cluster, run_command, submit_increment, wait_until
+from tests.control.harness import create_cluster, run_command, submit_increment
+from tests.support import wait_until
 
 METRIC_NAME = "../val loss\n<b>"
 EXAMPLE_COUNT = 987_654_321

@@ -47,7 +47,7 @@ class Node:
 
     def start(self):
         scheduler, drift = self._cluster.scheduler, self._cluster.max_clock_drift
-        scheduler.log(self.name, "starts")
+        scheduler.log_event(self.name, "starts")
         self.is_powered = True
         self.loop = ProcessLoop(scheduler, self, scheduler.draw_seconds(1 / drift, drift))
         self.network = SimulatedNetwork(self._cluster.fabric, self)
@@ -64,13 +64,13 @@ class Node:
 
     def sync_file(self, descriptor):
         self._cluster.fabric.report_step(SYNC_STEP, False, self, self, None)
-        self.disk.sync(descriptor)
+        self.disk.sync_file(descriptor)
 
     async def _run_process(self):
         try:
             await self._run(self)
         except Exception:
-            self._cluster.scheduler.fail(self.name, traceback.format_exc())
+            self._cluster.scheduler.record_failure(self.name, traceback.format_exc())
 
 
 class Cluster:
@@ -104,12 +104,12 @@ class Cluster:
         node.start()
 
     def drain_worker(self, node, on_exit):
-        async def drain():
+        async def drain_and_stop():
             await node.service.drain_shard(DRAIN_TIMEOUT_SECONDS)
             node.crash()
             on_exit()
 
-        node.loop.create_task(drain())
+        node.loop.create_task(drain_and_stop())
 
     def list_leaders(self):
         """Return the replicas that are in a term, deposed ones included."""

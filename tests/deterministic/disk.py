@@ -26,7 +26,7 @@ class Disk:
         if self._scheduler.now < self.full_until:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
-    def sync(self, descriptor):
+    def sync_file(self, descriptor):
         status = os.fstat(descriptor)
         if stat.S_ISDIR(status.st_mode):
             self._listings[status.st_ino] = _list_directory(descriptor)

@@ -28,7 +28,7 @@ class _TraceHandler(logging.Handler):
 
     def emit(self, record):
         message = record.getMessage().replace(self._directory, "")
-        self._scheduler.log(self._scheduler.running_loop.node.name, record.levelname, message)
+        self._scheduler.log_event(self._scheduler.running_loop.node.name, record.levelname, message)
 
 
 @contextlib.contextmanager

@@ -129,7 +129,7 @@ class Injector:
             yield
             return
         auditor.is_void_justified = True
-        spare_count = len(cluster.replicas) // 2 - len(auditor.list_damaged_replicas())
+        spare_count = len(cluster.replicas) // 2 - len(auditor.list_corrupt_replicas())
         leader = cluster.find_leader()
         nodes = sorted(cluster.replicas, key=lambda node: node is not leader)[:spare_count]
         running_workers = [node for node in cluster.workers if node.is_running]
@@ -137,10 +137,10 @@ class Injector:
         for node in nodes:
             faults = [self.isolate_node, self.cut_off_sites]
             fault = self._random.choice(faults + [self.fill_disk] * (node in cluster.replicas))
-            self._scheduler.log(node.name, "FAULT", fault.__name__, "until the next commits")
+            self._scheduler.log_event(node.name, "FAULT", fault.__name__, "until the next commits")
             fault(node, math.inf)
         yield
-        self._scheduler.log("injector", "FAULT", "ends")
+        self._scheduler.log_event("injector", "FAULT", "ends")
         self._fabric.blocked_until.clear()
         for node in nodes:
             node.disk.full_until = 0
@@ -198,7 +198,7 @@ class Injector:
                 self.fault_count > 1 or name not in SINGLE_NODE_FAULTS
             )
             self.healed_at = max(self.healed_at, self._scheduler.now + seconds)
-            self._scheduler.log(node.name, "FAULT", name, f"for {seconds:.2f} s")
+            self._scheduler.log_event(node.name, "FAULT", name, f"for {seconds:.2f} s")
             getattr(self, name)(node, seconds)
 
     def crash_node(self, node, seconds, image=None):
@@ -250,16 +250,16 @@ class Injector:
 
     def replace_disk(self, node, seconds):
         """Restart a replica with an empty or an old disk."""
-        if self._may_damage(node):
+        if self._may_corrupt(node):
             digests = self._auditor.destroyed_digests.setdefault(node, set())
             digests.update(self._auditor.read_intact_files(node))
             image = self._random.choice([{}, self._old_images.get(node, {})])
             self.crash_node(node, seconds * self._random.choice([0.1, 1]), image)
 
     def corrupt_file(self, node, _):
-        if self._may_damage(node) and (paths := list(node.disk.read_durable_image())):
+        if self._may_corrupt(node) and (paths := list(node.disk.read_durable_image())):
             path = self._random.choice(paths)
-            self._auditor.note_corruption(node, path)
+            self._auditor.record_corruption(node, path)
             node.disk.corrupt_file(path)
 
     def fill_disk(self, node, seconds):
@@ -291,12 +291,12 @@ class Injector:
             if node.is_running:
                 node.loop.create_task(_upload_negated_frames(node.network, *upload))
 
-    def _may_damage(self, node):
+    def _may_corrupt(self, node):
         """Return whether the replicas that have lost data would still be a minority."""
         if not self._auditor.state:
             return False
-        damaged_replicas = {node, *self._auditor.list_damaged_replicas()}
-        return len(damaged_replicas) <= len(self._cluster.replicas) // 2
+        corrupt_replicas = {node, *self._auditor.list_corrupt_replicas()}
+        return len(corrupt_replicas) <= len(self._cluster.replicas) // 2
 
     def _block_links(self, node, others, seconds):
         directions = self._random.choice([(1,), (-1,), (1, -1), (1, -1)])

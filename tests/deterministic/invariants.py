@@ -24,23 +24,23 @@ class Auditor:
         self.destroyed_digests = {}
         self.corrupted_digests = {}
         # By replica and candidate: the files that were flipped after the first vote request.
-        self._excused_digests = {}
+        self._exempt_digests = {}
         self._cluster = cluster
         self._workload = workload
-        self._fail = cluster.scheduler.fail
+        self._fail = cluster.scheduler.record_failure
         self._candidates = {}  # by digest
         self._heads = {}  # of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
 
-    def note_corruption(self, node, path):
+    def record_corruption(self, node, path):
         digests = DIGEST_PATTERN.findall(path)
         self.corrupted_digests.setdefault(node, set()).update(digests)
-        for excused_digests in self._excused_digests.get(node, {}).values():
-            excused_digests.update(digests)
+        for exempt_digests in self._exempt_digests.get(node, {}).values():
+            exempt_digests.update(digests)
 
-    def list_damaged_replicas(self):
+    def list_corrupt_replicas(self):
         """Return the replicas that have not yet recovered from an injected loss of data."""
         for losses in (self.destroyed_digests, self.corrupted_digests):
             for node in [n for n in losses if n.has_read_state and self.is_disk_complete(n)]:
@@ -95,7 +95,7 @@ class Auditor:
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
-            self._excused_digests.setdefault(callee, {}).setdefault(message.record.digest, set())
+            self._exempt_digests.setdefault(callee, {}).setdefault(message.record.digest, set())
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
 
@@ -143,7 +143,7 @@ class Auditor:
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)
             contents |= files
-            digests = files.keys() | self._excused_digests.get(node, {}).get(record.digest, set())
+            digests = files.keys() | self._exempt_digests.get(node, {}).get(record.digest, set())
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())

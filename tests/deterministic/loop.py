@@ -26,11 +26,11 @@ class Scheduler:
         self.failures = []
         self._events = []
 
-    def log(self, node_name, *words):
+    def log_event(self, node_name, *words):
         self.trace.append((self.now, node_name, *words))
 
-    def fail(self, node_name, detail):
-        self.log(node_name, "FAILURE", detail)
+    def record_failure(self, node_name, detail):
+        self.log_event(node_name, "FAILURE", detail)
         self.failures.append(f"{node_name}: {detail}")
 
     def draw_chance(self, probability):
@@ -54,7 +54,7 @@ class Scheduler:
                 return
             self.now, _, callback, arguments = heappop(events)
             callback(*arguments)
-        self.fail("scheduler", f"livelock: more than {MAX_EVENT_COUNT} events")
+        self.record_failure("scheduler", f"livelock: more than {MAX_EVENT_COUNT} events")
 
     def close(self):
         """Unwind every task now. The garbage collector would do it during another schedule."""
@@ -138,7 +138,7 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         """Run `function` after the disk's latency, even if its caller is cancelled meanwhile."""
         future = self.create_future()
 
-        def complete(set_outcome, value):
+        def complete_future(set_outcome, value):
             if not future.done():
                 set_outcome(value)
 
@@ -147,7 +147,7 @@ class ProcessLoop(asyncio.AbstractEventLoop):
                 outcome = future.set_result, function(*arguments)
             except Exception as error:
                 outcome = future.set_exception, error
-            self.call_later(self.node.disk.draw_latency(), complete, *outcome)
+            self.call_later(self.node.disk.draw_latency(), complete_future, *outcome)
 
         self.call_later(self.node.disk.draw_latency(), run)
         return future
@@ -160,7 +160,7 @@ class ProcessLoop(asyncio.AbstractEventLoop):
 
     def call_exception_handler(self, context):
         if not self.is_dead:
-            self.scheduler.fail(
+            self.scheduler.record_failure(
                 self.node.name, f"{context['message']}: {context.get('exception')!r}"
             )
 

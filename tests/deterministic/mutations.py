@@ -97,7 +97,7 @@ def _allow_duplicates(original, *arguments):
     return None if refusal and refusal.reason is RefusalReason.DUPLICATE_UPDATE else refusal
 
 
-async def _forget_older_outcomes(original, history, latest, *arguments):
+async def _ignore_older_outcomes(original, history, latest, *arguments):
     outcome = await original(history, latest, *arguments)
     return outcome if outcome and outcome.version_number == latest.manifest.number else None
 
@@ -112,7 +112,7 @@ async def _overwrite_staged_chunk(original, staging, upload, chunk, *arguments):
     await original(staging, upload, chunk, *arguments)
 
 
-def _forget_rollback_when_checking(original, open_round, state, *arguments):
+def _ignore_rollback_when_checking(original, open_round, state, *arguments):
     return original(open_round, state.replace(min_base_version=0), *arguments)
 
 
@@ -168,7 +168,7 @@ MUTATIONS = {
         {CHECK_DECLARATION: _allow_duplicates}, "P3", ("twin_site",)
     ),
     "6_retry_is_validated_again": Mutation(
-        {"blockfed.coordinator.recorder.find_outcome": _forget_older_outcomes}, "P7"
+        {"blockfed.coordinator.recorder.find_outcome": _ignore_older_outcomes}, "P7"
     ),
     "6_accepted_is_treated_as_final": Mutation(
         {"blockfed.client.upload.UpdateSender.wait_until_accepted": _never_resend_after_acceptance},
@@ -189,6 +189,6 @@ MUTATIONS = {
         (workers.FOLD.path,),
     ),
     "8_rollback_allows_earlier_bases": Mutation(
-        {CHECK_DECLARATION: _forget_rollback_when_checking}, "P2", ("rollback",)
+        {CHECK_DECLARATION: _ignore_rollback_when_checking}, "P2", ("rollback",)
     ),
 }

@@ -139,7 +139,9 @@ class _Connection:
         content = message if isinstance(message, RequestError | bytes) else message.encode()
         source, target = (self.callee, self.caller) if is_reply else (self.caller, self.callee)
         path = self._endpoint.path
-        self._scheduler.log(source.name, "<-" if is_reply else "->", target.name, path, content)
+        self._scheduler.log_event(
+            source.name, "<-" if is_reply else "->", target.name, path, content
+        )
         self._check_privacy(content)
         # The message is in flight when an observer injects a fault.
         was_reset = self._is_reset or self._draw_reset()
@@ -187,7 +189,9 @@ class _Connection:
 
     def _check_privacy(self, content):
         if not isinstance(content, RequestError) and PRIVATE_MARKER in content:
-            self._scheduler.fail(self.caller.name, "P8: a private block is on the network")
+            self._scheduler.record_failure(
+                self.caller.name, "P8: a private block is on the network"
+            )
 
     def _accept(self, item):
         self.requests.on_arrival = self._cancel_handler_on_reset
@@ -210,7 +214,7 @@ class _Connection:
         except RequestError as error:
             reply = RequestError(error.code, error.detail, error.node)
         except Exception:
-            self._scheduler.fail(self.callee.name, traceback.format_exc())
+            self._scheduler.record_failure(self.callee.name, traceback.format_exc())
             return
         if not loop.is_dead:
             self.send_message(self.replies, reply)

@@ -73,7 +73,7 @@ class Simulation:
         deadline = self.scheduler.now + timeout
         while not condition():
             if self.scheduler.now > deadline:
-                self.scheduler.fail("liveness", f"timed out waiting until {description}")
+                self.scheduler.record_failure("liveness", f"timed out waiting until {description}")
             await asyncio.sleep(0.25)
 
     async def wait_for_progress(self):
@@ -137,7 +137,7 @@ def run_schedule(seed, features=None, steps=None, *, config=None, scenario=_inje
     if features is None:
         probability = scheduler.random.choice([0.1, 0.25, 0.5])
         features = [name for name in FEATURES if scheduler.draw_chance(probability)]
-    scheduler.log("schedule", config, features)
+    scheduler.log_event("schedule", config, features)
     create_federation(config.probe)  # on the real disk and clock
     with simulate_environment(scheduler) as directory, contextlib.ExitStack() as stack:
         if "unchecked_client" in features:

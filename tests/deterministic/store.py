@@ -79,7 +79,7 @@ class SimulatedStore:
             result = self._consensus.apply(transaction)
             if keys:
                 verb = "store applies" if result.succeeded else "store rejects"
-                self._scheduler.log(self._node.name, verb, *keys)
+                self._scheduler.log_event(self._node.name, verb, *keys)
             return result
 
         return await self._send(apply, step)

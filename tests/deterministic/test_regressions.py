@@ -74,10 +74,10 @@ def test_fetch_avoids_a_worker_that_only_this_site_cannot_reach():
         block_links(simulation, site.node, simulation.cluster.workers[:1])
         number = simulation.auditor.state.latest.number
 
-        async def fetch():
+        async def fetch_version():
             return await site.node.service.fetch_version(after=number)
 
-        fetch_task = site.node.loop.create_task(fetch())
+        fetch_task = site.node.loop.create_task(fetch_version())
         await simulation.wait_until(fetch_task.done, "the fetch ends", TRANSFER_TIMEOUT_SECONDS + 2)
 
         assert fetch_task.result().number > number

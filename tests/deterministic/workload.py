@@ -78,7 +78,7 @@ class Workload:
         event = event_type(actor=actor, started_at=started_at, finished_at=now, **fields)
         self.events.append(event)
         summary = {name: value for name, value in fields.items() if isinstance(value, int | str)}
-        self.scheduler.log(actor, "EVENT", event.kind, summary)
+        self.scheduler.log_event(actor, "EVENT", event.kind, summary)
         return event
 
 
@@ -303,4 +303,6 @@ class OperatorProgram:
         with contextlib.suppress(RequestError):
             leader = LeaderClient(node.network, self._cluster.replica_addresses)
             await leader.call(GET_VERSION, VersionRequest())
-            self._scheduler.fail(node.name, "P8: a site that is not enrolled fetched a manifest")
+            self._scheduler.record_failure(
+                node.name, "P8: a site that is not enrolled fetched a manifest"
+            )

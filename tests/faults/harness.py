@@ -46,13 +46,13 @@ class Scenario:
     def abort_upload(self, site, fraction):
         """Stop `site` once it has sent `fraction` of a new update, and return the update."""
 
-        def abort(completed_bytes, total_bytes):
+        def abort_transfer(completed_bytes, total_bytes):
             if completed_bytes >= fraction * total_bytes:
                 raise AbortedUploadError
 
         update, base = self.create_update(site)
         try:
-            site.submit_update(update, base, abort)
+            site.submit_update(update, base, abort_transfer)
         except AbortedUploadError:
             site.client.close()
             return update

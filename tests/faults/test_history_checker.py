@@ -39,33 +39,37 @@ class ModelServer:
         del tensors["head.local.weight"]
         self.versions = [(tensors, dict.fromkeys(BLOCK_MODALITIES, 0))]
         self.events = []
-        self.fetch(OBSERVER)
+        self.fetch_version(OBSERVER)
 
     @property
     def latest(self):
         return len(self.versions) - 1
 
-    def record(self, event):
+    def record_event(self, event):
         time = len(self.events)
         self.events.append(event.replace(started_at=time, finished_at=time + 0.5))
         return event
 
-    def fetch(self, actor, number=None, **fields):
+    def fetch_version(self, actor, number=None, **fields):
         number = self.latest if number is None else number
         blocks = PROBE.observe_version(*self.versions[number], include_patterns=actor == OBSERVER)
-        self.record(Fetch(actor=actor, number=number, **({"blocks": blocks} | fields)))
+        self.record_event(Fetch(actor=actor, number=number, **({"blocks": blocks} | fields)))
 
-    def submit(self, site_index, blocks=None, base=None, defect=None):
+    def submit_update(self, site_index, blocks=None, base=None, defect=None):
         site = PROBE.site_names[site_index]
         counts = dict.fromkeys(blocks or PROBE.get_permitted_blocks(site), 10 + 7 * site_index)
         fields = {"sequence": len(self.events), "example_counts": counts, "defect": defect}
         base = self.latest if base is None else base
-        return self.record(Submit(actor=site, base_version=base, **fields))
+        return self.record_event(Submit(actor=site, base_version=base, **fields))
 
-    def refuse(self, update, reason):
-        self.record(Outcome(actor=update.actor, sequence=update.sequence, refusal_reason=reason))
+    def refuse_update(self, update, reason):
+        self.record_event(
+            Outcome(actor=update.actor, sequence=update.sequence, refusal_reason=reason)
+        )
 
-    def commit(self, updates, select=lambda block, members: members, edit=lambda *version: None):
+    def commit_version(
+        self, updates, select=lambda block, members: members, edit=lambda *version: None
+    ):
         """Commit `updates`. `select` alters a block's contributors, and `edit` the result."""
         tensors, revisions = (dict(part) for part in self.versions[-1])
         advanced_blocks = set()
@@ -73,7 +77,7 @@ class ModelServer:
             members = [update for update in updates if block in update.example_counts]
             is_held = len(members) < PROBE.get_min_contributors(block)
             if members := select(block, [] if is_held else members):
-                tensors |= self.aggregate(block, members)
+                tensors |= self.aggregate_updates(block, members)
                 revisions[block] += 1
                 advanced_blocks.add(block)
         edit(tensors, revisions)
@@ -86,10 +90,10 @@ class ModelServer:
                 counted_blocks=update.example_counts.keys() & advanced_blocks,
                 held_blocks=update.example_counts.keys() - advanced_blocks,
             )
-            self.record(outcome)
-        self.fetch(OBSERVER)
+            self.record_event(outcome)
+        self.fetch_version(OBSERVER)
 
-    def aggregate(self, block, updates):
+    def aggregate_updates(self, block, updates):
         parameter, buffer = f"{block}.weight", f"{block}.running_mean"
         delta_sum = value_sum = total_weight = 0
         for update in updates:
@@ -104,22 +108,22 @@ class ModelServer:
         return {parameter: new_values, buffer: value_sum / total_weight}
 
     def run_round(self, site_count=4, **alterations):
-        updates = [self.submit(index) for index in range(site_count)]
-        self.commit(updates, **alterations)
+        updates = [self.submit_update(index) for index in range(site_count)]
+        self.commit_version(updates, **alterations)
         return updates
 
     def roll_back(self, target, is_acknowledged=True):
         self.versions.append(self.versions[target])
         number = self.latest if is_acknowledged else None
-        self.record(Rollback(actor=OPERATOR, target=target, number=number))
-        self.fetch(OBSERVER)
+        self.record_event(Rollback(actor=OPERATOR, target=target, number=number))
+        self.fetch_version(OBSERVER)
 
-    def isolate(self, replicas, started_at, **fields):
+    def isolate_replicas(self, replicas, started_at, **fields):
         interval = {"started_at": started_at - 0.25, "finished_at": len(self.events)}
         self.events.append(Isolation(actor=OPERATOR, replicas=replicas, **interval, **fields))
 
-    def check(self):
-        self.record(LatestRead(actor=OPERATOR, number=self.latest, is_final=True))
+    def list_violations(self):
+        self.record_event(LatestRead(actor=OPERATOR, number=self.latest, is_final=True))
         return check_history(PROBE, self.events)
 
 
@@ -132,32 +136,34 @@ def server():
 
 
 def test_correct_history_has_no_violation(server):
-    server.commit([server.submit(0), server.submit(1), server.submit(6, base=2)])  # staleness S
-    server.commit([server.submit(0)])  # every block is held
-    server.refuse(server.submit(0, base=6), RefusalReason.DUPLICATE_UPDATE)
-    server.refuse(server.submit(7, base=3), RefusalReason.STALE_BASE_VERSION)
-    server.fetch("site-7", is_latest=True)
+    server.commit_version(
+        [server.submit_update(0), server.submit_update(1), server.submit_update(6, base=2)]
+    )  # staleness S
+    server.commit_version([server.submit_update(0)])  # every block is held
+    server.refuse_update(server.submit_update(0, base=6), RefusalReason.DUPLICATE_UPDATE)
+    server.refuse_update(server.submit_update(7, base=3), RefusalReason.STALE_BASE_VERSION)
+    server.fetch_version("site-7", is_latest=True)
     server.roll_back(2, is_acknowledged=False)
-    server.refuse(server.submit(5, base=7), RefusalReason.BASE_ROLLED_BACK)
+    server.refuse_update(server.submit_update(5, base=7), RefusalReason.BASE_ROLLED_BACK)
     started_at = len(server.events)
     server.run_round(site_count=8)
-    server.isolate({"a"}, started_at, min_version_count=1)
-    server.fetch(OPERATOR, 1)
+    server.isolate_replicas({"a"}, started_at, min_version_count=1)
+    server.fetch_version(OPERATOR, 1)
 
-    assert server.check() == []
+    assert server.list_violations() == []
 
 
 def test_rounding_over_300_rounds_is_within_tolerance(server):
     for index in range(300):
         server.run_round(site_count=2 + index % 7)
 
-    assert server.check() == []
+    assert server.list_violations() == []
 
 
 def test_times_of_different_clocks_are_not_compared(server):
-    server.fetch("site-0", 1, is_latest=True, clock="skewed")
+    server.fetch_version("site-0", 1, is_latest=True, clock="skewed")
 
-    assert server.check() == []
+    assert server.list_violations() == []
 
 
 def lose_acknowledged_version(server):
@@ -165,25 +171,25 @@ def lose_acknowledged_version(server):
 
 
 def read_stale_latest_version(server):
-    server.fetch("site-0", 4, is_latest=True)
+    server.fetch_version("site-0", 4, is_latest=True)
 
 
 def store_on_minority(server):
-    server.record(DiskAudit(actor=OPERATOR, number=5, replicas={"a"}))
+    server.record_event(DiskAudit(actor=OPERATOR, number=5, replicas={"a"}))
 
 
 def fetch_mixed_version(server):
     old, new = (PROBE.observe_version(*server.versions[n], False) for n in (4, 5))
-    server.fetch("site-0", blocks=new | {"encoder.rare": old["encoder.rare"]})
+    server.fetch_version("site-0", blocks=new | {"encoder.rare": old["encoder.rare"]})
 
 
 def fetch_partial_version(server):
-    server.fetch("site-0", blocks={})
+    server.fetch_version("site-0", blocks={})
 
 
 def fetch_lower_version(server):
-    server.fetch("site-0", 5)
-    server.fetch("site-0", 4)
+    server.fetch_version("site-0", 5)
+    server.fetch_version("site-0", 4)
 
 
 def skip_revision(server):
@@ -192,12 +198,12 @@ def skip_revision(server):
 
 def count_rolled_back_base(server):
     server.roll_back(2)
-    server.commit([server.submit(0), server.submit(7, base=5)])
+    server.commit_version([server.submit_update(0), server.submit_update(7, base=5)])
 
 
 def roll_back_to_other_version(server):
     server.roll_back(2)
-    server.record(Rollback(actor=OPERATOR, target=3, number=6))
+    server.record_event(Rollback(actor=OPERATOR, target=3, number=6))
 
 
 def count_twice_in_one_round(server):
@@ -206,41 +212,45 @@ def count_twice_in_one_round(server):
 
 def count_in_two_rounds(server):
     replayed_update = server.run_round()[0]
-    server.commit([server.submit(1), server.submit(2), replayed_update])
+    server.commit_version([server.submit_update(1), server.submit_update(2), replayed_update])
 
 
 def count_two_updates_of_one_site(server):
-    server.commit([server.submit(0), server.submit(0), server.submit(1)])
+    server.commit_version(
+        [server.submit_update(0), server.submit_update(0), server.submit_update(1)]
+    )
 
 
 def count_retrained_duplicate(server):
-    server.commit([server.submit(0, base=4), server.submit(1)])
+    server.commit_version([server.submit_update(0, base=4), server.submit_update(1)])
 
 
 def count_in_undeclared_block(server):
-    updates = [server.submit(0), server.submit(2), server.submit(4, ["trunk"])]
-    server.commit(updates, select=lambda block, members: members and updates)
+    updates = [server.submit_update(0), server.submit_update(2), server.submit_update(4, ["trunk"])]
+    server.commit_version(updates, select=lambda block, members: members and updates)
 
 
 def inflate_denominator(server):
-    def edit(tensors, revisions):
+    def edit_values(tensors, revisions):
         old_values = server.versions[-1][0]["trunk.weight"]
         tensors["trunk.weight"] = old_values + (tensors["trunk.weight"] - old_values) * 0.999
 
-    server.run_round(edit=edit)
+    server.run_round(edit=edit_values)
 
 
 def swap_chunk_deltas(server):
-    def edit(tensors, revisions):
+    def edit_values(tensors, revisions):
         old_values = server.versions[-1][0]["trunk.weight"]
         tensors["trunk.weight"] = old_values + (tensors["trunk.weight"] - old_values)[::-1]
 
-    server.run_round(edit=edit)
+    server.run_round(edit=edit_values)
 
 
 def advance_below_minimum(server):
-    updates = [server.submit(0), server.submit(1)]
-    server.commit(updates, select=lambda block, members: updates if "rare" in block else members)
+    updates = [server.submit_update(0), server.submit_update(1)]
+    server.commit_version(
+        updates, select=lambda block, members: updates if "rare" in block else members
+    )
 
 
 def hold_at_minimum(server):
@@ -248,28 +258,28 @@ def hold_at_minimum(server):
 
 
 def count_stale_update(server):
-    server.commit([server.submit(0), server.submit(7, base=1)])
+    server.commit_version([server.submit_update(0), server.submit_update(7, base=1)])
 
 
 def refuse_at_max_staleness(server):
-    server.refuse(server.submit(7, base=2), RefusalReason.STALE_BASE_VERSION)
-    server.fetch("site-7", is_latest=True)
+    server.refuse_update(server.submit_update(7, base=2), RefusalReason.STALE_BASE_VERSION)
+    server.fetch_version("site-7", is_latest=True)
 
 
 def commit_without_majority(server):
     started_at = len(server.events)
     server.run_round()
-    server.isolate(ALL_REPLICAS, started_at)
+    server.isolate_replicas(ALL_REPLICAS, started_at)
 
 
 def answer_on_minority_side(server):
-    server.record(LatestRead(actor=OPERATOR, number=5, replica="a"))
-    server.isolate({"a"}, len(server.events) - 1)
+    server.record_event(LatestRead(actor=OPERATOR, number=5, replica="a"))
+    server.isolate_replicas({"a"}, len(server.events) - 1)
 
 
 def stall_on_majority_side(server):
-    server.fetch("site-0")
-    server.isolate({"a"}, len(server.events) - 1, min_version_count=1)
+    server.fetch_version("site-0")
+    server.isolate_replicas({"a"}, len(server.events) - 1, min_version_count=1)
 
 
 def omit_from_one_block(server):
@@ -277,13 +287,13 @@ def omit_from_one_block(server):
 
 
 def omit_from_one_chunk(server, elements=slice(None)):
-    updates = [server.submit(index) for index in range(4)]
-    partial_values = server.aggregate("trunk", updates[1:])["trunk.weight"]
+    updates = [server.submit_update(index) for index in range(4)]
+    partial_values = server.aggregate_updates("trunk", updates[1:])["trunk.weight"]
 
-    def edit(tensors, revisions):
+    def edit_values(tensors, revisions):
         tensors["trunk.weight"][1, elements] = partial_values[1, elements]
 
-    server.commit(updates, edit=edit)
+    server.commit_version(updates, edit=edit_values)
 
 
 def omit_from_half_of_one_chunk(server):
@@ -295,21 +305,23 @@ def lose_committed_update(server):
 
 
 def change_final_outcome(server):
-    server.refuse(server.run_round()[0], RefusalReason.STALE_BASE_VERSION)
+    server.refuse_update(server.run_round()[0], RefusalReason.STALE_BASE_VERSION)
 
 
 def count_refused_update(server):
-    updates = [server.submit(0), server.submit(1)]
-    server.refuse(updates[0], RefusalReason.STALE_BASE_VERSION)
-    server.commit(updates[1:], select=lambda block, members: updates if block == "trunk" else [])
+    updates = [server.submit_update(0), server.submit_update(1)]
+    server.refuse_update(updates[0], RefusalReason.STALE_BASE_VERSION)
+    server.commit_version(
+        updates[1:], select=lambda block, members: updates if block == "trunk" else []
+    )
 
 
 def omit_outcome(server):
-    server.record(Accept(actor="site-0", sequence=server.submit(0).sequence))
+    server.record_event(Accept(actor="site-0", sequence=server.submit_update(0).sequence))
 
 
 def refuse_valid_update(server):
-    server.refuse(server.submit(0), RefusalReason.DUPLICATE_UPDATE)
+    server.refuse_update(server.submit_update(0), RefusalReason.DUPLICATE_UPDATE)
 
 
 def serve_private_block(server):
@@ -317,15 +329,17 @@ def serve_private_block(server):
 
 
 def store_private_values(server):
-    server.record(Scan(actor=OPERATOR, location="worker-0", has_private_marker=True))
+    server.record_event(Scan(actor=OPERATOR, location="worker-0", has_private_marker=True))
 
 
 def serve_unenrolled_site(server):
-    server.fetch("revoked")
+    server.fetch_version("revoked")
 
 
 def count_non_finite_update(server):
-    server.commit([server.submit(0), server.submit(1, defect=RefusalReason.NON_FINITE_VALUE)])
+    server.commit_version(
+        [server.submit_update(0), server.submit_update(1, defect=RefusalReason.NON_FINITE_VALUE)]
+    )
 
 
 def omit_version_from_record(server):
@@ -334,7 +348,7 @@ def omit_version_from_record(server):
 
 
 def fail_in_client(server):
-    server.record(Failure(actor="site-0", detail="timed out"))
+    server.record_event(Failure(actor="site-0", detail="timed out"))
 
 
 @pytest.mark.parametrize(
@@ -383,7 +397,7 @@ def fail_in_client(server):
 def test_checker_reports_seeded_violation(server, seed_violation, promise, expected_text):
     seed_violation(server)
 
-    violations = server.check()
+    violations = server.list_violations()
 
     assert any(v.promise == promise and expected_text in v.detail for v in violations), violations
 

@@ -36,14 +36,14 @@ def network():
         yield relay, listener, address
 
 
-def receive(connection, timeout=30):
+def receive_bytes(connection, timeout=30):
     connection.settimeout(timeout)
     return connection.recv(100)
 
 
 def assert_nothing_arrives(connection):
     with pytest.raises(TimeoutError):
-        receive(connection, timeout=0.3)
+        receive_bytes(connection, timeout=0.3)
 
 
 def test_partition_withholds_a_nodes_open_connection_but_not_a_sites(network):
@@ -59,10 +59,10 @@ def test_partition_withholds_a_nodes_open_connection_but_not_a_sites(network):
         caller.stdin.write(b"node\n")
         site.sendall(b"site")
 
-        assert receive(from_site) == b"site"
+        assert receive_bytes(from_site) == b"site"
         assert_nothing_arrives(from_node)
         relay.set_blocked_links([])
-        assert receive(from_node) == b"node\n"
+        assert receive_bytes(from_node) == b"node\n"
 
 
 def test_one_way_partition_delivers_requests_and_withholds_replies_and_closes(network):
@@ -71,11 +71,11 @@ def test_one_way_partition_delivers_requests_and_withholds_replies_and_closes(ne
     site = socket.create_connection(address)
     site.sendall(b"request")
     with listener.accept()[0] as from_site:
-        assert receive(from_site) == b"request"
+        assert receive_bytes(from_site) == b"request"
 
     assert_nothing_arrives(site)
     relay.set_blocked_links([])
-    assert receive(site) == b""
+    assert receive_bytes(site) == b""
 
 
 def test_new_connection_into_partition_is_neither_refused_nor_delivered(network):
@@ -110,7 +110,9 @@ def test_exited_node_refuses_connections_until_it_restarts(network):
     ):
         listener.settimeout(30)
         site.sendall(b"request")
-        while receive(listener.accept()[0]) != b"request":  # skips the last probe's connection
+        while (
+            receive_bytes(listener.accept()[0]) != b"request"
+        ):  # skips the last probe's connection
             pass
 
 

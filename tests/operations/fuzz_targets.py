@@ -78,7 +78,7 @@ class MemoryStream:
 
 
 def fuzz_request(content):
-    async def reply(peer, request, frames=None):
+    async def handle_request(peer, request, frames=None):
         while frames and await frames.read_header():
             await frames.read_payload()
         return Empty()
@@ -87,8 +87,8 @@ def fuzz_request(content):
         yield Frame(0, memoryview(b"a"))
 
     router, stream = Router(lambda peer: None), MemoryStream(content)
-    router.add_call(Call("/call", [Role.SITE], Empty, Empty), reply)
-    router.add_upload(Upload("/put", [Role.SITE], Empty, Empty), reply)
+    router.add_call(Call("/call", [Role.SITE], Empty, Empty), handle_request)
+    router.add_upload(Upload("/put", [Role.SITE], Empty, Empty), handle_request)
     router.add_download(Download("/get", [Role.SITE], Empty), generate_frames)
     asyncio.run(Exchange(router, Peer(Role.SITE, "a", "1"), stream, None).answer_request())
     assert stream.output.startswith(b"HTTP/1.1 ")

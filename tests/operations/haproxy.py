@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.operations.harness import wait_until
+from tests.support import wait_until
 
 
 def find_haproxy():

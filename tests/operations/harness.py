@@ -3,13 +3,9 @@
 import asyncio
 import os
 import secrets
-import subprocess
-import sys
-import time
 from contextlib import contextmanager
 
 import numpy as np
-from safetensors.numpy import save_file
 
 from blockfed.deployment.connection import open_network, read_record
 from blockfed.deployment.federation import Federation
@@ -17,6 +13,7 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.sites import SUBMIT_UPDATE, Declaration, SubmitRequest, UpdateState
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
+from tests.support import run_blockfed, write_init_inputs
 
 CONFIG = """
 name = "tuvara"
@@ -47,26 +44,17 @@ def start_cluster(directory, *, element_count=4096, close_when_complete=False, *
     config = CONFIG.format(
         close_when_complete=str(close_when_complete).lower(), chunk_bytes=element_count
     )
-    (directory / "federation.toml").write_text(config)
     tensors = {name: np.zeros(element_count, np.float32) for name in ("trunk", "report", "xray")}
-    save_file(tensors, directory / "model.safetensors")
-    paths = directory / "federation.toml", directory / "model.safetensors", directory / "cluster"
+    paths = *write_init_inputs(directory, config, tensors), directory / "cluster"
     with LocalCluster(*paths, **{"worker_count": 2, "partitionable": False, **options}) as cluster:
         yield cluster
 
 
 def run_command(cluster, *arguments, expected_status=0, environment=None):
     """Return the command's standard output and standard error, joined."""
-    result = subprocess.run(
-        [sys.executable, "-m", "blockfed", *map(str, arguments)],
-        cwd=cluster.directory,
-        env={**os.environ, **(environment or {})},
-        capture_output=True,
-        text=True,
-    )
+    result = run_blockfed(*arguments, cwd=cluster.directory, env=os.environ | (environment or {}))
     output = result.stdout + result.stderr
     assert result.returncode == expected_status, output
-    assert "Traceback" not in output
     return output
 
 
@@ -114,10 +102,3 @@ async def capture_error(awaitable):
 async def generate_frames(frames=()):
     for frame in frames:
         yield frame
-
-
-def wait_until(condition, timeout=30):
-    deadline = time.monotonic() + timeout
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
-        time.sleep(0.05)

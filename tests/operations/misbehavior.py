@@ -39,7 +39,7 @@ class Misbehavior:
         self.declaration = build_declaration(self.base)
         return self
 
-    async def repeat(self, action, task_count=1):
+    async def repeat_action(self, action, task_count=1):
         async def run():
             while True:
                 with suppress(RequestError):
@@ -62,13 +62,13 @@ class Misbehavior:
         await self.leader.call(SUBMIT_UPDATE, request)
 
     async def trickle_chunks(self, **fields):
-        async def trickle():
+        async def stage_chunks():
             plan = await request_plan(self.leader, self.declaration, **fields)
             for chunk in self.chunks:
                 await self.stage_chunk(plan, chunk)
                 await asyncio.sleep(2)
 
-        await self.repeat(trickle)
+        await self.repeat_action(stage_chunks)
 
     async def claim_slow_link(self):
         await self.trickle_chunks(upload_bytes_per_second=1e-300)
@@ -77,10 +77,10 @@ class Misbehavior:
         await self.trickle_chunks(upload_bytes_per_second=1e300)
 
     async def repeat_false_completion(self):
-        async def complete():
+        async def complete_upload():
             await self.report_completion(await request_plan(self.leader, self.declaration))
 
-        await self.repeat(complete)
+        await self.repeat_action(complete_upload)
 
     async def repeat_wrong_checksum(self):
         async def upload():
@@ -89,29 +89,29 @@ class Misbehavior:
                 await self.stage_chunk(plan, chunk)
             await self.report_completion(plan)
 
-        await self.repeat(upload)
+        await self.repeat_action(upload)
 
     async def report_workers_unreachable(self):
         request = SubmitRequest(declaration=self.declaration, unreachable_workers=self.workers[:1])
-        await self.repeat(lambda: self.leader.call(SUBMIT_UPDATE, request))
+        await self.repeat_action(lambda: self.leader.call(SUBMIT_UPDATE, request))
 
     async def collect_refusals(self):
-        def declare():
+        def declare_update():
             request = SubmitRequest(declaration=build_declaration(self.base, "absent"))
             return self.leader.call(SUBMIT_UPDATE, request)
 
-        await self.repeat(declare, PARALLEL_REQUEST_COUNT)
+        await self.repeat_action(declare_update, PARALLEL_REQUEST_COUNT)
 
     async def read_digests(self, digests):
         request = ChunkRequest(digests=digests)
 
-        async def read():
+        async def read_chunks():
             address = secrets.choice([*self.workers, *self.leader.replicas])
             async with self.network.download(address, READ_CHUNKS, request, 60) as frames:
                 while await frames.read_header():
                     pass
 
-        await self.repeat(read, PARALLEL_REQUEST_COUNT)
+        await self.repeat_action(read_chunks, PARALLEL_REQUEST_COUNT)
 
     async def read_random_digests(self):
         await self.read_digests([secrets.token_hex(32) for _ in range(4096)])
@@ -122,12 +122,12 @@ class Misbehavior:
     async def send_invalid_digests(self, value_count):
         request = SimpleNamespace(encode=lambda: b'{"digests":[' + b"0," * value_count + b"0]}")
 
-        async def send():
+        async def send_request():
             address = secrets.choice([*self.workers, *self.leader.replicas])
             async with self.network.download(address, READ_CHUNKS, request, 60):
                 pass
 
-        await self.repeat(send, 4)
+        await self.repeat_action(send_request, 4)
 
     async def send_large_invalid_messages(self):
         await self.send_invalid_digests(500_000)

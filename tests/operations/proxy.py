@@ -48,9 +48,9 @@ class Tunnel(socketserver.StreamRequestHandler):
             if self.server.tls_context:
                 self.server.tls_context.wrap_socket(self.connection, server_side=True).close()
             else:
-                self.relay({self.connection: upstream, upstream: self.connection})
+                self.relay_bytes({self.connection: upstream, upstream: self.connection})
 
-    def relay(self, destinations):
+    def relay_bytes(self, destinations):
         while sources := select.select(list(destinations), [], [], self.server.idle_seconds)[0]:
             for source in sources:
                 if not (content := source.recv(1 << 16)):

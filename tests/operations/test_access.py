@@ -29,8 +29,8 @@ from tests.operations.harness import (
     request_plan,
     run_as,
     start_cluster,
-    wait_until,
 )
+from tests.support import wait_until
 
 SITE_PATHS = {
     *("/v1/profile", "/v1/version", "/v1/update", "/v1/chunks", "/v1/renew"),
@@ -68,7 +68,7 @@ def list_methods_by_path():
     }
 
 
-def connect(node, credentials_directory):
+def open_connection(node, credentials_directory):
     context = ssl.create_default_context(cafile=node.directory / "ca.pem")
     if credentials_directory:
         context.load_cert_chain(credentials_directory / "credential.pem")
@@ -88,7 +88,7 @@ def send_request(connection, path, body=b"{}", headers=None, method="POST"):
 
 
 def get_status_code(node, credentials_directory, path, body=b"{}", method="POST"):
-    with closing(connect(node, credentials_directory)) as connection:
+    with closing(open_connection(node, credentials_directory)) as connection:
         return send_request(connection, path, body, method=method)[0]
 
 
@@ -162,17 +162,19 @@ def test_revocation_ends_open_connections_and_running_transfers(cluster, nodes, 
     async def run(leader):
         plan = await request_plan(leader, build_declaration(base))
 
-        async def stall():
+        async def generate_no_frames():
             await asyncio.Event().wait()
             yield
 
         uploads = [
             asyncio.create_task(
-                leader.network.upload(node.address, STAGE_CHUNKS, plan.grant, stall(), 60)
+                leader.network.upload(
+                    node.address, STAGE_CHUNKS, plan.grant, generate_no_frames(), 60
+                )
             )
             for node in cluster.workers
         ]
-        connections = [connect(node, site) for node in nodes]
+        connections = [open_connection(node, site) for node in nodes]
         assert {
             send_request(connection, "/v1/chunks", NO_DIGESTS)[0] for connection in connections
         } == {200}
@@ -189,7 +191,7 @@ def test_revocation_ends_open_connections_and_running_transfers(cluster, nodes, 
         return time.monotonic() - revoked_at
 
     assert run_as(site, run) < 5
-    new_connections = [connect(node, site) for node in nodes]
+    new_connections = [open_connection(node, site) for node in nodes]
     time.sleep(1.5)  # a new connection learns the reason, even if a sweep comes first
     for connection in new_connections:
         with closing(connection):
@@ -253,7 +255,7 @@ def test_site_writes_only_its_own_update_and_its_own_modalities(cluster, site):
 
 def test_oversized_message_is_refused_before_it_is_sent(nodes, site):
     for node in nodes:
-        with closing(connect(node, site)) as connection:
+        with closing(open_connection(node, site)) as connection:
             status, body = send_request(
                 connection, "/v1/chunks", b"", {"Content-Length": str(1 << 30)}
             )
@@ -272,7 +274,7 @@ def test_request_rate_is_limited_for_one_site_only(cluster, nodes, site):
 
 def test_connection_count_is_limited_until_one_closes(nodes, site):
     for node in nodes:
-        connections = [connect(node, site) for _ in range(64)]
+        connections = [open_connection(node, site) for _ in range(64)]
         assert {
             send_request(connection, "/v1/chunks", NO_DIGESTS)[0] for connection in connections
         } == {200}

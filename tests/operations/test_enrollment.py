@@ -82,11 +82,11 @@ def test_join_survives_a_lost_reply_and_the_token_works_for_no_other_key(
 def test_concurrent_uses_of_one_token_enroll_one_key(cluster, tmp_path):
     invitation = invite_site(cluster, "raced")
 
-    async def race():
+    async def join_concurrently():
         joins = (enrollment.enroll_site(invitation, tmp_path / str(i), 30) for i in range(8))
         return await asyncio.gather(*joins, return_exceptions=True)
 
-    assert [str(result) for result in asyncio.run(race())].count("raced") == 1
+    assert [str(result) for result in asyncio.run(join_concurrently())].count("raced") == 1
 
 
 def test_replaced_revoked_and_expired_tokens_are_refused(cluster, tmp_path):

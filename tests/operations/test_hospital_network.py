@@ -25,8 +25,9 @@ from blockfed.testing.ports import PortReservations
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 from tests.operations.haproxy import run_haproxy
-from tests.operations.harness import run_command, start_cluster, submit_delta, wait_until
+from tests.operations.harness import run_command, start_cluster, submit_delta
 from tests.operations.proxy import Proxy
+from tests.support import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -242,8 +243,8 @@ def test_check_measures_a_limited_link(cluster, site, monkeypatch):
 
 @pytest.mark.parametrize(("rate", "expected_start"), [(5e6, "fast enough"), (4e6, "too slow")])
 def test_link_must_leave_time_for_training(rate, expected_start):
-    needs = RoundRequirements(
+    requirements = RoundRequirements(
         workers=(), upload_bytes=10**9, download_bytes=10**9, duration_seconds=600
     )
 
-    assert diagnosis.assess_link(needs, rate, rate).result.startswith(expected_start)
+    assert diagnosis.assess_link(requirements, rate, rate).result.startswith(expected_start)

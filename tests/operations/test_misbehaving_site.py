@@ -45,7 +45,7 @@ def site(cluster, tmp_path):
     cluster.operator.call(REVOKE_SITE, SiteName(name=tmp_path.name), 30)
 
 
-def misbehave(site, function):
+def run_misbehavior(site, function):
     async def run(leader):
         return await function(await Misbehavior.create(leader))
 
@@ -64,7 +64,9 @@ def test_round_counts_every_honest_site_in_time(cluster, honest_clients, site, b
         await asyncio.to_thread(cluster.close_round)
         return time.monotonic() - started_at
 
-    seconds = misbehave(site, lambda m: run_until_first(getattr(m, behavior_name)(), time_round()))
+    seconds = run_misbehavior(
+        site, lambda m: run_until_first(getattr(m, behavior_name)(), time_round())
+    )
 
     status, version = cluster.operator.get_status(30), honest_clients[0].fetch_version()
     assert seconds < MAX_ROUND_SECONDS
@@ -84,7 +86,7 @@ def test_false_completions_are_limited(site):
                     count += 1
         return count
 
-    assert 0 < misbehave(site, count_completions) <= 20
+    assert 0 < run_misbehavior(site, count_completions) <= 20
 
 
 def test_upload_is_limited_to_the_chunk_count_of_the_model(site):
@@ -92,7 +94,7 @@ def test_upload_is_limited_to_the_chunk_count_of_the_model(site):
         plan = await request_plan(misbehavior.leader, misbehavior.declaration)
         return await capture_error(misbehavior.stage_chunk(plan, misbehavior.chunks[0], 100))
 
-    assert misbehave(site, repeat_chunk).code is ErrorCode.TOO_LARGE
+    assert run_misbehavior(site, repeat_chunk).code is ErrorCode.TOO_LARGE
 
 
 def test_read_ends_soon_after_an_unknown_digest_and_is_then_limited(site):
@@ -112,7 +114,7 @@ def test_read_ends_soon_after_an_unknown_digest_and_is_then_limited(site):
             errors = [await capture_error(list_indexes(address, ["0" * 64])) for _ in range(30)]
             assert ErrorCode.RATE_LIMITED in {error and error.code for error in errors}
 
-    misbehave(site, read_all)
+    run_misbehavior(site, read_all)
 
 
 def test_limiter_refills_at_its_rate(monkeypatch):

@@ -30,7 +30,8 @@ from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
 from tests.cluster.federation import write_inputs
-from tests.operations.harness import run_command, start_cluster, submit_delta, wait_until
+from tests.operations.harness import run_command, start_cluster, submit_delta
+from tests.support import wait_until
 
 
 def reissue_credentials(cluster, directory, validity):
@@ -160,13 +161,13 @@ def test_revoked_worker_loses_its_chunks_and_can_neither_return_nor_renew(tmp_pa
             assert cluster.close_round() == submission.wait(30).version_number
         assert list_workers() == [remaining.address]
 
-        async def renew():
+        async def renew_certificate():
             async with HttpNetwork(Credentials(revoked.directory)) as network:
                 leader = LeaderClient(network, [cluster.replicas[0].address])
                 await request_certificate(leader, revoked.directory)
 
         with pytest.raises(RequestError, match="revoked"):
-            asyncio.run(renew())
+            asyncio.run(renew_certificate())
 
 
 def test_reissue_keeps_the_credential_id_so_that_the_old_key_stays_revocable(tmp_path):

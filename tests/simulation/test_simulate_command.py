@@ -38,14 +38,14 @@ faults = [
 def start_simulation():
     with contextlib.ExitStack() as stack:
 
-        def start(*arguments):
+        def start_process(*arguments):
             command = [sys.executable, "-m", "blockfed", "simulate", "--json", *map(str, arguments)]
             pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
             process = stack.enter_context(subprocess.Popen(command, text=True, **pipes))
             stack.callback(process.terminate)
             return process
 
-        yield start
+        yield start_process
 
 
 @pytest.fixture

@@ -54,7 +54,7 @@ def compute_loss(model, inputs):
     return sum((output - 1).square().mean() for output in model(inputs).values())
 
 
-def train(model, inputs=None, *, parameters=None, loss_function=compute_loss, step_count=2):
+def train_model(model, inputs=None, *, parameters=None, loss_function=compute_loss, step_count=2):
     inputs = make_inputs() if inputs is None else inputs
     optimizer = torch.optim.AdamW(parameters or model.parameters(), lr=0.01, weight_decay=0.1)
     for _ in range(step_count):

@@ -21,7 +21,7 @@ from tests.torch_adapter.models import (
     compute_loss,
     make_inputs,
     make_version,
-    train,
+    train_model,
 )
 
 
@@ -57,22 +57,24 @@ def train_with_accumulation(model):
 
 
 def train_with_checkpointing(model):
-    train(model, loss_function=lambda *args: checkpoint(compute_loss, *args, use_reentrant=False))
+    train_model(
+        model, loss_function=lambda *args: checkpoint(compute_loss, *args, use_reentrant=False)
+    )
 
 
 def train_after_cast(model):
-    train(model.to(torch.bfloat16), make_inputs(dtype=torch.bfloat16))
+    train_model(model.to(torch.bfloat16), make_inputs(dtype=torch.bfloat16))
 
 
 def train_with_one_real_batch(model):
-    train(model, {**make_inputs(), "xray": torch.zeros(16, 4)}, step_count=5)
-    train(model, step_count=1)
+    train_model(model, {**make_inputs(), "xray": torch.zeros(16, 4)}, step_count=5)
+    train_model(model, step_count=1)
 
 
 @pytest.mark.parametrize(
     "run_training",
     [
-        train,
+        train_model,
         train_with_loss_scaling,
         train_with_accumulation,
         train_with_checkpointing,
@@ -88,7 +90,7 @@ def test_frozen_encoder_is_not_declared_although_its_statistics_change():
     model = MultimodalModel()
     model.encoders["xray"].requires_grad_(False)
 
-    assert observe_round(model, train) == SHARED_BLOCKS - {"encoder.xray"}
+    assert observe_round(model, train_model) == SHARED_BLOCKS - {"encoder.xray"}
     assert model.encoders["xray"][1].running_mean.any()
     assert not model.encoders["xray"][0].weight.requires_grad
 
@@ -97,7 +99,7 @@ def test_encoder_outside_the_optimizer_is_not_declared():
     model = MultimodalModel()
     parameters = [value for name, value in model.named_parameters() if "encoders.xray" not in name]
 
-    declared_blocks = observe_round(model, lambda model: train(model, parameters=parameters))
+    declared_blocks = observe_round(model, lambda model: train_model(model, parameters=parameters))
 
     assert model.encoders["xray"][0].weight.grad.any()
     assert declared_blocks == SHARED_BLOCKS - {"encoder.xray"}
@@ -106,7 +108,9 @@ def test_encoder_outside_the_optimizer_is_not_declared():
 def test_encoder_unfrozen_during_the_round_is_declared():
     model = MultimodalModel().requires_grad_(False)
 
-    assert observe_round(model, lambda model: train(model.requires_grad_(True))) == SHARED_BLOCKS
+    assert (
+        observe_round(model, lambda model: train_model(model.requires_grad_(True))) == SHARED_BLOCKS
+    )
 
 
 @pytest.mark.parametrize("is_compiled", [False, True])
@@ -120,7 +124,7 @@ def test_encoder_with_zero_input_is_not_declared_although_it_has_gradients(is_co
     binding, observer = ModelBinding(model, schema, MODALITIES), TrainingObserver()
 
     observer.start_round(binding)
-    train(model, inputs)
+    train_model(model, inputs)
     compute_loss(model, inputs).backward()
     declared_counts = observer.select_blocks(binding, base, dict.fromkeys(SHARED_BLOCKS, 1))
 
@@ -133,12 +137,12 @@ def test_fusion_block_with_one_zero_input_is_declared():
     blocks = [{ name = "fusion", tensors = ["*"] }]"""
     inputs = {"xray": torch.zeros(16, 4), "report": torch.randn(16, 4)}
 
-    assert observe_round(MultimodalModel(), lambda model: train(model, inputs), config) == {
+    assert observe_round(MultimodalModel(), lambda model: train_model(model, inputs), config) == {
         "fusion"
     }
 
 
-@pytest.mark.parametrize("run_training", [train, train_with_loss_scaling])
+@pytest.mark.parametrize("run_training", [train_model, train_with_loss_scaling])
 def test_head_without_labels_is_not_declared_although_weight_decay_changes_it(run_training):
     def compute_masked_loss(model, inputs):
         outputs = model(inputs)
@@ -157,7 +161,7 @@ def test_head_without_labels_is_not_declared_although_weight_decay_changes_it(ru
 
 
 def test_blocks_of_another_modality_are_not_declared():
-    declared_blocks = observe_round(MultimodalModel(), train, modalities=["report"])
+    declared_blocks = observe_round(MultimodalModel(), train_model, modalities=["report"])
 
     assert declared_blocks == SHARED_BLOCKS - XRAY_BLOCKS
 
@@ -166,9 +170,11 @@ def test_evidence_does_not_carry_over_to_the_next_round():
     model, observer = MultimodalModel(), TrainingObserver()
     inputs = {**make_inputs(), "xray": torch.zeros(16, 4)}
 
-    first_blocks = observe_round(model, train, observer=observer)
-    second_blocks = observe_round(model, lambda model: train(model, inputs), observer=observer)
-    third_blocks = observe_round(model, train, observer=observer)
+    first_blocks = observe_round(model, train_model, observer=observer)
+    second_blocks = observe_round(
+        model, lambda model: train_model(model, inputs), observer=observer
+    )
+    third_blocks = observe_round(model, train_model, observer=observer)
 
     assert first_blocks == third_blocks == SHARED_BLOCKS
     assert second_blocks == SHARED_BLOCKS - XRAY_BLOCKS
@@ -202,7 +208,7 @@ def test_compiled_model_is_compiled_once_for_all_rounds():
     counter, observer = CompileCounter(), TrainingObserver()
     model = torch.compile(MultimodalModel(), backend=counter, fullgraph=True)
 
-    declarations = [observe_round(model, train, observer=observer) for _ in range(3)]
+    declarations = [observe_round(model, train_model, observer=observer) for _ in range(3)]
 
     assert declarations == [SHARED_BLOCKS] * 3
     assert counter.frame_count == 1
@@ -212,9 +218,9 @@ def test_hooks_remove_themselves_and_leave_the_model_copyable():
     model = MultimodalModel()
 
     def copy_and_train(model):
-        train(pickle.loads(pickle.dumps(copy.deepcopy(model))))
+        train_model(pickle.loads(pickle.dumps(copy.deepcopy(model))))
         assert model.encoders["xray"]._forward_pre_hooks
-        train(model, step_count=1)
+        train_model(model, step_count=1)
 
     assert observe_round(model, copy_and_train) == SHARED_BLOCKS
     assert not any(parameter._backward_hooks for parameter in model.parameters())

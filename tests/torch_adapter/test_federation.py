@@ -24,7 +24,7 @@ from tests.torch_adapter.models import (
     copy_state,
     get_shared_state,
     make_inputs,
-    train,
+    train_model,
 )
 
 COUNTS = {"report": 16, "xray": 16}
@@ -62,8 +62,8 @@ def test_site_without_a_modality_does_not_dilute_its_encoder(cluster, enroll_sit
     full_loop = join_federation(full_model, enroll_site(), timeout=TIMEOUT)
     report_loop = join_federation(report_model, enroll_site(["report"]), timeout=TIMEOUT)
     full_round, report_round = next(full_loop), next(report_loop)
-    train(full_model)
-    train(report_model, {**make_inputs(), "xray": torch.zeros(16, 4)})
+    train_model(full_model)
+    train_model(report_model, {**make_inputs(), "xray": torch.zeros(16, 4)})
     full_state, report_state = copy_state(full_model), copy_state(report_model)
 
     full_round.submit({"report": 10, "xray": 5}, metrics={"loss": torch.tensor(0.5)})
@@ -88,7 +88,7 @@ def test_partial_bfloat16_model_uploads_only_its_own_change(cluster, enroll_site
     training_round = next(loop)
     loaded_weight = model.fusion[0].weight.float()
 
-    train(model, make_inputs(["report"], torch.bfloat16))
+    train_model(model, make_inputs(["report"], torch.bfloat16))
     training_round.submit({"report": 16})
     cluster.close_round(timeout=TIMEOUT)
 
@@ -111,7 +111,7 @@ def test_round_count_ends_the_loop_with_the_final_version_loaded(cluster, enroll
 
     with ThreadPoolExecutor(1) as executor:
         for training_round in join_federation(model, enroll_site(), round_count=2, timeout=TIMEOUT):
-            train(model)
+            train_model(model)
             training_round.submit(COUNTS)
             closings.append(executor.submit(cluster.close_round, timeout=TIMEOUT))
 
@@ -126,7 +126,7 @@ def test_round_without_a_submission_keeps_only_private_training(cluster, enroll_
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     base_version = next(loop).base_version
     loaded_state = get_shared_state(model)
-    train(model)
+    train_model(model)
     private_state = copy_state(model.heads["local"])
 
     cluster.close_round(timeout=TIMEOUT)
@@ -165,7 +165,7 @@ def make_outlier(model, cluster):
         other_model = MultimodalModel()
         site_directory = cluster.enroll_site(uuid.uuid4().hex, MODALITIES)
         for training_round in join_federation(other_model, site_directory, timeout=TIMEOUT):
-            train(other_model)
+            train_model(other_model)
             training_round.submit(COUNTS)
             break
     model.fusion[0].bias.data += 1e4
@@ -189,13 +189,13 @@ def test_loop_logs_a_refusal_and_continues(
     model = MultimodalModel()
     loop = join_federation(model, enroll_site(), timeout=TIMEOUT)
     refused_round = next(loop)
-    train(model)
+    train_model(model)
     inject_fault(model, cluster)
 
     refused_submission = refused_round.submit(COUNTS, metrics={"auc": torch.nan})
     cluster.close_round(timeout=TIMEOUT)
     next_round = next(loop)
-    train(model)
+    train_model(model)
     submission = next_round.submit(COUNTS)
     cluster.close_round(timeout=TIMEOUT)
 
@@ -210,13 +210,13 @@ def test_programming_error_is_raised_and_leaves_the_round_usable(cluster, enroll
     training_round = next(loop)
 
     assert training_round.submit(COUNTS) is None  # nothing has trained
-    train(model)
+    train_model(model)
     with pytest.raises(ValueError, match="unknown keys 'x-ray'"):
         training_round.submit({"x-ray": 16})
     with pytest.raises(BlockfedError, match="invalid_example_count"):
         training_round.submit({"report": 10**15})
     submission = training_round.submit(COUNTS)
-    train(model)
+    train_model(model)
     with pytest.raises(BlockfedError, match="already submitted"):
         training_round.submit(COUNTS)
     version_number = cluster.close_round(timeout=TIMEOUT)
@@ -229,7 +229,7 @@ def test_loop_continues_through_an_outage(cluster, enroll_site):
     model, replica = MultimodalModel(), cluster.get_leader()
     loop = join_federation(model, enroll_site(), timeout=TIMEOUT)
     training_round = next(loop)
-    train(model)
+    train_model(model)
 
     replica.kill()
     with ThreadPoolExecutor(1) as executor:
@@ -246,7 +246,7 @@ def test_loop_continues_through_an_outage(cluster, enroll_site):
 def test_update_is_resent_after_a_break(cluster, enroll_site):
     model, site_directory = MultimodalModel(), enroll_site()
     for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
-        train(model)
+        train_model(model)
         submission = training_round.submit(COUNTS)
         break
 
@@ -273,7 +273,7 @@ def test_process_exits_with_an_unfinished_loop(enroll_site):
 def submit_and_leave(site_directory, state_path, is_crash):
     model = MultimodalModel()
     for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
-        train(model)
+        train_model(model)
         torch.save(model.state_dict(), state_path)
         training_round.submit(COUNTS)
         if is_crash:
@@ -319,7 +319,7 @@ def test_outgoing_bytes_hold_no_private_tensor_and_no_training_data(
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     training_round = next(loop)
     before = copy_state(model)
-    train(model, inputs)
+    train_model(model, inputs)
     after = copy_state(model)
     training_round.submit({**COUNTS, "head.local": 16}, metrics={"loss": 0.125})
     cluster.close_round(timeout=TIMEOUT)

@@ -32,7 +32,7 @@ def measure_peak_memory(site_directory, dtype):
     model = build_model(dtype)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
 
-    def train():
+    def train_model():
         optimizer.zero_grad(set_to_none=False)
         # This loss has no gradient temporaries, which fragment the heap by up to 160 MiB.
         model(torch.ones(1, 2048, dtype=dtype))
@@ -40,10 +40,10 @@ def measure_peak_memory(site_directory, dtype):
         optimizer.step()
 
     for _ in range(2):
-        train()
+        train_model()
     training_bytes = read_memory_bytes("VmHWM")
     for training_round in join_federation(model, site_directory, round_count=2, timeout=120):
-        train()
+        train_model()
         assert training_round.submit({"examples": 1})
     return read_memory_bytes("VmHWM") - training_bytes
 

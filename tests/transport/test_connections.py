@@ -35,7 +35,7 @@ each_kind = pytest.mark.parametrize("kind", EXPECTED_RESULTS)
 
 
 def make_blocking_handlers(has_started, has_ended):
-    async def block(peer, request, reader=None):
+    async def block_handler(peer, request, reader=None):
         if reader:
             await read_frames(reader)
         has_started.set()
@@ -45,9 +45,9 @@ def make_blocking_handlers(has_started, has_ended):
             has_ended.set()
 
     async def block_in_generator(peer, request):
-        yield await block(peer, request)
+        yield await block_handler(peer, request)
 
-    return {"call": block, "upload": block, "download": block_in_generator}
+    return {"call": block_handler, "upload": block_handler, "download": block_in_generator}
 
 
 @pytest.mark.parametrize(
@@ -251,13 +251,13 @@ def test_call_overtakes_bulk_transfers_and_nothing_leaks(tmp_path, monkeypatch):
 
     upload_count, frame_counts = 100, [0]
 
-    async def discard(peer, request, reader):
+    async def discard_frames(peer, request, reader):
         while await reader.read_header():
             frame_counts[0] += 1
 
     async def run():
         descriptor_count = len(os.listdir("/dev/fd"))
-        async with start_pair(tmp_path, upload=discard) as pair:
+        async with start_pair(tmp_path, upload=discard_frames) as pair:
             network, address = pair.network, pair.address
             tasks = [
                 asyncio.create_task(

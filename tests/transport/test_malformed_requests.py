@@ -91,13 +91,13 @@ def test_frames_are_independent_of_chunk_and_record_boundaries(tmp_path, seed):
             yield content[:size]
             content = content[size:]
 
-    async def compare(peer, request, reader):
+    async def compare_replies(peer, request, reader):
         return Text(text=str(await read_frames(reader) == [(3, payload) for payload in payloads]))
 
     async def run():
         chunks = b"".join(b"%X;a=b\r\n%b\r\n" % (len(c), c) for c in split_randomly(body))
         async with (
-            start_pair(tmp_path, upload=compare) as pair,
+            start_pair(tmp_path, upload=compare_replies) as pair,
             open_raw_connection(pair) as (reader, writer),
         ):
             for piece in split_randomly(CHUNKED_HEAD + chunks + b"0\r\n\r\n"):

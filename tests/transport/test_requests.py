@@ -39,13 +39,13 @@ def test_requests_of_every_kind_alternate_on_one_network(tmp_path):
 def test_frames_survive_an_upload_and_a_download(tmp_path):
     stored_payloads = []
 
-    async def store(peer, request, reader):
+    async def store_frames(peer, request, reader):
         while await reader.read_header():
             stored_payloads.append(await reader.read_payload())
         return request
 
     async def run():
-        handlers = {"upload": store, "download": lambda *_: generate_frames(stored_payloads)}
+        handlers = {"upload": store_frames, "download": lambda *_: generate_frames(stored_payloads)}
         async with start_pair(tmp_path, **handlers) as pair:
             frames = generate_frames(PAYLOADS)
             reply = await pair.network.upload(pair.address, UPLOAD, Text(text="é"), frames, 10)
@@ -84,14 +84,16 @@ def test_typed_payload_is_sent_as_bytes_and_unread_payload_is_skipped(tmp_path):
     ids=["request_error", "os_error", "timeout_error"],
 )
 def test_handler_error_reaches_the_caller(tmp_path, caplog, kind, exception, expected_fields):
-    async def fail(*arguments):
+    async def raise_error(*arguments):
         raise exception
 
     async def fail_in_generator(*arguments):
-        yield await fail()
+        yield await raise_error()
 
     async def run():
-        async with start_pair(tmp_path, call=fail, upload=fail, download=fail_in_generator) as pair:
+        async with start_pair(
+            tmp_path, call=raise_error, upload=raise_error, download=fail_in_generator
+        ) as pair:
             await send_request(pair.network, pair.address, kind)
 
     with pytest.raises(RequestError) as caught:
@@ -120,13 +122,13 @@ def test_download_error_after_a_frame_is_not_a_clean_end(tmp_path):
 
 
 def test_early_upload_error_reaches_a_client_that_is_still_sending(tmp_path):
-    async def refuse(peer, request, reader):
+    async def refuse_upload(peer, request, reader):
         await reader.read_header()
         await asyncio.sleep(0.05)
         raise RequestError(ErrorCode.STALE_GRANT, "expired")
 
     async def run():
-        async with start_pair(tmp_path, upload=refuse) as pair:
+        async with start_pair(tmp_path, upload=refuse_upload) as pair:
             for _ in range(5):
                 frames = generate_frames_forever()
                 with pytest.raises(RequestError, match="stale_grant: expired"):
@@ -140,21 +142,21 @@ def test_producer_exception_propagates_and_the_handler_sees_no_clean_end(tmp_pat
     async def run():
         has_started, has_ended, results = asyncio.Event(), asyncio.Event(), []
 
-        async def produce():
+        async def produce_frames():
             yield Frame(0, memoryview(b"a"))
             await has_started.wait()
             raise exception
 
-        async def receive(peer, request, reader):
+        async def receive_frames(peer, request, reader):
             has_started.set()
             try:
                 results.append(await read_frames(reader))
             finally:
                 has_ended.set()
 
-        async with start_pair(tmp_path, upload=receive) as pair:
+        async with start_pair(tmp_path, upload=receive_frames) as pair:
             with pytest.raises(type(exception)) as caught:
-                await pair.network.upload(pair.address, UPLOAD, Text(), produce(), 10)
+                await pair.network.upload(pair.address, UPLOAD, Text(), produce_frames(), 10)
             await asyncio.wait_for(has_ended.wait(), 10)
         assert caught.value is exception
         assert results == []

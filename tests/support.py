@@ -1,0 +1,33 @@
+"""What the tests of real clusters share."""
+
+import subprocess
+import sys
+import time
+
+from safetensors.numpy import save_file
+
+
+def write_init_inputs(directory, config_text, tensors, metadata=None):
+    """Write the two inputs of `blockfed init`, and return their paths."""
+    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
+    config_path.write_text(config_text)
+    save_file(tensors, model_path, metadata)
+    return config_path, model_path
+
+
+def build_command(*arguments):
+    return [sys.executable, "-m", "blockfed", *map(str, arguments)]
+
+
+def run_blockfed(*arguments, **options):
+    """Run the command to its end. Whatever its exit status, it must print no traceback."""
+    result = subprocess.run(build_command(*arguments), capture_output=True, text=True, **options)
+    assert "Traceback" not in result.stdout + result.stderr, result.stderr
+    return result
+
+
+def wait_until(condition, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
+        time.sleep(0.05)
