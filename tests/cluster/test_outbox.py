@@ -1,12 +1,16 @@
 """The files of a site's outbox and cache."""
 
 import errno
+import multiprocessing
+import os
+import signal
 import threading
 import time
 
 import numpy as np
 import pytest
 
+from blockfed import Client
 from blockfed.client.outbox import Outbox
 from tests.cluster.federation import TIMEOUT, add_noise
 
@@ -67,3 +71,27 @@ def test_tensors_keep_their_values_after_later_fetches(federation):
 
     assert not np.array_equal(base.tensors["fusion.weight"], expected)
     assert np.array_equal(tensor, expected)
+
+
+def submit_and_die_during_sync(directory):
+    with Client(directory) as client:
+        base = client.fetch_version()
+        os.fsync = lambda _: os.kill(os.getpid(), signal.SIGKILL)
+        client.submit_update(base, add_noise(base, 0), {"fusion": 1})
+
+
+def test_update_resumes_after_a_crash_during_its_sync(federation):
+    directory = federation.enroll(["xray"])
+    context = multiprocessing.get_context("spawn")
+    (process := context.Process(target=submit_and_die_during_sync, args=[directory])).start()
+    process.join(TIMEOUT)
+    assert process.exitcode == -signal.SIGKILL
+
+    with Client(directory) as client:
+        (pending,) = client.pending_submissions
+        assert {path.suffix for path in (directory / "outbox").iterdir()} == {".json", ".chunks"}
+        base = client.fetch_version(timeout=TIMEOUT)
+        client.submit_update(base, add_noise(base, 0), {"fusion": 1}, timeout=TIMEOUT)  # a retry
+        number = federation.close_round()
+
+        assert pending.wait(TIMEOUT).version_number == number

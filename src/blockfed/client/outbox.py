@@ -1,4 +1,8 @@
-"""Updates on the site's disk, kept until their outcome is final."""
+"""Updates on the site's disk, kept until their outcome is final.
+
+An update starts as a draft: a temporary file of chunks and a record, both unsynced. It survives a
+crash of the process. Once stored, it is `ID.chunks` and `ID.json` and survives a power loss too.
+"""
 
 import contextlib
 import json
@@ -15,6 +19,7 @@ from blockfed.client.delta import DeltaEncoder
 from blockfed.client.spare_file import (
     SPARE_FILE_NAME,
     claim_spare_file,
+    is_file_locked,
     open_locked_file,
     retire_file,
     unlock_file,
@@ -22,13 +27,14 @@ from blockfed.client.spare_file import (
 from blockfed.client.threads import short_switch_interval
 from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.files import create_directory, write_file_durably
+from blockfed.files import TEMPORARY_SUFFIX, create_directory, sync_directory
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record, compute_digest
 from blockfed.protocol.sites import Declaration
 
+DRAFT_SUFFIX = ".draft"
 ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
 
 logger = logging.getLogger(__name__)
@@ -67,10 +73,10 @@ class Outbox:
     def encode_update(
         self, base: VersionId, encoder: DeltaEncoder, metrics: Mapping[str, float]
     ) -> tuple[OutboxEntry, Path]:
-        """Encode an update into a temporary file, which is deleted with the entry unless stored."""
+        """Encode an update into a draft, which is deleted with the entry unless stored."""
         temporary_path, checksums = claim_spare_file(self._directory), {}
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
-        delete_file = weakref.finalize(file, temporary_path.unlink, missing_ok=True)
+        delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
         def write_chunk(chunk: Chunk, payload: memoryview) -> None:
             checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
@@ -81,10 +87,10 @@ class Outbox:
             with short_switch_interval:
                 encoder.encode_chunks(write_chunk)
         except BaseException:
-            delete_file()
+            delete_draft()
             raise
         if encoder.faults:
-            delete_file()
+            delete_draft()
         # The ID depends on nothing but the content, so submitting it again is a retry.
         faults = [fault.detail for fault in encoder.faults]
         identity = [base.number, base.digest, encoder.example_counts, checksums, faults]
@@ -95,20 +101,28 @@ class Outbox:
             metrics=dict(metrics),
         )
         record = OutboxRecord(declaration=declaration, checksums=dict(sorted(checksums.items())))
+        if not encoder.faults:
+            temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
         return OutboxEntry(record, file), temporary_path
 
     def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> None:
         """Make the result of `encode_update` durable. Its chunks can be read meanwhile."""
-        path = self._directory / f"{entry.declaration.update_id}.json"
+        path, draft_path = self._get_path(entry), temporary_path.with_suffix(DRAFT_SUFFIX)
         try:
             os.fsync(entry.file.descriptor)
+            with draft_path.open("rb") as file:
+                os.fsync(file.fileno())
             temporary_path.replace(path.with_suffix(".chunks"))
+            draft_path.replace(path)
         finally:
-            temporary_path.unlink(missing_ok=True)
-        write_file_durably(path, entry.record.encode())
+            _delete_draft(temporary_path)
+        sync_directory(self._directory)
 
     def load_entries(self) -> list[OutboxEntry]:
         """Return the stored updates, oldest base first, and delete what a crash left behind."""
+        for path in sorted(self._directory.glob(f"*{DRAFT_SUFFIX}")):
+            with contextlib.suppress(FileNotFoundError, ConfigurationError):
+                self._recover_draft(path)
         entries = []
         for path in list(self._directory.iterdir()):
             with contextlib.suppress(FileNotFoundError):
@@ -128,7 +142,26 @@ class Outbox:
 
     def remove_entry(self, entry: OutboxEntry) -> None:
         """Delete `entry`, whose chunks can no longer be read."""
-        path = self._directory / f"{entry.declaration.update_id}.json"
+        path = self._get_path(entry)
         path.unlink(missing_ok=True)
         retire_file(path.with_suffix(".chunks"))
         unlock_file(entry.file)
+
+    def _recover_draft(self, path: Path) -> None:
+        """Store a dead process's draft. If a power loss corrupted it, `read_chunk` finds that."""
+        temporary_path = path.with_suffix(TEMPORARY_SUFFIX)
+        if not is_file_locked(temporary_path):
+            file = open_locked_file(temporary_path, os.O_RDONLY)
+            entry = OutboxEntry(read_record(path, OutboxRecord), file)
+            if self._get_path(entry).exists():
+                _delete_draft(temporary_path)
+            else:
+                self.store_entry(entry, temporary_path)
+
+    def _get_path(self, entry: OutboxEntry) -> Path:
+        return self._directory / f"{entry.declaration.update_id}.json"
+
+
+def _delete_draft(temporary_path: Path) -> None:
+    temporary_path.with_suffix(DRAFT_SUFFIX).unlink(missing_ok=True)
+    temporary_path.unlink(missing_ok=True)

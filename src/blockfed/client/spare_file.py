@@ -32,6 +32,16 @@ def unlock_file(file: ChunkFile) -> None:
     fcntl.flock(file.descriptor, fcntl.LOCK_UN)
 
 
+def is_file_locked(path: Path) -> bool:
+    with path.open("r+b") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
+    return False
+
+
 def retire_file(path: Path) -> None:
     """Make `path`, if it exists, the spare of its directory."""
     with contextlib.suppress(FileNotFoundError):
@@ -43,12 +53,7 @@ def claim_spare_file(directory: Path) -> Path:
     descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=directory)
     os.close(descriptor)
     path = Path(name)
-    try:
-        with (directory / SPARE_FILE_NAME).replace(path).open("r+b") as file:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
-    except FileNotFoundError:
-        pass
-    except BlockingIOError:
-        path.unlink(missing_ok=True)
+    with contextlib.suppress(FileNotFoundError):
+        if is_file_locked((directory / SPARE_FILE_NAME).replace(path)):
+            path.unlink()
     return path
