@@ -81,7 +81,7 @@ def submit_and_die_during_sync(directory):
 
 
 def test_update_resumes_after_a_crash_during_its_sync(federation):
-    directory = federation.enroll(["xray"])
+    directory = federation.enroll_site(["xray"])
     context = multiprocessing.get_context("spawn")
     (process := context.Process(target=submit_and_die_during_sync, args=[directory])).start()
     process.join(TIMEOUT)
