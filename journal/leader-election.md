@@ -34,3 +34,16 @@ overloaded, with a load average of up to 83.
 
 After an etcd outage the leader could not have renewed either, so followers give it half a timeout of
 working quorum before they take over.
+
+## A leader that only sites cannot reach
+
+| Option | Result |
+|---|---|
+| The leader resigns when no site calls | Idle sites look the same, and it does not help one site with a missing firewall rule |
+| Sites report it to a follower, which takes over | Two sites could cause failovers, and sites with different faults would pass the leadership back and forth |
+| Followers always forward | Two thirds of the sites would pay a second hop for ever |
+| **A follower relays when the site asks** | Chosen. The leader checks the call against the site's own role and limits. |
+
+A site asks only after a replica has named the leader and a later connection to it has failed, so a cluster
+that is merely starting causes no relaying. Where packets are dropped, the first call takes two timeouts, 16 s,
+and one more every 60 s, when the site tries the direct link again.

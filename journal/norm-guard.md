@@ -44,3 +44,19 @@ destroys the block. So the allowance is capped below 1,000. The remaining case n
 take a single step: with 10 and 1,000 steps, the same optimizer's ratio is 107-118.
 
 `python -m benchmarks.learning.norm_guard --rounds 10` measures the current rule.
+
+## Is there a safe default for the last row?
+
+These were compared by arithmetic on the ratios above; none was built.
+
+| Rule | The honest sites of the last row | What it lets through |
+|---|---|---|
+| Weight the median by example count | Pass | Any fault at a site with over half of a block's examples, which also controls the result |
+| Compare with the site's own earlier norms | Refused in round 1, or pass unchecked | A fault that is present from the site's first round |
+| Compare with the median of at least three sites of similar size | Still refused: there are two | A fault at two of the three largest sites |
+| Accept if one other site of similar size agrees | Pass | One bug in a script that two large sites share; a lone large site is still refused |
+| Accept a delta that is small beside the block's own norm | Pass | The 1,000-fold fault in the same regime |
+| Scale the delta down to the limit | Counted, with a silently wrong weight | A fault at up to 500 medians, in every round |
+
+Each replaces a refusal that names its reason with a possible wrong version that nothing reports.
+The default stays.

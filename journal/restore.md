@@ -19,7 +19,8 @@ Details that the first sketch missed:
   therefore gives `forked_history`, not a silent fork; a test covers that.
 - The highest number cannot be derived from the elapsed time, because rounds can close early. The
   operator must state it.
-- Revocations since the backup are lost, so the cluster starts paused.
+- Revocations since the backup are lost, so the cluster starts paused. A survivor's versions may be newer than
+  such a revocation, so the restore repeats those in its ledgers.
 - Workers remember the highest leader epoch, and a restored cluster starts at epoch 1. They must restart.
 
 The backup goes onto one replica. Any replica can win the first election, so the first leader asks all

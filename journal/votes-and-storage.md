@@ -39,3 +39,23 @@ repaired from a peer by its digest, which one SQLite file would not allow.
 An index from update ID to version would grow by 58,000 entries a day. It is not needed: a site's counted
 bases strictly increase and each ledger carries the last one, so a binary search over ledgers finds the only
 version that can hold the update. The usual request is answered from the latest ledger alone.
+
+## Chunks that a candidate reuses
+
+A vote first trusted the file names, so a held block's corrupt chunk counted as stored.
+
+| Option | Result |
+|---|---|
+| Trust the names, and rely on the scrub | A pass over 103 GB at 8 MiB/s takes 3.4 hours |
+| Verify during the round, and remember it | Free at the commit, but needs a guess of which blocks will be held, and still leaves a gap. Not built. |
+| **Read them in the vote, while the new chunks arrive** | A commit that changes every block reads nothing |
+
+For 800 MiB on a machine with a load average of 55, in three trials: storing new chunks from memory took
+1.43-1.99 s, reading them back from the disk 0.93-1.33 s, and from the page cache 0.78-0.90 s. So a held
+block costs less than a changed one. A large frozen block is read at every commit, usually from the cache.
+The scrub and `version verify` bypass the cache, which had hidden the disk from them.
+
+An I/O error in the scrub used to stop the replica. The chunk now counts as missing and is overwritten from
+a peer. It is not deleted: a temporary error on shared storage could then erase every copy.
+
+The deterministic simulation no longer excuses a bit that flipped before the vote's first request.
