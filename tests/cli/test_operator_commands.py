@@ -134,3 +134,12 @@ def test_default_worker_shares_the_ipv6_host_of_the_first_replica(tmp_path):
 
     config = json.loads((tmp_path / "federation/nodes/worker-0/worker.json").read_text())
     assert config["address"] == {"node": "worker-0", "host": "::1", "port": 7500}
+
+
+@pytest.mark.parametrize("command", [("version", "export"), ("fetch", "site")], ids=" ".join)
+@pytest.mark.parametrize(
+    ("output", "expected_message"),
+    [("absent/out", "absent is not a directory"), (".", "is a directory")],
+)
+def test_output_path_is_checked_before_the_download(tmp_path, command, output, expected_message):
+    assert expected_message in run_command(*command, "-o", output, directory=tmp_path).stderr

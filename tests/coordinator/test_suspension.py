@@ -57,9 +57,7 @@ def test_worker_that_serves_downloads_is_not_suspended():
         pool._on_report = lambda worker, report: None
         member = pool.members["a"]
         member.active_at -= 60
-        pool._handle_report(
-            member, member.report.replace(active_upload_ids=(), served_bytes=1)
-        )
+        pool._handle_report(member, member.report.replace(active_upload_ids=(), served_bytes=1))
 
         assert report_from_two_sites(pool, workers[0]) == workers
 

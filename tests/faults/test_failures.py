@@ -1,4 +1,4 @@
-"""Each failure that the architecture lists, in the middle of a round, on real processes."""
+"""Each failure that docs/guarantees.md lists, in the middle of a round, on real processes."""
 
 import resource
 import shutil

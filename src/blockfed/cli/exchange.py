@@ -8,6 +8,7 @@ import typer
 
 from blockfed.cli.options import (
     JsonOption,
+    OutputFileOption,
     SiteDirectoryArgument,
 )
 from blockfed.cli.output import (
@@ -28,7 +29,7 @@ WaitOption = Annotated[
 
 def fetch_version(
     site_directory: SiteDirectoryArgument,
-    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")],
+    output: OutputFileOption,
     after: Annotated[
         int | None, typer.Option(min=0, help="Wait for a version above this number.")
     ] = None,
@@ -39,8 +40,6 @@ def fetch_version(
     as_json: JsonOption = False,
 ) -> None:
     """Write the latest version's shared tensors as a safetensors file."""
-    if not output.parent.is_dir():
-        raise typer.BadParameter(f"{output.parent} is not a directory", param_hint="--output")
     with Client(site_directory) as client, show_transfer("Fetching") as on_progress:
         version = client.wait_for_version(
             -1 if after is None else after,

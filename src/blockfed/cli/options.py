@@ -40,6 +40,24 @@ TimeoutOption = Annotated[
 ]
 
 
+def _check_parent_directory(path: Path) -> Path:
+    if not path.parent.is_dir():
+        raise typer.BadParameter(f"{path.parent} is not a directory")
+    return path
+
+
+OutputFileOption = Annotated[
+    Path,
+    typer.Option(
+        "--output",
+        "-o",
+        dir_okay=False,
+        callback=_check_parent_directory,
+        help="The file to write.",
+    ),
+]
+
+
 def parse_positive_number(text: str) -> float:
     if not 0 < float(text) < math.inf:
         raise typer.BadParameter(f"{text} is not a positive number")

@@ -1,6 +1,5 @@
 """Commands on the history of versions."""
 
-from pathlib import Path
 from typing import Annotated, Any
 
 import typer
@@ -11,6 +10,7 @@ from blockfed.cli.options import (
     DEFAULT_TIMEOUT_SECONDS,
     DirectoryOption,
     JsonOption,
+    OutputFileOption,
     TimeoutOption,
 )
 from blockfed.cli.output import (
@@ -115,7 +115,7 @@ def show_version(
 
 
 def export_version(
-    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")],
+    output: OutputFileOption,
     number: NumberArgument = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,

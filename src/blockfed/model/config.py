@@ -72,7 +72,7 @@ class BlockConfig(Record):
         if self.optimizer == "adam" and "learning_rate" not in self.model_fields_set:
             raise ValueError(
                 f"block {self.name!r} has optimizer 'adam' and needs a learning_rate, such as "
-                "0.001; the default of 1 would move each element by about 1 per round"
+                "0.01; the default of 1 would move each element by about 1 per round"
             )
         return self
 
