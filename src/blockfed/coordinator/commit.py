@@ -89,14 +89,19 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
     return _build_record(term, entries, ledger, rollback_of=number)
 
 
+async def store_candidate(term: Term, record: VersionRecord) -> dict[str, str]:
+    """Have a majority store `record`, and return the votes."""
+    request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=term.routing)
+    return await collect_votes(term.network, term.replicas, request)
+
+
 async def commit_candidate(term: Term, record: VersionRecord) -> None:
     """Have a majority store `record`, then publish it and open the next round."""
-    request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=term.routing)
     offer = asyncio.get_running_loop().call_later(
         PREFETCH_DELAY_SECONDS, _offer_candidate, term, record
     )
     try:
-        votes = await collect_votes(term.network, term.replicas, request)
+        votes = await store_candidate(term, record)
         if not await term.recorder.commit_version(record, votes):
             raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
     finally:

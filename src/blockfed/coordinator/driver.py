@@ -8,11 +8,17 @@ from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.coordinator.admission import find_expired_uploads
 from blockfed.coordinator.assignment import assign_chunks
 from blockfed.coordinator.batch import run_batch
-from blockfed.coordinator.commit import build_rollback, commit_candidate, finalize_round
+from blockfed.coordinator.commit import (
+    build_rollback,
+    commit_candidate,
+    finalize_round,
+    store_candidate,
+)
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.uploads import limit_batch
 from blockfed.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
 from blockfed.metadata.leadership import LeadershipLostError
+from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.sites import Grant
 from blockfed.security.grants import sign_grant
@@ -23,6 +29,8 @@ ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
 REDECLARATION_SECONDS = 5  # for sites to find a new leader
 MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
+EARLY_VOTE_BYTES_PER_SECOND = 150e6  # of a slow replica
+MIN_EARLY_VOTE_SECONDS = 2  # a smaller model commits quickly enough without one
 
 logger = logging.getLogger(__name__)
 
@@ -86,19 +94,41 @@ class Driver:
         uploads = term.uploads.list_complete_uploads()
         if cutoff is not None:
             uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
+        elif not uploads and self._is_early_vote_due(now):
+            await store_candidate(term, await self._finalize_round(assignment))
+            return
         elif not term.uploads.is_batch_due(term.federation.cluster, now):
             timeout = min(TICK_SECONDS, term.federation.cluster.batch_delay_seconds)
             await term.driver_signal.wait(timeout)
             return
 
-        self._is_assignment_valid = False  # stays so if a worker fails
         if uploads:
+            self._is_assignment_valid = False  # stays so if a worker fails
             await run_batch(term, assignment, limit_batch(uploads))
             self._is_assignment_valid = True
         else:
-            candidate = await finalize_round(term, assignment)
-            self._is_assignment_valid = True
-            await commit_candidate(term, candidate)
+            await commit_candidate(term, await self._finalize_round(assignment))
+
+    async def _finalize_round(self, assignment: Assignment) -> VersionRecord:
+        self._is_assignment_valid = False
+        candidate = await finalize_round(self._term, assignment)
+        self._is_assignment_valid = True
+        return candidate
+
+    def _is_early_vote_due(self, now: float) -> bool:
+        """Return whether the replicas should store the round's result so far.
+
+        Its votes are discarded. The vote at the deadline then copies only the blocks that changed.
+        """
+        term = self._term
+        lead_seconds = term.layout.size / EARLY_VOTE_BYTES_PER_SECOND
+        return (
+            lead_seconds >= MIN_EARLY_VOTE_SECONDS
+            and bool(term.recorder.round.updates)
+            and not term.recorder.state.is_paused
+            and all(upload.grant for upload in term.uploads.by_site.values())  # none needs a batch
+            and term.schedule.claim_early_vote(now, lead_seconds)
+        )
 
     def _get_cutoff(self, now: float) -> float | None:
         recorder = self._term.recorder
