@@ -135,3 +135,11 @@ def test_saved_views_keep_their_values(tmp_path, tensors):
     storage.save_tensors(tmp_path / "views.safetensors", tensors)
 
     assert_close(load_file(tmp_path / "views.safetensors"), tensors)
+
+
+def test_sparse_buffer_is_an_error_that_names_it(tmp_path):
+    model = nn.Linear(2, 2)
+    model.register_buffer("adjacency", torch.eye(2).to_sparse())
+
+    with pytest.raises(ConfigurationError, match="'adjacency' are sparse"):
+        write_draft(model, tmp_path)

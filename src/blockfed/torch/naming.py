@@ -30,6 +30,11 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
             f"state dict entries {format_names(unwritable_names)} are on the meta device, "
             "or are not registered parameters or buffers"
         )
+    if sparse_names := [name for name, value in tensors.items() if value.layout != torch.strided]:
+        raise ConfigurationError(
+            f"tensors {format_names(sparse_names)} are sparse, which safetensors cannot store; "
+            "make them dense, or register them as buffers with persistent=False"
+        )
     return tensors
 
 
