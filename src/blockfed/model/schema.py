@@ -53,24 +53,8 @@ def build_schema(
     file_metadata: Mapping[str, str] | None = None,
 ) -> Schema:
     """Assign each tensor in `headers` to its block, or raise an error that names the cause."""
-    # For tied tensors, safetensors stores one name and maps the others to it in the metadata.
     metadata = dict(sorted((file_metadata or {}).items()))
-    aliases = {
-        key: name for key, name in metadata.items() if name in headers and key not in headers
-    }
-    names = sorted([*headers, *aliases])
-    blocks_by_tensor: dict[str, BlockConfig] = {}
-    for block in config.blocks:
-        for name in _match_patterns(block.tensors, names, f"block {block.name!r}"):
-            if (other := blocks_by_tensor.setdefault(name, block)) is not block:
-                raise ConfigurationError(
-                    f"tensor {name!r} is in two blocks: {other.name!r} and {block.name!r}"
-                )
-    if unassigned_names := headers.keys() - blocks_by_tensor.keys():
-        raise ConfigurationError(f"tensors in no block: {format_names(unassigned_names)}")
-    for alias in sorted(aliases.keys() & blocks_by_tensor.keys()):
-        validate_tie({name: blocks_by_tensor[name].name for name in (aliases[alias], alias)})
-
+    blocks_by_tensor = _assign_blocks(config, headers, metadata)
     constant_names = set(
         _match_patterns(config.model.constants, sorted(headers), "model.constants")
     )
@@ -118,6 +102,29 @@ def format_names(names: Collection[str], limit: int = 8) -> str:
     """Return the first `limit` names in sorted order, and the count of the others."""
     text = ", ".join(repr(name) for name in sorted(names)[:limit])
     return text if len(names) <= limit else f"{text} and {len(names) - limit} more"
+
+
+def _assign_blocks(
+    config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
+) -> dict[str, BlockConfig]:
+    """Return the block of each tensor, by name."""
+    # For tied tensors, safetensors stores one name and maps the others to it in the metadata.
+    aliases = {
+        key: name for key, name in metadata.items() if name in headers and key not in headers
+    }
+    names = sorted([*headers, *aliases])
+    blocks_by_tensor: dict[str, BlockConfig] = {}
+    for block in config.blocks:
+        for name in _match_patterns(block.tensors, names, f"block {block.name!r}"):
+            if (other := blocks_by_tensor.setdefault(name, block)) is not block:
+                raise ConfigurationError(
+                    f"tensor {name!r} is in two blocks: {other.name!r} and {block.name!r}"
+                )
+    if unassigned_names := headers.keys() - blocks_by_tensor.keys():
+        raise ConfigurationError(f"tensors in no block: {format_names(unassigned_names)}")
+    for alias in sorted(aliases.keys() & blocks_by_tensor.keys()):
+        validate_tie({name: blocks_by_tensor[name].name for name in (aliases[alias], alias)})
+    return blocks_by_tensor
 
 
 def _match_patterns(patterns: Sequence[str], sorted_names: list[str], owner: str) -> list[str]:
