@@ -33,10 +33,12 @@ def test_read_fails_only_if_its_records_are_mostly_overhead(tmp_path, record_loo
     with sockets[0], sockets[1], socket.socket() as unconnected_socket:
         asyncio.run(perform_handshakes())
         payload = memoryview(bytes(record_bytes))
-        # The send fails, so each record is returned. One system call then queues many.
-        records = [
-            sender.send_payload(unconnected_socket, b"", payload)[1] for _ in range(record_count)
-        ]
+        records = []  # each send fails and leaves its record, so one system call can queue many
+        for _ in range(record_count):
+            with contextlib.suppress(OSError):
+                sender.send_payload(unconnected_socket, b"", payload)
+            records.append(sender.unsent_ciphertext)
+            sender.unsent_ciphertext = b""
         sent_size = sockets[0].send(b"".join(records))
         buffer = memoryview(bytearray(1 << 20))
 

@@ -1,33 +1,10 @@
-"""How connections wait: for their socket, and for their turn on the event loop."""
+"""How the sites' requests take turns on the event loop."""
 
 import asyncio
 from collections import deque
-from selectors import EVENT_READ
 from weakref import WeakKeyDictionary
 
 TURNS_PER_ITERATION = 4
-
-
-async def poll_descriptor(descriptor: int, event: int, timeout: float | None) -> bool:
-    """Return whether `event` occurs within `timeout` seconds.
-
-    Readiness wins over an expired timer, so a pause of this process does not cause a timeout.
-    """
-    loop = asyncio.get_running_loop()
-    is_ready: asyncio.Future[bool] = loop.create_future()
-
-    def set_result(result: bool) -> None:
-        if not is_ready.done():
-            is_ready.set_result(result)
-
-    (loop.add_reader if event == EVENT_READ else loop.add_writer)(descriptor, set_result, True)
-    timer = None if timeout is None else loop.call_later(timeout, set_result, False)
-    try:
-        return await is_ready
-    finally:
-        (loop.remove_reader if event == EVENT_READ else loop.remove_writer)(descriptor)
-        if timer:
-            timer.cancel()
 
 
 class TurnQueue:

@@ -6,6 +6,7 @@ copy for every 16 KiB record, so this module, and no other, calls its OpenSSL bi
 See journal/transport.md.
 """
 
+import contextlib
 import errno
 import os
 import socket
@@ -58,6 +59,7 @@ class TlsSession:
     """The client end if `server_name` is given, and otherwise the server end."""
 
     def __init__(self, context: SSL.Context, server_name: str | None) -> None:
+        self.unsent_ciphertext = b""
         self._connection: Any = SSL.Connection(context)
         self._handle = self._connection._ssl
         self._outgoing_bio = self._connection._from_ssl
@@ -112,22 +114,38 @@ class TlsSession:
             raise OSError(error, os.strerror(error)) if error > 0 else OSError(CLOSED_MESSAGE)
         return size
 
-    def send_payload(
-        self, connection: socket.socket, prefix: bytes, payload: memoryview
-    ) -> tuple[int, bytes | memoryview]:
-        """Encrypt any handshake output, a short `prefix` and the start of `payload`.
+    def send_payload(self, connection: socket.socket, prefix: bytes, payload: memoryview) -> int:
+        """Send any handshake output, a short `prefix` and `payload`, until the socket is full.
 
-        Returns the size of that start, and the ciphertext that the caller must still send.
+        Returns the number of payload bytes consumed. While `unsent_ciphertext` remains, the caller
+        must call again with the rest of the payload and no prefix.
         """
+        if not self._flush_ciphertext(connection):
+            return 0
         if not _records:
-            start = payload[:IO_BYTES]
-            return len(start), self._encrypt_pieces(memoryview(prefix), start)
+            return self._send_in_python(connection, prefix, payload)
         ssl, bio = self._pointers
         size, ciphertext = _records.send_payload(ssl, bio, connection.fileno(), prefix, payload)
         if size < 0:
             lib.ERR_clear_error()
             raise TlsError(FAILED_SESSION_MESSAGE)
-        return size, ciphertext
+        self.unsent_ciphertext = ciphertext
+        return size
+
+    def _flush_ciphertext(self, connection: socket.socket) -> bool:
+        if ciphertext := self.unsent_ciphertext:
+            with contextlib.suppress(BlockingIOError):
+                self.unsent_ciphertext = ciphertext[connection.send(ciphertext) :]
+        return not self.unsent_ciphertext
+
+    def _send_in_python(self, connection: socket.socket, prefix: bytes, payload: memoryview) -> int:
+        size = 0
+        while True:
+            piece = payload[size : size + IO_BYTES]
+            self.unsent_ciphertext = bytes(self._encrypt_pieces(memoryview(prefix), piece))
+            prefix, size = b"", size + len(piece)
+            if not self._flush_ciphertext(connection) or size == len(payload):
+                return size
 
     def _receive_in_python(self, connection: socket.socket, buffer: memoryview) -> int:
         size, offset, read, handle = len(buffer), 0, lib.SSL_read, self._handle

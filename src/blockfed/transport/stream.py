@@ -11,7 +11,8 @@ from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
-from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE, poll_descriptor
+from blockfed.transport.polling import Attempt, repeat_attempt
+from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE
 from blockfed.transport.session import (
     IO_BYTES,
     PRIORITY_PROTOCOL,
@@ -71,8 +72,14 @@ class TlsStream:
         offset = min(len(buffer), len(self._plaintext))
         buffer[:offset] = self._plaintext[:offset]
         del self._plaintext[:offset]
-        while (offset := offset + self._receive_into(buffer[offset:])) < len(buffer):
-            await self._wait_for_socket(EVENT_READ, self.timeout)
+
+        def receive_payload() -> bool:
+            nonlocal offset
+            offset += self._receive_into(buffer[offset:])
+            return offset == len(buffer)
+
+        if offset < len(buffer) and not receive_payload():
+            await self._repeat_attempt(EVENT_READ, receive_payload, self.timeout)
 
     async def read_until(self, delimiter: bytes, description: str) -> bytes:
         """Return the bytes up to and including `delimiter`, which must come within a record."""
@@ -95,15 +102,17 @@ class TlsStream:
     async def write(self, prefix: bytes = b"", payload: bytes | memoryview = b"") -> None:
         """Send `prefix` and `payload`. The prefix shares a system call with the payload's start."""
         view = memoryview(payload)
+
+        def send_payload() -> bool:
+            nonlocal prefix, view
+            size = self._session.send_payload(self._socket, prefix, view)
+            self.transferred_bytes += size
+            prefix, view = b"", view[size:]
+            return not view and not self._session.unsent_ciphertext
+
         try:
-            while True:
-                size, ciphertext = self._session.send_payload(self._socket, prefix, view)
-                self.transferred_bytes += size
-                if ciphertext:
-                    await self._send_ciphertext(memoryview(ciphertext))
-                prefix, view = b"", view[size:]
-                if not view:
-                    return
+            if not send_payload():
+                await self._repeat_attempt(EVENT_WRITE, send_payload, self.timeout)
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
         except BaseException:
@@ -155,9 +164,14 @@ class TlsStream:
 
     async def _extend_plaintext(self, timeout: float | None) -> None:
         buffer = memoryview(bytearray(READ_AHEAD_BYTES))
-        while not (size := self._receive_into(buffer)):
-            await self._wait_for_socket(EVENT_READ, timeout)
-        self._plaintext += buffer[:size]
+
+        def receive_plaintext() -> bool:
+            size = self._receive_into(buffer)
+            self._plaintext += buffer[:size]
+            return size > 0
+
+        if not receive_plaintext():
+            await self._repeat_attempt(EVENT_READ, receive_plaintext, timeout)
 
     async def _receive_handshake(self) -> bytes:
         while True:
@@ -168,22 +182,14 @@ class TlsStream:
                 pass
             except OSError as error:
                 raise self._create_error(error) from None
-            await self._wait_for_socket(EVENT_READ, self.timeout)
+            await self._repeat_attempt(EVENT_READ, lambda: True, self.timeout)
 
-    async def _send_ciphertext(self, ciphertext: memoryview) -> None:
-        while ciphertext:
-            with contextlib.suppress(BlockingIOError):
-                ciphertext = ciphertext[self._socket.send(ciphertext) :]
-            if ciphertext:
-                await self._wait_for_socket(EVENT_WRITE, self.timeout)
-
-    async def _wait_for_socket(self, event: int, timeout: float | None) -> None:
-        if not await poll_descriptor(self._socket.fileno(), event, timeout):
+    async def _repeat_attempt(self, event: int, attempt: Attempt, timeout: float | None) -> None:
+        """Run `attempt` each time the socket is ready for `event`, until it returns True."""
+        descriptor, self._turn_start_bytes = self._socket.fileno(), self.transferred_bytes
+        if not await repeat_attempt(descriptor, event, attempt, timeout, self.is_low_priority):
             detail = f"{self.label}: no progress for {timeout:g} s"
             raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
-        if self.is_low_priority:
-            await TRANSFER_QUEUE.wait_for_turn()
-        self._turn_start_bytes = self.transferred_bytes
 
     def _create_error(self, cause: object) -> ConnectionLostError:
         self.is_broken = True
