@@ -22,6 +22,7 @@ from blockfed.transport.client import HttpNetwork
 from blockfed.transport.connector import open_stream
 from blockfed.transport.server import serve_router
 from blockfed.transport.session import TlsSession
+from blockfed.transport.sockets import select_congestion_control
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import get_server_name
 
@@ -199,6 +200,7 @@ class BundledEngine:
 
         with socket.create_server((host, 0), backlog=4096) as listener:
             listener.setblocking(False)
+            select_congestion_control(listener)
             task = asyncio.create_task(accept_connections())
             yield listener.getsockname()[1]
             task.cancel()

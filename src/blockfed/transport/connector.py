@@ -13,6 +13,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.session import TlsSession
+from blockfed.transport.sockets import select_congestion_control
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import Credentials, check_server_certificate, get_server_name
 
@@ -95,7 +96,15 @@ async def _open_socket(host: str, port: int) -> socket.socket:
     except socket.gaierror:
         loop = asyncio.get_running_loop()
         candidates = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    return await aiohappyeyeballs.start_connection(candidates, happy_eyeballs_delay=0.25)
+    return await aiohappyeyeballs.start_connection(
+        candidates, happy_eyeballs_delay=0.25, socket_factory=_create_socket
+    )
+
+
+def _create_socket(candidate: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*candidate[:3])
+    select_congestion_control(connection)
+    return connection
 
 
 async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socket:

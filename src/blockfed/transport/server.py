@@ -15,6 +15,7 @@ from blockfed.transport.exchange import Exchange, refuse_connection
 from blockfed.transport.handshakes import PendingHandshakes
 from blockfed.transport.session import TlsSession
 from blockfed.transport.site_connections import SiteConnections
+from blockfed.transport.sockets import select_congestion_control
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import Credentials, parse_subject
 
@@ -42,6 +43,7 @@ async def serve_router(
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
     with listener:
+        select_congestion_control(listener)
         server = _Server(router, credentials, listener)
         try:
             yield listener.getsockname()[1]

@@ -8,10 +8,7 @@ import sys
 SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
     (socket.IPPROTO_TCP, "TCP_NODELAY", 1),
     # Otherwise thousands of connections queue 4 MiB each. Bytes in flight are not limited.
-    (socket.IPPROTO_TCP, "TCP_NOTSENT_LOWAT", 128 << 10),
-    # Hundreds of short streams under BBR never leave its start-up phase, which ignores loss. They
-    # overflow a shared queue, and some then stall for over 10 s. See journal/scale-out.md.
-    (socket.IPPROTO_TCP, "TCP_CONGESTION", b"cubic"),
+    (socket.IPPROTO_TCP, "TCP_NOTSENT_LOWAT", 512 << 10),
     # Probes keep an idle connection in NAT tables, and expose a peer that is gone.
     (socket.SOL_SOCKET, "SO_KEEPALIVE", 1),
     (socket.IPPROTO_TCP, "TCP_KEEPIDLE", 60),
@@ -24,6 +21,16 @@ SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
+
+
+def select_congestion_control(connection: socket.socket) -> None:
+    """Use CUBIC. Call this before connecting or accepting: BBR's pacing timers would outlive it.
+
+    Hundreds of short streams under BBR never leave its start-up phase, which ignores loss. They
+    overflow a shared queue, and some then stall for over 10 s. See journal/scale-out.md.
+    """
+    with contextlib.suppress(AttributeError, OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
 
 
 def configure_socket(connection: socket.socket) -> None:
