@@ -96,7 +96,7 @@ class EncodingConfig(Record):
 
 
 class ClusterConfig(Record):
-    chunk_bytes: Annotated[Count, Field(ge=512, le=MAX_CHUNK_BYTES, multiple_of=512)] = 1 << 20
+    chunk_bytes: Annotated[Count, Field(ge=512, le=MAX_CHUNK_BYTES, multiple_of=512)] = 2 << 20
     batch_size: PositiveCount = 25
     batch_delay_seconds: PositiveNumber = 2
     worker_timeout_seconds: PositiveNumber = 6
