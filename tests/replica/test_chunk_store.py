@@ -42,4 +42,4 @@ def test_verification_reads_the_disk_instead_of_the_page_cache(tmp_path):
         store.read_chunk(digest)
         assert advise.call_count == 0
         assert store.read_chunk(digest, bypass_cache=True) == payload
-        assert advise.call_count == 1
+        assert advise.call_count == 2  # before the read, and after it

@@ -105,7 +105,8 @@ class Archive:
         async def read_chunks() -> None:
             while unread_digests:
                 digest = unread_digests.pop()
-                if await asyncio.to_thread(self._chunks.read_chunk, digest) is None:
+                read = asyncio.to_thread(self._chunks.read_chunk, digest, bypass_cache=True)
+                if await read is None:
                     damaged_digests.append(digest)
 
         await run_all(read_chunks() for _ in range(MAX_PARALLEL_READS))

@@ -44,6 +44,8 @@ class ChunkStore:
                 if bypass_cache:
                     drop_cached_pages(file.fileno())
                 payload = memoryview(file.read())
+                if bypass_cache:  # as in `write_chunk`
+                    drop_cached_pages(file.fileno())
         except FileNotFoundError:
             return None
         except OSError as error:
