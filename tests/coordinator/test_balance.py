@@ -8,9 +8,11 @@ LAYOUT = build_layout(CHUNK_COUNTS)
 WORKERS = [w.replace(machine=f"machine-{index}") for index, w in enumerate(build_workers(4))]
 
 
-def measure_weights(megabytes_per_second, workers=WORKERS, megabytes=12_000, idle_seconds=3):
+def measure_weights(
+    megabytes_per_second, workers=WORKERS, megabytes=12_000, idle_seconds=3, old_weights=None
+):
     """Serve `megabytes` from each worker at its rate, with one report in each second."""
-    balancer = Balancer(place_chunks(LAYOUT, workers, SITE_COUNTS, None), now=0)
+    balancer = Balancer(place_chunks(LAYOUT, workers, SITE_COUNTS, None, old_weights), now=0)
     last_second = megabytes // min(megabytes_per_second)
     for second in range(1, last_second + 1):
         for worker, rate in zip(workers, megabytes_per_second, strict=True):
@@ -22,6 +24,14 @@ def measure_weights(megabytes_per_second, workers=WORKERS, megabytes=12_000, idl
 
 def test_weights_follow_the_speeds_and_keep_their_sum():
     assert measure_weights([200, 300, 300, 400]) == pytest.approx([2 / 3, 1, 1, 4 / 3])
+
+
+def test_later_measurement_moves_the_weights_halfway():
+    old_weights = {worker.worker_id: 1 for worker in WORKERS}
+
+    weights = measure_weights([200, 300, 300, 400], old_weights=old_weights)
+
+    assert weights == pytest.approx([5 / 6, 1, 1, 7 / 6])
 
 
 def test_weight_is_at_least_half_of_the_median():

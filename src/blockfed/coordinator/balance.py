@@ -4,6 +4,7 @@ Every site needs every worker, so a phase lasts as long as on the slowest machin
 machine serves at its own speed. The others serve in proportion to their shares, which they keep.
 """
 
+import operator
 import statistics
 from collections import defaultdict
 from dataclasses import dataclass
@@ -78,8 +79,10 @@ class Balancer:
         workers, median = self._placement.workers, statistics.median(speeds)
         old = [self._placement.get_weight(worker) for worker in workers]
         new = [min(max(s / median, 1 / MAX_WEIGHT_RATIO), MAX_WEIGHT_RATIO) for s in speeds]
-        longest_time = max(weight / speed for weight, speed in zip(old, new, strict=True))
-        if longest_time * sum(new) / sum(old) < MIN_IMBALANCE:
-            return None
         scale = sum(old) / sum(new)  # keeps the weights comparable to a new worker's
-        return {w.worker_id: weight * scale for w, weight in zip(workers, new, strict=True)}
+        new = [weight * scale for weight in new]
+        if self._placement.measured_weights:  # a shared host's speed varies between rounds
+            new = [statistics.fmean(pair) for pair in zip(old, new, strict=True)]
+        if max(map(operator.truediv, old, new)) < MIN_IMBALANCE:
+            return None
+        return {worker.worker_id: weight for worker, weight in zip(workers, new, strict=True)}
