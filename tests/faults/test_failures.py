@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
+from blockfed.protocol.sites import GET_VERSION, VersionRequest
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.experiment import wait_until
 from tests.faults.harness import start_scenario
@@ -76,8 +77,10 @@ def test_worker_loss_keeps_the_updates_of_offline_sites(scenario, fault):
 
 
 def test_worker_that_only_sites_cannot_reach_costs_one_timeout(scenario):
-    updates, worker = submit_and_go_offline(scenario), scenario.cluster.workers[1]
-    sites = scenario.sites[2:4]
+    updates, sites = submit_and_go_offline(scenario), scenario.sites[2:4]
+    # Both sites must need the worker. Chunk 0 is in the trunk, which every site trains.
+    routing = scenario.cluster.operator.call(GET_VERSION, VersionRequest(), 60).routing
+    worker = next(w for w in scenario.cluster.workers if w.address == routing.get_address(0))
     arguments = [scenario.create_update(site) for site in sites]
 
     scenario.cluster.partition_from_sites([worker])
