@@ -1,9 +1,12 @@
 """Manifests and ledgers on disk, one file for each version. Every method blocks."""
 
+import contextlib
+import fnmatch
 import logging
+import os
 from pathlib import Path
 
-from blockfed.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_file_durably
+from blockfed.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 
@@ -26,9 +29,10 @@ class RecordStore:
         """Return the record if it is intact."""
         # A concurrent commit moves the file from the first directory to the second.
         for directory in (self._candidate_directory, self._committed_directory):
-            path = directory / _get_file_name(version)
+            path = _get_path(directory, version)
             try:
-                manifest_json, ledger_json = path.read_text("utf-8").split("\n")[:2]
+                with open(path, encoding="utf-8") as file:
+                    manifest_json, ledger_json = file.read().split("\n")[:2]
                 record = VersionRecord(manifest_json=manifest_json, ledger_json=ledger_json)
                 if record.matches_digest(version.digest):
                     return record
@@ -41,25 +45,29 @@ class RecordStore:
 
     def write_candidate(self, record: VersionRecord) -> None:
         content = f"{record.manifest_json}\n{record.ledger_json}\n".encode()
-        write_file_durably(self._candidate_directory / _get_file_name(record.id), content)
+        replace_file(_get_path(self._candidate_directory, record.id), content)
+        sync_directory(self._candidate_directory)
 
     def commit_record(self, record: VersionRecord) -> None:
-        name = _get_file_name(record.id)
-        if not (self._candidate_directory / name).exists():
+        candidate_path = _get_path(self._candidate_directory, record.id)
+        if not os.path.exists(candidate_path):
             self.write_candidate(record)
-        (self._candidate_directory / name).replace(self._committed_directory / name)
+        os.replace(candidate_path, _get_path(self._committed_directory, record.id))
         sync_directory(self._committed_directory)
 
     def remove_candidates(self, max_number: int) -> None:
         for version in _list_versions(self._candidate_directory):
             if version.number <= max_number:
-                (self._candidate_directory / _get_file_name(version)).unlink(missing_ok=True)
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(_get_path(self._candidate_directory, version))
 
 
-def _get_file_name(version: VersionId) -> str:
-    return f"{version.number:08d}-{version.digest}.jsonl"
+def _get_path(directory: Path, version: VersionId) -> str:
+    """Not a `Path`, which interns its parts: each rebuild of that table fragments the heap."""
+    return os.path.join(directory, f"{version.number:08d}-{version.digest}.jsonl")
 
 
 def _list_versions(directory: Path) -> list[VersionId]:
-    names = sorted(path.stem.partition("-") for path in directory.glob("*-*.jsonl"))
-    return [VersionId(number=int(number), digest=digest) for number, _, digest in names]
+    names = sorted(fnmatch.filter(os.listdir(directory), "*-*.jsonl"))
+    parts = (name.removesuffix(".jsonl").partition("-") for name in names)
+    return [VersionId(number=int(number), digest=digest) for number, _, digest in parts]

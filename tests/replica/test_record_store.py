@@ -1,0 +1,32 @@
+import errno
+import sys
+from unittest import mock
+
+from blockfed.model.ledger import Ledger
+from blockfed.model.version import VersionRecord
+from blockfed.replica.record_store import RecordStore
+
+RECORD = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
+
+
+def test_record_names_are_not_interned(tmp_path):
+    """Interning a name for each version made a replica's heap grow in steps of 1.9 MB."""
+    store = RecordStore(tmp_path)
+
+    with mock.patch.object(sys, "intern", wraps=sys.intern) as intern:
+        store.commit_record(RECORD)
+        store.write_candidate(RECORD)
+        store.remove_candidates(0)
+        assert store.read_record(RECORD.id).id == RECORD.id
+        assert store.list_committed_versions() == [RECORD.id]
+
+    assert RECORD.digest not in str(intern.call_args_list)
+    assert not any((tmp_path / "candidates").iterdir())
+
+
+def test_unreadable_record_counts_as_corrupt(tmp_path):
+    store = RecordStore(tmp_path)
+    store.commit_record(RECORD)
+
+    with mock.patch("builtins.open", side_effect=OSError(errno.EIO, "Input/output error")):
+        assert store.read_record(RECORD.id) is None
