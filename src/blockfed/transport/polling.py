@@ -14,93 +14,116 @@ from blockfed.transport.scheduling import TURNS_PER_ITERATION
 _BOTH_EVENTS = EVENT_READ | EVENT_WRITE
 
 Attempt = Callable[[], bool]  # returns whether the operation is complete
-_Key = tuple[int, int]  # a descriptor and one event
 
 
-async def repeat_attempt(
-    descriptor: int, event: int, attempt: Attempt, timeout: float | None, is_low_priority: bool
-) -> bool:
-    """Return True once `attempt` does, or False after `timeout` seconds without `event`."""
-    loop = asyncio.get_running_loop()
-    poller = _pollers.get((loop, is_low_priority)) or _Poller(loop, is_low_priority)
-    operation = _Operation(poller, (descriptor, event), attempt)
-    poller.add_operation(operation)
-    try:
-        if timeout is not None:
-            operation.check_timeout(timeout)
-        return await operation.result
-    finally:
-        poller.remove_operation(operation)
+class SocketWaiter:
+    """Runs one operation at a time for one `event` of a socket. Close it before the socket.
 
+    The registration and the timer outlast an operation, because the next one usually follows.
+    """
 
-class _Operation:
-    def __init__(self, poller: "_Poller", key: _Key, attempt: Attempt) -> None:
-        self.key = key
-        self.result: asyncio.Future[bool] = poller.loop.create_future()
-        self.timer: asyncio.TimerHandle | None = None
-        self._poller = poller
-        self._attempt = attempt
-        self._ready_at = poller.loop.time()
+    def __init__(self, descriptor: int, event: int) -> None:
+        self.descriptor = descriptor
+        self.event = event
+        self._loop = asyncio.get_running_loop()
+        self._poller: _Poller | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._attempt: Attempt | None = None
 
-    def run_attempt(self) -> None:
-        if self.result.done():
+    def repeat_attempt(
+        self, attempt: Attempt, timeout: float | None, is_low_priority: bool
+    ) -> asyncio.Future[bool]:
+        """Resolve to True once `attempt` does, or to False after `timeout` s without readiness."""
+        self._attempt, self._timeout, self._ready_at = attempt, timeout, self._loop.time()
+        self._result: asyncio.Future[bool] = self._loop.create_future()
+        if self._poller is None or self._poller.is_low_priority != is_low_priority:
+            self._unregister_socket()
+            key = self._loop, is_low_priority
+            self._poller = _pollers.get(key) or _Poller(*key)
+            self._poller.add_waiter(self)
+        if timeout is not None and not (
+            self._timer and self._timer.when() <= self._ready_at + timeout
+        ):
+            self._start_timer(self._ready_at + timeout)
+        return self._result
+
+    def close(self) -> None:
+        self._unregister_socket()
+        if self._timer:
+            self._timer.cancel()
+        self._attempt = self._timer = None
+
+    def handle_readiness(self) -> None:
+        if self._attempt is None or self._result.done():
+            self._unregister_socket()
             return
         try:
             if self._attempt():
-                self.result.set_result(True)
+                self._attempt = None
+                self._result.set_result(True)
         except Exception as error:
-            self.result.set_exception(error)
-        self._ready_at = self._poller.loop.time()
+            self._result.set_exception(error)
+        self._ready_at = self._loop.time()
 
-    def check_timeout(self, timeout: float) -> None:
+    def _unregister_socket(self) -> None:
+        if self._poller:
+            self._poller.remove_waiter(self)
+            self._poller = None
+
+    def _start_timer(self, deadline: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_at(deadline, self._check_timeout)
+
+    def _check_timeout(self) -> None:
         """Readiness wins over an expired timer, so neither a pause nor a long queue times out."""
-        loop = self._poller.loop
-        if self._ready_at + timeout > loop.time():
-            self.timer = loop.call_at(self._ready_at + timeout, self.check_timeout, timeout)
-        elif self.key in self._poller.list_ready_keys():
-            self.timer = loop.call_later(timeout, self.check_timeout, timeout)
-        elif not self.result.done():
-            self.result.set_result(False)
+        self._timer, now = None, self._loop.time()
+        if self._poller is None or self._timeout is None or self._result.done():
+            return
+        if self._ready_at + self._timeout > now:
+            self._start_timer(self._ready_at + self._timeout)
+        elif (self.descriptor, self.event) in self._poller.list_ready_keys():
+            self._start_timer(now + self._timeout)
+        else:
+            self._result.set_result(False)
 
 
 class _Poller:
-    """Serves ready sockets in FIFO order, and exists only while it has operations.
+    """Serves ready sockets in FIFO order, and exists only while it has waiters.
 
     At low priority it serves only `TURNS_PER_ITERATION` of them in each iteration of `loop`.
     """
 
     def __init__(self, loop: asyncio.AbstractEventLoop, is_low_priority: bool) -> None:
-        self.loop = loop
-        self._is_low_priority = is_low_priority
+        self.is_low_priority = is_low_priority
+        self._loop = loop
         self._selector = DefaultSelector()
-        self._operations: dict[_Key, _Operation] = {}
-        self._ready_keys: deque[_Key] = deque()
-        loop.add_reader(self._selector.fileno(), self._run_attempts)
+        self._waiters: dict[tuple[int, int], SocketWaiter] = {}  # by descriptor and event
+        self._ready_keys: deque[tuple[int, int]] = deque()
+        loop.add_reader(self._selector.fileno(), self._serve_waiters)
         _pollers[loop, is_low_priority] = self
 
-    def add_operation(self, operation: _Operation) -> None:
-        descriptor, event = operation.key
-        if (descriptor, event ^ _BOTH_EVENTS) in self._operations:
+    def add_waiter(self, waiter: SocketWaiter) -> None:
+        descriptor, event = waiter.descriptor, waiter.event
+        if (descriptor, event ^ _BOTH_EVENTS) in self._waiters:
             self._selector.modify(descriptor, _BOTH_EVENTS)
         else:
             self._selector.register(descriptor, event)
-        self._operations[operation.key] = operation
+        self._waiters[descriptor, event] = waiter
 
-    def remove_operation(self, operation: _Operation) -> None:
-        descriptor, event = operation.key
-        del self._operations[operation.key]
-        if operation.timer:
-            operation.timer.cancel()
-        if (descriptor, event ^ _BOTH_EVENTS) in self._operations:
+    def remove_waiter(self, waiter: SocketWaiter) -> None:
+        descriptor, event = waiter.descriptor, waiter.event
+        del self._waiters[descriptor, event]
+        if (descriptor, event ^ _BOTH_EVENTS) in self._waiters:
             self._selector.modify(descriptor, event ^ _BOTH_EVENTS)
-        elif self._operations:
+        elif self._waiters:
             self._selector.unregister(descriptor)
         else:
-            del _pollers[self.loop, self._is_low_priority]
-            self.loop.remove_reader(self._selector.fileno())
+            del _pollers[self._loop, self.is_low_priority]
+            self._loop.remove_reader(self._selector.fileno())
             self._selector.close()
 
-    def list_ready_keys(self) -> list[_Key]:
+    def list_ready_keys(self) -> list[tuple[int, int]]:
         return [
             (key.fd, event)
             for key, events in self._selector.select(0)
@@ -108,14 +131,14 @@ class _Poller:
             if events & event
         ]
 
-    def _run_attempts(self) -> None:
+    def _serve_waiters(self) -> None:
         ready_keys = self._ready_keys
         if not ready_keys:
             ready_keys.extend(self.list_ready_keys())
-        turn_count = TURNS_PER_ITERATION if self._is_low_priority else len(ready_keys)
+        turn_count = TURNS_PER_ITERATION if self.is_low_priority else len(ready_keys)
         for _ in range(min(turn_count, len(ready_keys))):
-            if operation := self._operations.get(ready_keys.popleft()):
-                operation.run_attempt()
+            if waiter := self._waiters.get(ready_keys.popleft()):
+                waiter.handle_readiness()
 
 
 _pollers: dict[tuple[asyncio.AbstractEventLoop, bool], _Poller] = {}

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
-from blockfed.transport.polling import Attempt, repeat_attempt
+from blockfed.transport.polling import Attempt, SocketWaiter
 from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE
 from blockfed.transport.session import (
     IO_BYTES,
@@ -24,6 +24,9 @@ from blockfed.transport.sockets import configure_socket
 
 READ_AHEAD_BYTES = 1024
 TURN_BYTES = 1 << 20
+# From this size, a low-priority payload starts in the poller's queue, which then is its only turn.
+# A read may skip its first attempt only because the session buffers fewer bytes than this.
+QUEUED_PAYLOAD_BYTES = 2 * IO_BYTES
 
 
 class ConnectionLostError(RequestError):
@@ -44,6 +47,8 @@ class TlsStream:
         self._socket = connection
         self._session = session
         self._loop = asyncio.get_running_loop()
+        self._reader = SocketWaiter(connection.fileno(), EVENT_READ)
+        self._writer = SocketWaiter(connection.fileno(), EVENT_WRITE)
         self._plaintext = bytearray()
         self._turn_start_bytes = 0
         configure_socket(connection)
@@ -78,8 +83,10 @@ class TlsStream:
             offset += self._receive_into(buffer[offset:])
             return offset == len(buffer)
 
-        if offset < len(buffer) and not receive_payload():
-            await self._repeat_attempt(EVENT_READ, receive_payload, self.timeout)
+        if offset < len(buffer) and (
+            self._needs_turn(len(buffer) - offset) or not receive_payload()
+        ):
+            await self._repeat_attempt(self._reader, receive_payload, self.timeout)
 
     async def read_until(self, delimiter: bytes, description: str) -> bytes:
         """Return the bytes up to and including `delimiter`, which must come within a record."""
@@ -111,8 +118,8 @@ class TlsStream:
             return not view and not self._session.unsent_ciphertext
 
         try:
-            if not send_payload():
-                await self._repeat_attempt(EVENT_WRITE, send_payload, self.timeout)
+            if self._needs_turn(len(view)) or not send_payload():
+                await self._repeat_attempt(self._writer, send_payload, self.timeout)
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
         except BaseException:
@@ -152,7 +159,12 @@ class TlsStream:
     def close(self) -> None:
         if self._socket.fileno() >= 0:
             self.stop_watching()
+            self._reader.close()
+            self._writer.close()
             self._socket.close()
+
+    def _needs_turn(self, payload_size: int) -> bool:
+        return self.is_low_priority and payload_size >= QUEUED_PAYLOAD_BYTES
 
     def _receive_into(self, buffer: memoryview) -> int:
         try:
@@ -171,7 +183,7 @@ class TlsStream:
             return size > 0
 
         if not receive_plaintext():
-            await self._repeat_attempt(EVENT_READ, receive_plaintext, timeout)
+            await self._repeat_attempt(self._reader, receive_plaintext, timeout)
 
     async def _receive_handshake(self) -> bytes:
         while True:
@@ -182,14 +194,16 @@ class TlsStream:
                 pass
             except OSError as error:
                 raise self._create_error(error) from None
-            await self._repeat_attempt(EVENT_READ, lambda: True, self.timeout)
+            await self._repeat_attempt(self._reader, lambda: True, self.timeout)
 
-    async def _repeat_attempt(self, event: int, attempt: Attempt, timeout: float | None) -> None:
-        """Run `attempt` each time the socket is ready for `event`, until it returns True."""
-        descriptor, self._turn_start_bytes = self._socket.fileno(), self.transferred_bytes
-        if not await repeat_attempt(descriptor, event, attempt, timeout, self.is_low_priority):
+    async def _repeat_attempt(
+        self, waiter: SocketWaiter, attempt: Attempt, timeout: float | None
+    ) -> None:
+        """Run `attempt` each time the socket is ready, until it returns True."""
+        if not await waiter.repeat_attempt(attempt, timeout, self.is_low_priority):
             detail = f"{self.label}: no progress for {timeout:g} s"
             raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
+        self._turn_start_bytes = self.transferred_bytes
 
     def _create_error(self, cause: object) -> ConnectionLostError:
         self.is_broken = True
