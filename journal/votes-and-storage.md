@@ -52,8 +52,8 @@ A vote first trusted the file names, so a held block's corrupt chunk counted as 
 
 For 800 MiB on a machine with a load average of 55, in three trials: storing new chunks from memory took
 1.43-1.99 s, reading them back from the disk 0.93-1.33 s, and from the page cache 0.78-0.90 s. So a held
-block costs less than a changed one. A large frozen block is read at every commit, usually from the cache.
-The scrub and `version verify` bypass the cache, which had hidden the disk from them.
+block costs less than a changed one. A large frozen block is read at every commit.
+Votes, the scrub and `version verify` bypass the cache, which would hide the disk from them.
 
 An I/O error in the scrub used to stop the replica. The chunk now counts as missing and is overwritten from
 a peer. It is not deleted: a temporary error on shared storage could then erase every copy.
