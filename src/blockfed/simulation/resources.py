@@ -8,7 +8,7 @@ import psutil
 
 ROUND_BYTES_PER_PROCESS = 256 << 20  # below this, a process costs more to start than it saves
 MIN_STAGING_MEMORY_BYTES = 64 << 20
-STAGING_MEMORY_FRACTION = 1 / 3
+STAGING_MEMORY_FRACTION = 0.5  # more concurrent uploads, and fewer backups for each update
 # Of the cores, for workers and for sites each: uploads load the one, and downloads the other.
 SHARED_MACHINE_FRACTION = 0.75
 
