@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from blockfed.model.config import (
     ClusterConfig,
+    EncodingConfig,
     ModalityConfig,
     RetentionConfig,
     RoundConfig,
@@ -11,37 +12,12 @@ from blockfed.model.config import (
 )
 from blockfed.testing.history import Probe
 
-INT8_QUANTUM = 1 / 127  # of a step whose largest value is 1
-
-
-class EncodedProbe(Probe):
-    """Every upload encoding represents the probe's deltas exactly, but an int8 step rounds."""
-
-    upload_encoding: str = "float32"
-    download_encoding: str = "float32"
-
-    def format_config(self):
-        encodings = {"upload": self.upload_encoding, "download": self.download_encoding}
-        return super().format_config(encodings=encodings)
-
-    @property
-    def step_error(self):
-        return INT8_QUANTUM if self.download_encoding == "int8" else 0
-
-    def decode_block(self, *arguments):
-        chunks, tolerance = super().decode_block(*arguments)
-        return chunks, tolerance + self.step_error
-
-    def _decode_slots(self, slots, tolerance):
-        return super()._decode_slots(slots, tolerance + self.step_error)
-
-
-BASE_PROBE = EncodedProbe(site_count=4, rare_site_count=2)
+BASE_PROBE = Probe(site_count=4, rare_site_count=2)
 
 
 @dataclass(frozen=True)
 class Config:
-    probe: EncodedProbe
+    probe: Probe
     settings: Settings
     cluster: ClusterConfig
     worker_count: int
@@ -54,8 +30,10 @@ def draw_config(random):
     probe = BASE_PROBE.replace(
         replica_count=random.choice([3, 3, 3, 5]),
         chunk_count=random.choice([1, 2]),
-        upload_encoding=random.choice(["float32"] * 4 + ["bfloat16", "int8"]),
-        download_encoding=random.choice(["float32"] * 5 + ["int8"]),
+        encodings=EncodingConfig(
+            upload=random.choice(["float32"] * 4 + ["bfloat16", "int8"]),
+            download=random.choice(["float32"] * 5 + ["int8"]),
+        ),
         max_staleness=random.choice([1, 2, 3]),
     )
     rounds = RoundConfig(

@@ -9,6 +9,8 @@ from typing import Annotated
 import typer
 
 from blockfed.client.operator import Operator
+from blockfed.model.codec import Encoding
+from blockfed.model.config import EncodingConfig
 from blockfed.testing.faults.catalog import FAULT_TYPES
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
@@ -16,6 +18,8 @@ from blockfed.testing.faults.runner import draw_schedule, run_faults
 from blockfed.testing.history import Probe
 from blockfed.testing.history.events import OBSERVER, Fault, LatestRead
 from blockfed.testing.record import read_events
+
+INT8_ENCODINGS = EncodingConfig(upload=Encoding.INT8, download="int8")
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__)
 
@@ -26,6 +30,9 @@ def run_locally(
     seed: int = 0,
     faults: int = len(FAULT_TYPES),
     replicas: int = 3,
+    chunk_bytes: int = 65536,
+    round_seconds: float = 1,
+    int8: bool = False,
     only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_TYPES))] = None,
 ) -> None:
     """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
@@ -35,7 +42,9 @@ def run_locally(
         raise typer.BadParameter(f"{directory} already exists")
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("blockfed.testing").setLevel(logging.INFO)
-    plan = Plan(seed=seed, probe=Plan().probe.replace(replica_count=replicas))
+    encodings = INT8_ENCODINGS if int8 else EncodingConfig()
+    probe = Probe(replica_count=replicas, chunk_bytes=chunk_bytes, encodings=encodings)
+    plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds)
     run_faults(directory, plan, draw_schedule(seed, faults, only or ()))
     check_record(directory)
 
@@ -49,6 +58,7 @@ def prepare_directory(
     chunk_bytes: int = 65536,
     chunks_per_block: int = 2,
     round_seconds: float = 1,
+    int8: bool = False,
 ) -> None:
     """Write federation.toml and model.safetensors, the inputs of `blockfed init`."""
     probe = Probe(
@@ -56,6 +66,7 @@ def prepare_directory(
         replica_count=replicas,
         chunk_bytes=chunk_bytes,
         chunk_count=chunks_per_block,
+        encodings=INT8_ENCODINGS if int8 else EncodingConfig(),
     )
     RunDirectory(directory).write_plan(Plan(seed=seed, probe=probe, round_seconds=round_seconds))
 

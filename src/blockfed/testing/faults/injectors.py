@@ -3,6 +3,7 @@
 import contextlib
 import resource
 import shutil
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -228,8 +229,19 @@ def kill_sites(experiment: Experiment, _: Nodes) -> Iterator[None]:
     sites = experiment.random.sample(experiment.plan.probe.site_names, 3)
     experiment.wait_for_step()
     for site in sites:
-        experiment.load.kill_site(site)
+        experiment.load.signal_site(site, signal.SIGKILL)
     yield
+
+
+@contextmanager
+def pause_sites(experiment: Experiment, _: Nodes) -> Iterator[None]:
+    sites = experiment.random.sample(experiment.plan.probe.site_names, 3)
+    experiment.wait_for_step()
+    for site in sites:
+        experiment.load.signal_site(site, signal.SIGSTOP)
+    yield
+    for site in sites:
+        experiment.load.signal_site(site, signal.SIGCONT)
 
 
 @contextmanager

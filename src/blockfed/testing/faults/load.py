@@ -36,8 +36,8 @@ class Load:
         for thread in self._threads.values():
             thread.join()
 
-    def kill_site(self, site: str) -> None:
-        self._processes[site].kill()
+    def signal_site(self, site: str, signal_number: int) -> None:
+        self._processes[site].send_signal(signal_number)
 
     def finish(self) -> None:
         """Let every site learn its last outcome, and then let the observer make the final read."""

@@ -16,8 +16,10 @@ from blockfed.client.version_cache import Version
 from blockfed.files import write_file_durably
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.testing.faults.plan import RunDirectory
-from blockfed.testing.history.events import Accept, Fetch, Outcome, Submit
+from blockfed.testing.history.events import Accept, Failure, Fetch, Outcome, Submit
 from blockfed.testing.record import Recorder, read_events
+
+KEPT_VERSION_INTERVAL = 8  # the other versions are released, so that the cache reuses their files
 
 
 class RecordingSite:
@@ -31,6 +33,7 @@ class RecordingSite:
         self._timeout = self.plan.call_timeout_seconds
         self._directory = run_directory.sites_directory / name
         self._update_count = sum(isinstance(event, Submit) for event in self.earlier_events)
+        self._kept_version: tuple[Version, Fetch] | None = None
         self.client = Client(self._directory)
 
     def __enter__(self) -> Self:
@@ -69,6 +72,10 @@ class RecordingSite:
             site_blocks_only=site_blocks_only,
         )
         self.recorder.append(event, started_at)
+        kept = self._kept_version
+        if not kept or version.number >= kept[0].number + KEPT_VERSION_INTERVAL:
+            self._check_kept_version()
+            self._kept_version = version, event
         return version
 
     def create_update(
@@ -127,6 +134,17 @@ class RecordingSite:
         pending = self.client.pending_submissions
         submission = pending[0] if pending else self.submit_update(update, self._load_base())
         self.wait_for_outcome(update, submission)
+
+    def _check_kept_version(self) -> None:
+        """Record a failure if later fetches have changed the tensors of the kept version."""
+        if self._kept_version:
+            version, event = self._kept_version
+            blocks = self.plan.probe.observe_version(
+                version.tensors, version.block_revisions, include_patterns=self._is_observer
+            )
+            if blocks != event.blocks:
+                detail = f"the tensors of version {version.number} changed after its fetch"
+                self.recorder.append(Failure(actor=self.name, detail=detail))
 
     def _record_refusal(self, update: Submit, error: UpdateRefusedError, started_at: float) -> None:
         event = Outcome(actor=self.name, sequence=update.sequence, refusal_reason=error.reason)

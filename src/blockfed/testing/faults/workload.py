@@ -18,9 +18,11 @@ from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history.events import OBSERVER, Failure, Fetch, LatestRead, Outcome, Submit
 from blockfed.testing.history.probe import PRIVATE_BLOCK
 
-# Relative frequencies. With "offline" the site closes its client once it is accepted.
+# Relative frequencies. With "offline" the site closes its client once it is accepted. With
+# "prefetch" it waits for the next version before its outcome, and so is offered candidates.
 BEHAVIOR_WEIGHTS = {
-    "normal": 50,
+    "normal": 20,
+    "prefetch": 30,
     "slow_upload": 25,
     "offline": 6,
     "retry": 6,
@@ -72,6 +74,8 @@ class Trainer:
             self._sleep_rounds(self._random.uniform(1, 2 * max_staleness))
             site.resume_update(update)
             return
+        if submission and behavior == "prefetch":
+            site.fetch_version(after=base.number, site_blocks_only=is_partial)
         site.wait_for_outcome(update, submission)
         if behavior in ("retry", "duplicate"):
             self._sleep_rounds(self._random.choice([0, 0, max_staleness + 1]))
