@@ -26,7 +26,7 @@ def run_blockfed(*arguments, **options):
     return result
 
 
-def wait_until(condition, timeout=60):
+def wait_until(condition, timeout=30):
     deadline = time.monotonic() + timeout
     while not condition():
         assert time.monotonic() < deadline, f"the condition is false after {timeout} s"

@@ -93,7 +93,7 @@ def test_a_paused_round_stays_open_past_a_shortened_deadline(cluster):
 
     run_command(cluster, "round", "resume")
 
-    wait_until(lambda: get_latest_number(cluster) >= 3)
+    wait_until(lambda: get_latest_number(cluster) >= 3, 60)
     commands = [action.command for action in list_actions(cluster.operator, 60)]
     assert commands == ["round pause", "config set", "round resume"]
 

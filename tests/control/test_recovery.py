@@ -47,7 +47,7 @@ def test_verify_finds_corruption_on_one_replica_which_then_repairs_it(tmp_path):
                 "version 2 has 1 missing or corrupt chunks",
             ]
         }
-        wait_until(lambda: not any(verify_history(cluster.operator, 60).faults.values()))
+        wait_until(lambda: not any(verify_history(cluster.operator, 60).faults.values()), 60)
 
 
 @pytest.mark.parametrize("uses_survivor", [False, True], ids=["backup", "survivor"])
