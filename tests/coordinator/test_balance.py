@@ -23,19 +23,19 @@ def measure_weights(
 
 
 def test_weights_follow_the_speeds_and_keep_their_sum():
-    assert measure_weights([200, 300, 300, 400]) == pytest.approx([2 / 3, 1, 1, 4 / 3])
+    assert measure_weights([240, 300, 300, 360]) == pytest.approx([0.8, 1, 1, 1.2])
 
 
 def test_later_measurement_moves_the_weights_halfway():
     old_weights = {worker.worker_id: 1 for worker in WORKERS}
 
-    weights = measure_weights([200, 300, 300, 400], old_weights=old_weights)
+    weights = measure_weights([225, 300, 300, 375], old_weights=old_weights)
 
-    assert weights == pytest.approx([5 / 6, 1, 1, 7 / 6])
+    assert weights == pytest.approx([0.875, 1, 1, 1.125])
 
 
-def test_weight_is_at_least_half_of_the_median():
-    assert measure_weights([40, 400, 400, 400]) == pytest.approx([4 / 7, 8 / 7, 8 / 7, 8 / 7])
+def test_weights_stay_near_the_median():
+    assert measure_weights([40, 400, 400, 800]) == pytest.approx([8 / 15, 16 / 15, 16 / 15, 4 / 3])
 
 
 @pytest.mark.parametrize(

@@ -71,7 +71,7 @@ def start_worker(
         typer.Option(
             parser=parse_positive_number,
             metavar="NUMBER",
-            help="The relative speed of each process. Default: 1.",
+            help="Each process's relative speed, until it is measured. Default: 1.",
         ),
     ] = None,
 ) -> None:

@@ -15,7 +15,9 @@ MIN_SAMPLE_SECONDS = 1  # socket buffers distort a shorter sample
 MIN_SERVING_SECONDS = 5  # a shorter download phase is not worth moving chunks
 MIN_BYTES_PER_SECOND = 100e6  # below this median for each worker, the sites' links are the limit
 MIN_IMBALANCE = 1.1  # the slowest machine's time over the time with perfect weights
-MAX_WEIGHT_RATIO = 2  # to the median; it bounds a worker's memory and the effect of a bad sample
+# Relative to the median. A weight that is too high delays all sites; a low one wastes one machine.
+MIN_WEIGHT = 0.5
+MAX_WEIGHT = 1.25
 IDLE_SECONDS = 2
 
 
@@ -78,7 +80,7 @@ class Balancer:
     def _select_weights(self, speeds: list[float]) -> dict[str, float] | None:
         workers, median = self._placement.workers, statistics.median(speeds)
         old = [self._placement.get_weight(worker) for worker in workers]
-        new = [min(max(s / median, 1 / MAX_WEIGHT_RATIO), MAX_WEIGHT_RATIO) for s in speeds]
+        new = [min(max(speed / median, MIN_WEIGHT), MAX_WEIGHT) for speed in speeds]
         scale = sum(old) / sum(new)  # keeps the weights comparable to a new worker's
         new = [weight * scale for weight in new]
         if self._placement.measured_weights:  # a shared host's speed varies between rounds
