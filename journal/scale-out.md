@@ -94,7 +94,7 @@ In a profile of a worker's first 20 s, 76% of the samples were in the allocation
 These virtual machines fault in fresh memory at roughly 100-150 MB/s, and the page cache is fresh
 memory too. That probably explains why spilling cost so much, and why a replica stores a version at
 only 120 MB/s, with 65% of its CPU in the kernel. Nothing was changed: the heap keeps its pages, so a
-worker pays once. Dropping written chunks from the page cache might help replicas; not tried.
+worker pays once. For the replicas, see 11.
 
 ### 7. A worker that served downloads was suspended
 
@@ -112,9 +112,7 @@ Every site needs every worker, so each phase lasts as long as on the slowest one
 floor, 32 machines of the same type were busy for between 78 and 172 s with equal shares. In one
 download phase, three workers served 400-500 MB/s and then idled for 20 s while a fourth served 280.
 
-`blockfed worker --weight` now sets a machine's share. Weights measured by the coordinator were not
-built: a change moves chunks and accumulators, and between a commit and the next uploads there is no
-idle period for that. The 64-core run used the square root of each machine's speed in the floor,
+`blockfed worker --weight` now sets a machine's share. Measured weights came later; see 14. The first 64-core run used the square root of each machine's speed in the floor,
 because one measurement is noisy. There was no time for an unweighted run on the same machines, so
 the gain of weights is not measured.
 
@@ -123,7 +121,7 @@ the gain of weights is not measured.
 Each replica must receive the whole model, whatever the worker count: 20 s at these machines' 120
 MB/s. It took 36-60 s, because the last chunks come from the slowest worker, where a replica's one
 connection competes in the tunnel with hundreds of sites that prefetch the same version. The prefetch
-hides most of this up to 64 cores. Beyond that it needs faster replicas. Not changed.
+hides most of this up to 64 cores. See 11, 12 and 15.
 
 ### 1,000 machines: nothing new gave way
 
@@ -132,12 +130,100 @@ time, so 64 joining workers caused 10. The last three came 5-7 s apart, while 93
 starting. In one snapshot 303 complete uploads waited for a batch, so with updates of 0.1 GB the serial
 batches of at most 100 are the next limit; that was not profiled.
 
+### 10. What the machines can do
+
+We had expected 0.3-0.4 GB/s of bare TCP for each core, and suspected our socket options. Bare TCP
+between idle machines, for 4 s each:
+
+| Machine | Receives, MB/s | Sends, MB/s |
+|---|---|---|
+| 1 core | 136 | 180 |
+| 2 cores | 370-440 | 480-530 |
+| 4 cores | 410-490 | Not measured |
+
+The program's own share was 0.1-0.25 of a core; two tunnel processes and the kernel took the rest.
+With 48 streams, the congestion control, the buffer sizes and the receive low-water mark each changed
+the rate by about 10% at most. The tunnel runs over TCP, and dropped no UDP. So 32 machines need about
+62 s for `tuvara`'s bytes without TLS, and the target of 60 s is below that.
+
+### 11. Replicas wrote into new pages
+
+The host takes free pages back within seconds, and each costs 4-5 CPU seconds per GB to touch again.
+Writing 500 files of 1 MiB on one thread, with a sync for each:
+
+| Option | MB/s | CPU s per GB |
+|---|---|---|
+| Buffered | 201 | 4.1 |
+| **Buffered, then dropped from the page cache** | 785 | 0.6 |
+| `O_DIRECT` | 1,327 | 0.2 |
+
+The second is one call, needs no aligned buffers, and is faster than these machines' network. By itself
+it did not shorten a commit, which still took 38 s because of 12. The same cost later appeared when a
+vote read 2.4 GB back, in 6 s, so those pages are dropped too. Spilled uploads still pay it.
+
+### 12. Prefetching starved the replicas
+
+| Option | Verdict |
+|---|---|
+| No prefetch | Not built: the workers would idle for the whole vote |
+| Workers pause sites while a replica reads | Not built: the same, because a replica uses a thirtieth of each worker |
+| **Two prefetching sites for each worker, and a replica reads all workers at once** | Chosen |
+
+A `tuvara` commit on 30 worker machines went from 38 s to 9.9 s. That run also had 13, and more staging
+memory; the gains were not separated.
+
+### 13. BBR overflowed the tunnel: the stragglers
+
+Some sites had finished 90-130 s after the rest. With their errors logged, one round showed 184 streams
+that stalled for over 10 s, all on the slowest workers. The sampled connections had resent 7-22% of
+their bytes at a round trip of 390 ms, and were still in BBR's start-up phase, which ignores loss: a
+stream of 37 MB ends before it leaves that phase. BBR is these machines' default.
+
+| Option, same machines | Result |
+|---|---|
+| BBR | 184 stalls; the maximum was 13 s above the p99, and a second round had not ended after 200 s |
+| **CUBIC** | 1 stall; the maximum was 1 s above the p99 |
+| CUBIC with send buffers of 256 KiB (12 workers, scale 0.2) | The same download time, and uploads of 53-60 s instead of 35-37 |
+
+A site also fell back to the replicas after five failures of any kind, which made a straggler slower
+still. It now does so only after a timeout.
+
+### 14. Measured weights
+
+The slow machines were mostly the same in consecutive runs: those with a high steal time. The leader now
+averages each machine's serving rate over the bytes of a download. A saturated machine shows its speed;
+any other shows its share, and keeps it. Ingest rates say nothing, because admission holds all workers
+to the pace of the slowest. Chunks move only while the round is empty, so nothing is resent. A
+federation that always has an upload in progress therefore keeps its weights.
+
+`tuvara --scale 0.2` on 12 worker machines; the first round has equal weights:
+
+| Variant | Download in round 1, s | Round 2 | Round 3 |
+|---|---|---|---|
+| The full step each time | 36.3 | 23.0 | 31.0 |
+| The same, second run | 40.3 | 32.7 | 32.0 |
+| **Later steps halved** (with a faster transport) | 30.2 | 22.6 | 25.1 |
+
+On 29 machines, whose download took only 18 s, the later rounds took 21 and 22 s, of which the vote took
+15. The workers' logs of that run were lost. We suspect a machine that measured fast and then slowed, and
+lowered the highest weight from 2 to 1.25 times the median.
+
+Uploads come in waves, with the workers idle for a third of the time. A wrong guess: we reserved 45% of
+the staging memory for complete uploads, so that the next wave would start during a fold. The upload took
+36-37 s against 34-35. Another: with 39 site machines for 30 workers, the slowest *site* machine set the
+last 20 s of the upload. Later runs have at least two site machines for each worker.
+
+### 15. The deadline waited for 2.4 GB
+
+In `tuvara-day`, versions committed 10.6 and 14.0 s after the deadline, because a replica receives
+210-290 MB/s. Yet almost nothing changes in a round's last minute. The leader now finalizes 16 s early
+and has the replicas store that candidate; the real vote reads the equal chunks back and copies the rest.
+This needs no new message, because a vote could always replace an abandoned candidate. An update that
+arrives in between costs the full time again for its blocks.
+
 ### Open
 
-- Twice, a few sites finished 94 s and 132 s after the 99th percentile, both times in a second round.
-  In the first case the replicas were idle meanwhile and logged no warning, so it was no fallback to
-  them. The simulator does not keep the sites' retry logs, which is the next thing to add.
-- `tuvara-day` on 8 worker machines of 4 cores, with 20-30 ms between three regions, counted 331 sites
-  where 359 were on time, and committed 22 s after the deadline. Sites waited for staging space while
-  the machines moved about 1.3 GB/s. It ran before the changes in 4, 5 and 7, and without faults.
-- Groups of sites were not built. 64 workers and 400 sites, and 6 workers and 4,000 sites, needed none.
+- Streams pile up on the slowest worker. With 4,000 sites, 6,570 of about 116,000 download streams timed
+  out and were repeated, and the workers served 170 MB/s instead of 300. No site was late by more than
+  2 s. Downloads would need admission too, without holding back sites on slow links.
+- Groups of sites were not built. 64 workers and 400 sites, and 29 workers and 4,000 sites, needed none.
