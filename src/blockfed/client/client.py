@@ -11,15 +11,21 @@ from blockfed.client.counts import validate_count
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.session import Session
 from blockfed.client.site import PendingUpdate, Site
+from blockfed.client.threads import THREAD_COUNT
 from blockfed.client.upload import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
+from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import Schema
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.evaluation import REPORT_EVALUATION, EvaluationRequest
 from blockfed.protocol.sites import Outcome
+
+# Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.
+MIN_THREADED_BYTES = 32 << 20
+MIN_THREADED_CHUNK_BYTES = 256 << 10
 
 
 class Submission:
@@ -47,7 +53,7 @@ class Client(Session):
 
     def __init__(self, site_directory: str | os.PathLike[str]) -> None:
         super().__init__(site_directory)
-        self._site = Site(self.directory, self._leader)
+        self._site = Site(self.directory, self._leader, self._start_threads)
         self.run_coroutine(self._site.resume_updates(), None)
 
     @property
@@ -73,7 +79,7 @@ class Client(Session):
         """Return the latest version, or version `number` if it is not below one seen before.
 
         `site_blocks_only` leaves out the blocks that need a modality that the site lacks.
-        `on_progress(completed_bytes, total_bytes)` is called from the client's thread.
+        `on_progress(completed_bytes, total_bytes)` is called from the client's threads, in turn.
         """
         if number is not None and (number := operator.index(number)) < 0:
             raise VersionUnavailableError(f"version {number} does not exist; the first is 0")
@@ -160,6 +166,10 @@ class Client(Session):
             self._leader.call(REPORT_EVALUATION, request), timeout
         ).refusal:
             raise UpdateRefusedError(refusal.reason, refusal.detail)
+
+    def _start_threads(self, layout: Layout) -> None:
+        if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):
+            self._network.start_threads(THREAD_COUNT)
 
     def _describe_wait(self) -> str | None:
         return self._site.describe_wait()

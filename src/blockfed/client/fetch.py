@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Protocol
 
 from blockfed.client.threads import short_switch_interval
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, Progress, ProgressCallback
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, VersionId
@@ -136,12 +136,14 @@ class VersionFetcher:
         """Put `block_names` of version `number`, or of the latest above `after`, into `sink`."""
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
+        total_bytes = sum(chunk.size for chunk in chunks)
         backoff, policy = Backoff(), _SourcePolicy()
         offer: _Offer | None = None
         while True:
             offer = await self._request_version(number, after, offer)
             missing_chunks = list(await sink.begin_version(offer.version, offer.manifest, chunks))
-            progress = _Progress(chunks, missing_chunks, on_progress)
+            progress = Progress(total_bytes, on_progress)
+            progress.add_bytes(total_bytes - sum(chunk.size for chunk in missing_chunks))
             try:
                 if missing_chunks:
                     sources = policy.select_sources(offer)
@@ -212,7 +214,7 @@ class VersionFetcher:
         chunks: Sequence[Chunk],
         sources: _Sources,
         sink: ChunkSink,
-        progress: "_Progress",
+        progress: Progress,
     ) -> None:
         stored_chunks, routing = offer.manifest.index_chunks(self._profile.layout), sources.routing
         chunks_by_digest: dict[Digest, list[Chunk]] = defaultdict(list)
@@ -246,17 +248,3 @@ class VersionFetcher:
         if failed_chunks:
             sources = replace(sources, use_steps=False)
             await self._download_chunks(offer, failed_chunks, sources, sink, progress)
-
-
-class _Progress:
-    def __init__(
-        self, chunks: Sequence[Chunk], missing: Sequence[Chunk], callback: ProgressCallback | None
-    ) -> None:
-        self._callback = callback
-        self._total_bytes = self._completed_bytes = sum(chunk.size for chunk in chunks)
-        self.add_bytes(-sum(chunk.size for chunk in missing))
-
-    def add_bytes(self, size: int) -> None:
-        self._completed_bytes += size
-        if self._callback:
-            self._callback(self._completed_bytes, self._total_bytes)

@@ -71,7 +71,7 @@ class Session:
             return "the client is closed"
         if os.getpid() != self._process_id:
             return "the client was opened before a fork; open a new one in this process"
-        if threading.current_thread() is self._thread:
+        if threading.current_thread() in (self._thread, *self._network.threads):
             return "a callback such as on_progress cannot call the client that runs it"
         return None
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ from blockfed.client.version_cache import Version, VersionCache
 from blockfed.concurrency import cancel_tasks
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.errors import BlockfedError
+from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
@@ -57,10 +58,16 @@ class PendingUpdate:
 
 
 class Site:
-    def __init__(self, directory: Path, leader: LeaderClient) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        leader: LeaderClient,
+        on_layout: Callable[[Layout], None] = lambda _: None,
+    ) -> None:
         self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
         self._directory = directory
         self._leader = leader
+        self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
@@ -74,7 +81,9 @@ class Site:
         await cancel_tasks(update.task for update in self.pending_updates.values())
 
     async def get_profile(self) -> Profile:
-        self._profile = self._profile or await fetch_profile(self._leader)
+        if self._profile is None:
+            self._profile = await fetch_profile(self._leader)
+            self._on_layout(self._profile.layout)
         return self._profile
 
     async def fetch_version(

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import random
+import threading
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from functools import partial
 from typing import Protocol
 
 from blockfed.client.threads import short_switch_interval
@@ -12,7 +14,7 @@ from blockfed.concurrency import get_monotonic_time, run_all, run_until_first
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.layout import Chunk, Layout
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
-from blockfed.protocol.rpc import Address, Frame
+from blockfed.protocol.rpc import Address, Frame, Network
 from blockfed.protocol.sites import (
     LIST_STAGED_CHUNKS,
     STAGE_CHUNKS,
@@ -26,6 +28,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.transport.download import MAX_PARALLEL_STREAMS
 from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.threaded import run_transfer
 
 TRANSFER_TIMEOUT_SECONDS = 10  # without progress
 STALL_CHECK_SECONDS = 2
@@ -34,6 +37,22 @@ STALL_CHECK_TIMEOUT_SECONDS = 3
 ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
 
 logger = logging.getLogger(__name__)
+
+
+class Progress:
+    """The bytes of one transfer, which several threads may add to."""
+
+    def __init__(self, total_bytes: int, callback: ProgressCallback | None) -> None:
+        self.completed_bytes = 0
+        self._total_bytes = total_bytes
+        self._callback = callback
+        self._lock = threading.Lock()
+
+    def add_bytes(self, size: int) -> None:
+        with self._lock:
+            self.completed_bytes += size
+            if self._callback:
+                self._callback(self.completed_bytes, self._total_bytes)
 
 
 class UpdateSource(Protocol):
@@ -63,11 +82,10 @@ class UpdateSender:
         self.last_error: RequestError | None = None
         self._leader = leader
         self._source = source
-        self._on_progress = on_progress
         self._before_completion = before_completion
         self._chunks = layout.get_trainable_chunks(source.declaration.example_counts)
         self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
-        self._sent_bytes = 0
+        self._progress = Progress(self._total_bytes, on_progress)
         self._checksums = dict(checksums or {})
         self._outcome: Outcome | None = None
 
@@ -127,7 +145,8 @@ class UpdateSender:
             address = plan.routing.addresses[owner]
             try:
                 async with streams:
-                    await self._send_chunks(address, plan, groups[owner])
+                    send = partial(self._send_chunks, address, plan, groups[owner])
+                    await run_transfer(self._leader.network, address, send)
             except RequestError as error:
                 if error.is_permanent:
                     raise
@@ -138,7 +157,7 @@ class UpdateSender:
                 return False
             return True
 
-        self._sent_bytes, started_at = 0, get_monotonic_time()
+        self._progress.completed_bytes, started_at = 0, get_monotonic_time()
         if not all(await run_all(map(send_group, random.sample(list(groups), len(groups))))):
             return None
         self.last_error = None
@@ -157,9 +176,9 @@ class UpdateSender:
             declaration=self._source.declaration, upload_bytes_per_second=self.bytes_per_second
         )
         while True:
-            sent_bytes = self._sent_bytes
+            sent_bytes = self._progress.completed_bytes
             await asyncio.sleep(STALL_CHECK_SECONDS)
-            if self._sent_bytes == sent_bytes:
+            if self._progress.completed_bytes == sent_bytes:
                 status = await self._leader.call(
                     SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS
                 )
@@ -167,8 +186,9 @@ class UpdateSender:
                 if (new_plan.grant, new_plan.routing) != (plan.grant, plan.routing):
                     return
 
-    async def _send_chunks(self, address: Address, plan: UploadPlan, chunks: list[Chunk]) -> None:
-        network = self._leader.network
+    async def _send_chunks(
+        self, address: Address, plan: UploadPlan, chunks: list[Chunk], network: Network
+    ) -> None:
         staged_indexes: set[int] = set()
         if plan.is_resumed:
             reply = await network.call(
@@ -179,13 +199,13 @@ class UpdateSender:
             if chunk.index in staged_indexes:
                 if chunk.index not in self._checksums:  # staged by an earlier process
                     await self._read_chunk(chunk)
-                self._report_progress(chunk)
+                self._progress.add_bytes(chunk.upload_size)
 
         async def generate_frames() -> AsyncIterator[Frame]:
             for chunk in chunks:
                 if chunk.index not in staged_indexes:
                     yield Frame(chunk.index, await self._read_chunk(chunk))
-                    self._report_progress(chunk)
+                    self._progress.add_bytes(chunk.upload_size)
 
         await network.upload(
             address, STAGE_CHUNKS, plan.grant, generate_frames(), TRANSFER_TIMEOUT_SECONDS
@@ -196,8 +216,3 @@ class UpdateSender:
         if chunk.index not in self._checksums:
             self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
         return payload
-
-    def _report_progress(self, chunk: Chunk) -> None:
-        self._sent_bytes += chunk.upload_size
-        if self._on_progress:
-            self._on_progress(self._sent_bytes, self._total_bytes)

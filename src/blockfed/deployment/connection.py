@@ -9,7 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.files import write_file_durably
 from blockfed.model.record import Record, describe_validation_error
 from blockfed.protocol.rpc import Address
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.threaded import ThreadedNetwork
 from blockfed.transport.tls import Credentials
 
 CONNECTION_FILE_NAME = "connection.json"
@@ -52,10 +52,10 @@ def read_site_connection(directory: Path) -> Connection:
     return connection.replace(gateway=(gateway.host, gateway.port))
 
 
-def open_network(directory: Path) -> tuple[HttpNetwork, Connection]:
+def open_network(directory: Path) -> tuple[ThreadedNetwork, Connection]:
     """Return a network with the identity in `directory`. The caller closes it."""
     connection = read_record(directory / CONNECTION_FILE_NAME, Connection)
-    network = HttpNetwork(
+    network = ThreadedNetwork(
         Credentials(directory), gateway=connection.gateway, use_environment_proxy=True
     )
     return network, connection

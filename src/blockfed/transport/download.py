@@ -4,12 +4,14 @@ import asyncio
 import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 
 from blockfed.concurrency import run_all
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network
 from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest
+from blockfed.transport.threaded import run_transfer
 
 MAX_PARALLEL_STREAMS = 8
 
@@ -41,7 +43,7 @@ class ChunkDownloader:
         """Pass each chunk in `sources` to `store`, from its own source or else from a replica.
 
         If some remain, raises `not_found` if every replica answered that it lacks them, else the
-        last error.
+        last error. With a `ThreadedNetwork`, several threads call `store` at once.
         """
         remaining = dict.fromkeys(sources)
         groups: dict[Address, list[Digest]] = defaultdict(list)
@@ -52,7 +54,8 @@ class ChunkDownloader:
 
         async def read_group(address: Address) -> RequestError | None:
             async with streams:
-                return await self._read_chunks(address, groups[address], remaining, store)
+                read = partial(self._read_chunks, address, groups[address], remaining, store)
+                return await run_transfer(self._network, address, read)
 
         # A random order spreads simultaneous downloads evenly over the workers.
         errors = await run_all(map(read_group, random.sample(list(groups), len(groups))))
@@ -68,7 +71,8 @@ class ChunkDownloader:
     ) -> RequestError | None:
         last_error = None
         for address in sorted(self._replicas, key=self.unresponsive_replicas.__contains__):
-            if error := await self._read_chunks(address, list(remaining), remaining, store):
+            digests = list(remaining)
+            if error := await self._read_chunks(address, digests, remaining, store, self._network):
                 last_error = error
                 self._replicas.remove(address)
                 self._replicas.append(address)
@@ -80,12 +84,13 @@ class ChunkDownloader:
         digests: Sequence[Digest],
         remaining: dict[Digest, None],
         store: StoreChunk,
+        network: Network,
     ) -> RequestError | None:
         """Read `digests` from `address`, and remove the intact ones from `remaining`."""
         try:
             for start in range(0, len(digests), MAX_DIGESTS_PER_READ):
                 request = ChunkRequest(digests=tuple(digests[start : start + MAX_DIGESTS_PER_READ]))
-                stream = self._network.download(address, READ_CHUNKS, request, self._timeout)
+                stream = network.download(address, READ_CHUNKS, request, self._timeout)
                 async with stream as frames:
                     while await frames.read_header():
                         payload = await frames.read_payload()

@@ -1,0 +1,74 @@
+"""Spreads one site's transfers over threads. See journal/site-throughput.md.
+
+A whole transfer runs on one thread, with the code that produces or consumes its frames. Handing
+each frame to another thread would cost as much as it saves.
+"""
+
+import asyncio
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from blockfed.protocol.rpc import Address, Network
+from blockfed.transport.client import HttpNetwork
+
+Result = TypeVar("Result")
+
+
+class TransferThread(threading.Thread):
+    """An event loop with its own connections."""
+
+    def __init__(self, network: HttpNetwork) -> None:
+        super().__init__(name="blockfed-transfer", daemon=True)
+        self.network = network
+        self.loop = asyncio.new_event_loop()
+        self._stop_requested = asyncio.Event()
+        self.start()
+
+    def run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(self._stop_requested.wait())
+            runner.run(self.network.close())
+
+    def stop(self) -> None:
+        self.loop.call_soon_threadsafe(self._stop_requested.set)
+        self.join()
+
+
+class ThreadedNetwork(HttpNetwork):
+    """Assigns each server to one thread, so an upload and a download share a connection."""
+
+    threads: tuple[TransferThread, ...] = ()
+
+    def start_threads(self, count: int) -> None:
+        if not self.threads:
+            self._thread_indexes: dict[Address, int] = {}
+            self.threads = tuple(TransferThread(self._copy_settings()) for _ in range(count))
+
+    def select_thread(self, address: Address) -> TransferThread:
+        index = self._thread_indexes.setdefault(address, len(self._thread_indexes))
+        return self.threads[index % len(self.threads)]
+
+    async def close(self) -> None:
+        threads, self.threads = self.threads, ()
+        for thread in threads:
+            thread.stop()
+        await super().close()
+
+    def _copy_settings(self) -> HttpNetwork:
+        has_proxy = self._proxy is not None
+        return HttpNetwork(self.credentials, gateway=self._gateway, use_environment_proxy=has_proxy)
+
+
+async def run_transfer(
+    network: Network, address: Address, transfer: Callable[[Network], Coroutine[Any, Any, Result]]
+) -> Result:
+    """Run `transfer` on the thread for `address`, if `network` has threads.
+
+    After a cancellation, it may still process one frame there.
+    """
+    if not (isinstance(network, ThreadedNetwork) and network.threads):
+        return await transfer(network)
+    thread = network.select_thread(address)
+    future = asyncio.run_coroutine_threadsafe(transfer(thread.network), thread.loop)
+    return await asyncio.wrap_future(future)

@@ -1,0 +1,71 @@
+"""A client of a large model transfers on several threads. These tests lower that limit."""
+
+import threading
+
+import pytest
+
+from blockfed import BlockfedError, Client
+from blockfed.client import client as client_module
+from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
+
+
+@pytest.fixture(autouse=True)
+def enable_threads(monkeypatch):
+    monkeypatch.setattr(client_module, "MIN_THREADED_BYTES", 0)
+    monkeypatch.setattr(client_module, "MIN_THREADED_CHUNK_BYTES", 0)
+
+
+def test_round_on_threads_gives_the_mean_and_ordered_progress(federation):
+    clients, trained, calls = federation.add_clients(3), [], []
+
+    def record_progress(completed_bytes, total_bytes):
+        calls.append((completed_bytes, total_bytes, threading.current_thread()))
+
+    for seed, client in enumerate(clients):
+        base = client.fetch_version(timeout=TIMEOUT)
+        trained.append(add_noise(base, seed))
+        calls.clear()
+        client.submit_update(
+            base, trained[-1], {"fusion": 1}, timeout=TIMEOUT, on_progress=record_progress
+        )
+    federation.close_round()
+
+    completed_counts, total_counts, threads = zip(*calls, strict=True)
+    assert list(completed_counts) == sorted(set(completed_counts))
+    assert completed_counts[-1] == total_counts[-1]
+    assert len(set(threads)) > 1
+    assert_is_mean(clients[0].fetch_version(timeout=TIMEOUT), "fusion.weight", trained)
+
+
+def test_callback_on_a_transfer_thread_cannot_call_the_client(federation):
+    (client,) = federation.add_clients(1)
+
+    def call_client(completed_bytes, _):
+        if completed_bytes:
+            client.get_schema()
+
+    with pytest.raises(BlockfedError, match="cannot call the client"):
+        client.fetch_version(timeout=TIMEOUT, on_progress=call_client)
+
+    assert client.fetch_version(timeout=TIMEOUT).tensors
+
+
+def test_close_ends_the_threads_during_a_transfer(federation):
+    earlier_threads, workers = set(threading.enumerate()), federation.cluster.workers
+    with Client(federation.enroll_site(["xray"])) as client:
+        client.get_schema(TIMEOUT)
+        threads = {t for t in threading.enumerate() if t.name == "blockfed-transfer"}
+        workers[0].pause()
+        try:
+            with pytest.raises(TimeoutError):
+                client.fetch_version(timeout=0.3)
+            threading.Timer(0.3, client.close).start()
+            with pytest.raises(BlockfedError, match="was closed"):
+                client.fetch_version(timeout=TIMEOUT)
+        finally:
+            workers[0].resume()
+
+    assert threads - earlier_threads
+    for thread in threads - earlier_threads:
+        thread.join(TIMEOUT)
+        assert not thread.is_alive()
