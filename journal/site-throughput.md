@@ -1,9 +1,13 @@
 # The speed of a site and of the commands
 
-`benchmarks/interfaces.py` times every interface. The goal for one site is 1 GB/s each way. A fetch
-reaches it, and so does the upload itself. **A whole submit, until acceptance, misses it** at 0.7 GB/s.
+The goal for one site is 1 GB/s each way, and for a submission that means from the call until
+acceptance. `benchmarks/interfaces.py` times every interface, and
+[docs/client.md](../docs/client.md#speed) has the current figures.
 
-## Gaps in order of size
+Two 32-vCPU machines appear below, and figures compare only within one table. **Loaded** is an AMD EPYC
+of family 26, 6 cores of it, at a load average of 20-50. **Idle** is one of family 25, with slower cores.
+
+## The first gaps
 
 Single runs on a 32-vCPU machine at a load average of 60-80.
 
@@ -15,7 +19,7 @@ Single runs on a 32-vCPU machine at a load average of 60-80.
 
 `submit` also compared every tensor for every block; that was fixed without a measurement before it.
 
-## Throughput
+## Threads for each chunk
 
 One site, 0.62 GB, 3 replicas and 4 workers on one otherwise idle 32-vCPU machine. Its host was
 oversubscribed (38-244 s of vCPU wait in each 2-minute run), and the variants ran in a fixed order.
@@ -47,9 +51,75 @@ tensors, 1 replica and 4 workers on 18 cores, with other work on the remaining o
 | A thread for each chunk (commit 9a69f2f) | 0.93, 0.20, 0.82, 0.89 | 1.7-8.9 | 0.54, 0.20, 0.57, 0.52 | 0.90-1.03 |
 | **On the event loop** | 1.37, 0.97, 1.31, 1.12 | 0.7-0.9 | 0.31, 0.70, 0.75, 0.70 | 0.54-0.56 |
 
-The threads were removed. A submit is now three serial phases: 0.45 s to encode into the outbox, 0.55 s
+The threads were removed. A submit was then three serial phases: 0.45 s to encode into the outbox, 0.55 s
 to send, and about 0.4 s for the sync, the fold and its backup (2.2 s once). The first cannot overlap the
 second while the update's ID is a digest of its content, because the declaration needs that ID.
+
+## The roofline
+
+Seconds per GB of each step alone, on one thread and 512 MiB, loaded:
+
+| Step | Wall | CPU | | Step | Wall | CPU |
+|---|---|---|---|---|---|---|
+| `pread` from the page cache | 0.07 | 0.07 | | Write a new file | 0.13-0.17, or 3-4 | The same |
+| Subtract, one input out of cache | 0.08 | 0.08 | | Overwrite a file | 0.10 | 0.10 |
+| XXH3, in cache | 0.013 | 0.013 | | Sync it | 0.35 (idle: 0.21) | 0.07 |
+| BLAKE3, in cache | 0.15 | 0.15 | | Delete it | 0.30 | 0.10 |
+| First write to a private mapping | 0.9-1.1 | The same | | `O_DIRECT` write / read of 1 MiB | 0.6 / 0.6 | 0.08 / 0.09 |
+
+The 3-4 s apply when the hypervisor has taken the free pages back, which it does within seconds.
+
+Encoding therefore needs 0.27 CPU s per GB, and sending 0.08 plus about 0.45 for TLS and TCP. The sync
+hides behind the send, and the servers' fold and backup add 0.3-0.4 s. On one thread that is 1.15 s, so
+**1 GB/s needs parallel threads**; the profile of the send had no item above 14%. The client was
+further off: 49% of its samples were copies into new file pages, and spinning on the file's write lock.
+
+## Each change
+
+Seconds per GB, with CPU seconds in parentheses. Medians of 3-5 rounds of one process with 0.5-1 GB.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| Overwrite a spare outbox and cache file | Submit, idle | 1.85 (1.38) | 1.44 (1.23) |
+| | Fetch, idle | 1.13 (1.09) | 0.97 (0.95) |
+| | Worst submit of 5, loaded | 6.0 (11.2) | 1.9 (1.9) |
+| Subtract into the buffer that holds the base | Encode in isolation, 4 threads, loaded | 0.20 (0.51) | 0.14 (0.40) |
+| Two encoding threads for float32, not four | The same | 0.14 (0.40) | 0.14 (0.27) |
+| Four for 16-bit tensors, not two | Encode bfloat16, loaded | 0.44 (0.84) | 0.26 (0.91) |
+| One checksum of each sent chunk, not two | Share of the send's profile | 6% | Not measured |
+| Whole transfers on four threads | Send, loaded, two runs | 0.59, 0.48 (0.58, 0.51) | 0.40, 0.32 (0.80, 0.68) |
+| | Fetch, the same runs | 1.03, 0.90 (0.97, 0.85) | 0.80, 0.42 (1.26, 0.86) |
+| Write safetensors through a 1 MiB copy | Write from a mapping, loaded | 0.69-0.89 | 0.26-0.35 |
+| `gc.freeze` before a command | Seconds for a command that does nothing | 1.00 | 0.79 |
+
+A spare costs no more disk at the peak, but the space stays in use between rounds. A shared `flock`
+protects a file that any process still maps; an old `Version` that is kept merely prevents the reuse.
+
+Threads failed before, and work now, for two reasons: the record loops are in C, and a thread owns a
+connection and its whole loop, so nothing is handed over. A server always maps to the same thread, so
+the number of connections is unchanged. They cost up to a third more CPU time.
+
+## What did not help
+
+`alternatives/site_frame_handover.patch` has the first row, and `site_file_variants.patch` the next three.
+
+| Option | Result |
+|---|---|
+| Only the connections on threads, and all frames on one loop, which needs no lock | Send 0.65-0.68 (1.1) against 0.55-0.63 (0.6), loaded |
+| Reading the outbox on a thread | Send 0.87 (1.26) against 0.75 (0.76), idle |
+| Syncing during the encoding | Submit 1.45 against 1.44, idle |
+| No sync at all, as a bound | Submit 1.49 against 1.44, idle: durability costs one site nothing |
+| A mapping of the base, or a Python lock around the write | Encode 0.16 against 0.14 |
+
+Not built: **overlapping the encoding with the upload.** The update's ID would have to be a digest of the
+trained tensors, which reads each twice, from a GPU too. That pass costs 0.04 of the 0.2 s that it hides.
+
+## A crash during the sync
+
+A test that kills a site mid-upload failed once on a busy disk. The upload starts before the sync ends,
+and the record was written only after it, so a site killed in between could resume nothing; that is the
+likely cause. The record is now written first, as a draft, and the next client completes the sync. A
+draft that a power loss has corrupted fails its checksums, and no caller was ever told that it was stored.
 
 ## A busy training thread
 
