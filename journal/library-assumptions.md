@@ -84,3 +84,25 @@ Every warning and stated limit was reread. [Votes](votes-and-storage.md), [relay
 | Prometheus's certificate expired after two years | It is valid as long as the authority. It reads only metrics and can be revoked; renewal would need a process beside Prometheus. |
 | A replica with an old disk starts after 30 s if its only witness stays absent | Kept. That takes two faults. Waiting for ever would make the loss of one machine during a power cut need a restore. |
 | `node reissue` leaves the old key valid | Kept. It works without a running cluster, and `node revoke` covers every key of the directory. |
+
+## A replica's memory
+
+The leader gained 1.6 kB per round over 5,500 rounds. The same workload, three sites, a 16 kB model and a new
+client every second round, ran for 15,000 rounds with `mallinfo2` and `sys.getallocatedblocks` sampled.
+
+- Live objects grow by two per round on every replica: a version's number and digest. The leader's surplus
+  ends by round 10,000, probably as pydantic's cache of JSON strings fills.
+- The heap's free space grew in steps of 1.9 MB. `pathlib` interns each file name, so the interpreter keeps
+  rebuilding its table of interned strings, and the old table leaves a hole. `RecordStore` alone gained 3.8 MB
+  from version 3,000 to 30,000, and nothing once it used strings as paths.
+- A wrong guess was connections: from 16,000 to 36,000 of them, a server gained 52 kB.
+
+| Resident MB gained, one run each | Leader | Followers |
+|---|---|---|
+| Rounds 250-15,000, before | 16.2 | 10.8, 8.5 |
+| The same, after, with other changes too | 10.5 | 7.1, 5.1 |
+| Rounds 2,500-15,000, after | 7.0 | 4.1, 2.2 |
+
+The leader's remaining 0.56 kB per round would be 29 MB a year with ten-minute rounds. Its free space grew by
+only 0.3 MB in the last 5,000 rounds, but no bound is shown. Packing the digests would save about 0.15 kB
+per round and still be linear, so it was not done.
