@@ -208,7 +208,7 @@ On 29 machines, whose download took only 18 s, the later rounds took 21 and 22 s
 15. The workers' logs of that run were lost. We suspect a machine that measured fast and then slowed, and
 lowered the highest weight from 2 to 1.25 times the median.
 
-Uploads come in waves, with the workers idle for a third of the time. A wrong guess: we reserved 45% of
+Uploads come in waves, with most workers idle for a third of the time; the slowest never is. A wrong guess: we reserved 45% of
 the staging memory for complete uploads, so that the next wave would start during a fold. The upload took
 36-37 s against 34-35. Another: with 39 site machines for 30 workers, the slowest *site* machine set the
 last 20 s of the upload. Later runs have at least two site machines for each worker.
