@@ -120,3 +120,9 @@ def test_invalid_workload_file_raises_an_error_with_the_cause(tmp_path, text, ex
 def test_unknown_workload_name_lists_the_builtin_ones():
     with pytest.raises(ConfigurationError, match="tuvara, tuvara-day"):
         load_workload("tuvra")
+
+
+def test_workload_file_may_have_a_byte_order_mark(tmp_path):
+    (tmp_path / "workload.toml").write_text('extends = "tuvara"', "utf-8-sig")
+
+    assert load_workload(str(tmp_path / "workload.toml")) == load_workload("tuvara")

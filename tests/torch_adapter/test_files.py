@@ -143,3 +143,12 @@ def test_sparse_buffer_is_an_error_that_names_it(tmp_path):
 
     with pytest.raises(ConfigurationError, match="'adjacency' are sparse"):
         write_draft(model, tmp_path)
+
+
+def test_existing_configuration_may_have_a_byte_order_mark(tmp_path):
+    config_path, model_path = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    config_path.write_text('name = "a"\nblocks = [{name = "b", tensors = ["*"]}]', "utf-8-sig")
+
+    write_initial_model(nn.Linear(2, 2), model_path, config_path)
+
+    assert model_path.exists()

@@ -151,7 +151,7 @@ def _read_document(name_or_path: str) -> dict[str, Any]:
     is_builtin = name_or_path in builtin_names
     path = WORKLOAD_DIRECTORY / f"{name_or_path}.toml" if is_builtin else Path(name_or_path)
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8"))
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise ConfigurationError(
             f"cannot read workload {path}: {error.strerror}; "

@@ -39,8 +39,10 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     model_path, config_path = Path(model_path), Path(config_path)
     tensors = get_unwrapped_tensors(model)
     aliases = {alias: name for name, *other_names in find_ties(tensors) for alias in other_names}
-    has_config = config_path.exists()
-    text = config_path.read_text("utf-8") if has_config else _draft_config(model, tensors, aliases)
+    if has_config := config_path.exists():
+        text = config_path.read_text("utf-8-sig")
+    else:
+        text = _draft_config(model, tensors, aliases)
     stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
     headers = {
         name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))
