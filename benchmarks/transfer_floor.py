@@ -37,7 +37,7 @@ from blockfed.protocol.rpc import Address, Call, Empty, Peer, Role, Router
 from blockfed.security.authority import CertificateAuthority
 from blockfed.transport import site_connections
 from blockfed.transport.client import HttpNetwork
-from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.runtime import tune_process
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
@@ -154,7 +154,7 @@ async def measure_sites(options, addresses, site_count, engine_name, concurrency
 def run_on_cores(cores, function, *arguments):
     os.sched_setaffinity(0, cores)
     tune_process()
-    return run_event_loop(function(*arguments))
+    return asyncio.run(function(*arguments))
 
 
 def measure_variant(options, addresses, engine_name, concurrency):

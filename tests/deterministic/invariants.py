@@ -73,9 +73,9 @@ class Auditor:
     def count_soft_state(self):
         """Return the number of staged uploads and accumulators on all workers."""
         return sum(
-            len(worker._staging.uploads)
-            + worker._staging.memory_bytes
-            + worker._staging.disk_bytes
+            len(worker.staging.uploads)
+            + worker.staging.memory_bytes
+            + worker.staging.disk_bytes
             + len(worker._accumulators._values)
             for worker in (node.service for node in self._cluster.workers)
         )

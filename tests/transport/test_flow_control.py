@@ -3,7 +3,6 @@ import asyncio
 import pytest
 
 from blockfed.protocol.rpc import Frame
-from blockfed.transport.runtime import run_event_loop
 from tests.transport.harness import DOWNLOAD, Text, read_frames, start_pair
 
 pytestmark = pytest.mark.usefixtures("record_loops")
@@ -27,4 +26,4 @@ def test_slow_reader_receives_the_bytes_that_arrived_just_before_a_pause(tmp_pat
                     frames = await read_frames(reader)
                 assert [len(payload) for _, payload in frames] == [FIRST_FRAME_BYTES, size]
 
-    run_event_loop(download_each_size())
+    asyncio.run(download_each_size())

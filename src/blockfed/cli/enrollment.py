@@ -1,5 +1,6 @@
 """Commands that a site runs to join a federation and to test its connection."""
 
+import asyncio
 from pathlib import Path
 from typing import Annotated
 
@@ -16,7 +17,6 @@ from blockfed.client.diagnosis import Diagnosis
 from blockfed.client.enrollment import enroll_site
 from blockfed.deployment.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.transport.runtime import run_event_loop
 
 
 def join_with_token(
@@ -33,14 +33,14 @@ def join_with_token(
     except (OSError, UnicodeDecodeError, ConfigurationError) as error:
         cause = error.strerror if isinstance(error, OSError) else error
         raise ConfigurationError(f"token file {token_file}: {cause}") from None
-    name = run_event_loop(enroll_site(invitation, site_directory, timeout))
+    name = asyncio.run(enroll_site(invitation, site_directory, timeout))
     print(f"Joined {invitation.connection.federation!r} as {name!r}.")
     print(f"Test the network with `blockfed site check {site_directory}`.")
 
 
 def check_site(site_directory: SiteDirectoryArgument, as_json: JsonOption = False) -> None:
     """At a hospital: test the certificate, the clock, every port and the link's speed."""
-    findings = run_event_loop(Diagnosis(site_directory).run_checks())
+    findings = asyncio.run(Diagnosis(site_directory).run_checks())
     print_result(findings, "\n".join(map(str, findings)), as_json)
     if fault_count := sum(finding.remedy is not None for finding in findings):
         raise BlockfedError(f"{fault_count} of {len(findings)} checks failed")

@@ -1,5 +1,6 @@
 """`blockfed simulate`: synthetic sites against a new local cluster or a running one."""
 
+import asyncio
 import contextlib
 import os
 import re
@@ -41,7 +42,7 @@ from blockfed.simulation.workload import (
     scale_workload,
 )
 from blockfed.testing import LocalCluster
-from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.runtime import tune_process
 
 WORKLOAD_PANEL = "Workload"
 SITE_PANEL = "Site processes"
@@ -159,9 +160,9 @@ def run_simulation(
         directories = enroll_sites(workload, own_sites, federation)
         own_shard = Shard(workload, own_sites, directories, process_count, cores)
         if driver_address and shard_index > 0:
-            run_event_loop(run_follower(own_shard, driver_address))
+            asyncio.run(run_follower(own_shard, driver_address))
             return
-        report = run_event_loop(run_driver(own_shard, federation, rounds, driver_address))
+        report = asyncio.run(run_driver(own_shard, federation, rounds, driver_address))
     _report_results(report, as_json)
 
 

@@ -89,7 +89,7 @@ class Diagnosis:
             raise CheckError("other users may read the private key", f"Run `chmod 600 {path}`.")
 
     async def _check_clock_and_certificate(self) -> None:
-        """The replicas are the judges of both. If none is reachable, `_check_nodes` says why."""
+        """Check both against the replicas. If none is reachable, `_check_nodes` reports why."""
         credentials = self._network.credentials
         expiry_date = f"{credentials.certificate.not_valid_after_utc:%F}"
         replies = await asyncio.gather(*map(self._read_clock_offset, self._connection.replicas))
@@ -198,7 +198,7 @@ async def _measure_rate(transfer: Callable[[float], Awaitable[int]]) -> float:
 def assess_link(
     requirements: RoundRequirements, upload_rate: float, download_rate: float
 ) -> Finding:
-    """Judge a link by its rates in bytes per second."""
+    """Return whether the rates, in bytes per second, meet `requirements`."""
     seconds = requirements.upload_bytes / upload_rate + requirements.download_bytes / download_rate
     result = (
         f"{upload_rate * 8e-6:,.1f} Mbit/s up and {download_rate * 8e-6:,.1f} Mbit/s down; "

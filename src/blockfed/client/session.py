@@ -14,7 +14,6 @@ from blockfed.deployment.connection import open_network
 from blockfed.errors import BlockfedError
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.runtime import run_event_loop
 
 RENEWAL_GRACE_SECONDS = 2  # lets a short-lived process finish a renewal before it exits
 
@@ -31,7 +30,7 @@ class Session:
         self._process_id = os.getpid()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
-            target=lambda: run_event_loop(self._serve_calls(started)), name="blockfed", daemon=True
+            target=lambda: asyncio.run(self._serve_calls(started)), name="blockfed", daemon=True
         )
         self._thread.start()
         self._loop = started.result()

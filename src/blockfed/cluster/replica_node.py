@@ -1,5 +1,6 @@
 """Runs one replica, with its etcd member, from its directory."""
 
+import asyncio
 import fcntl
 import logging
 from collections.abc import Iterator
@@ -26,7 +27,7 @@ from blockfed.replica.enrollment import add_enrollment_routes
 from blockfed.replica.service import Replica
 from blockfed.security.authority import CertificateAuthority
 from blockfed.transport.client import HttpNetwork
-from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.runtime import tune_process
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
@@ -40,7 +41,7 @@ def run_replica(directory: Path, data_directory: Path | None = None) -> None:
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
     tune_process()
     with _lock_directory(data_directory):
-        run_event_loop(_serve_replica(directory, data_directory, config, binary))
+        asyncio.run(_serve_replica(directory, data_directory, config, binary))
 
 
 async def _serve_replica(

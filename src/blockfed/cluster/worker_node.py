@@ -1,5 +1,6 @@
 """Runs a machine's worker processes from their directory."""
 
+import asyncio
 import logging
 import os
 import secrets
@@ -25,7 +26,7 @@ from blockfed.protocol.workers import WorkerInfo
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.runtime import tune_process
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 from blockfed.worker.service import Worker
@@ -72,7 +73,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         weight=config.weight,
     )
     tune_process(memory_bytes)
-    run_event_loop(_serve_worker(Credentials(directory), data_directory, federation, config, info))
+    asyncio.run(_serve_worker(Credentials(directory), data_directory, federation, config, info))
 
 
 def resolve_staging_budgets(

@@ -137,7 +137,7 @@ class Admission:
 def find_expired_uploads(
     uploads: Collection[PendingUpload], now: float, stall_seconds: float, expiry_seconds: float
 ) -> list[PendingUpload]:
-    """Return the uploads to forget, right after an admission.
+    """Return the uploads to remove, right after an admission.
 
     A stalled upload keeps its chunks until `expiry_seconds`, unless another one waits for space.
     """

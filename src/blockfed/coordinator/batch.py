@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass
 class _Validation:
-    """The decision on each whole upload of a batch, by site."""
+    """The decision on each staged upload of a batch, by site."""
 
     accepted: dict[str, AcceptedUpdate] = field(default_factory=dict)
     refusals: dict[str, Refusal] = field(default_factory=dict)
@@ -31,16 +31,7 @@ class _Validation:
 async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[PendingUpload]) -> None:
     recorder = term.recorder
     completions = {upload: upload.completion for upload in uploads if upload.completion}
-    summaries = await _prepare_uploads(
-        term, assignment, [c.upload_id for c in completions.values()]
-    )
-    staged_uploads = {
-        upload: parts
-        for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
-        if await _check_upload(term, upload, completion, parts)
-    }
-    # A site may have been revoked while another upload was checked.
-    staged_uploads = {u: parts for u, parts in staged_uploads.items() if u.site in recorder.sites}
+    staged_uploads = await _select_staged_uploads(term, assignment, completions)
     if not staged_uploads:
         return
 
@@ -82,6 +73,21 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     term.publish_changes(update_ids)
 
 
+async def _select_staged_uploads(
+    term: Term, assignment: Assignment, completions: dict[PendingUpload, Completion]
+) -> dict[PendingUpload, tuple[StagedSummary, ...]]:
+    """Return the undecided uploads whose every chunk is staged, with the workers' summaries."""
+    upload_ids = [completion.upload_id for completion in completions.values()]
+    summaries = await _prepare_uploads(term, assignment, upload_ids)
+    staged_uploads = {
+        upload: parts
+        for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
+        if await _check_upload(term, upload, completion, parts)
+    }
+    # A site may have been revoked while another upload was checked.
+    return {u: parts for u, parts in staged_uploads.items() if u.site in term.recorder.sites}
+
+
 async def _prepare_uploads(
     term: Term, assignment: Assignment, upload_ids: Sequence[Stamp]
 ) -> list[tuple[StagedSummary, ...]]:
@@ -103,7 +109,7 @@ async def _prepare_uploads(
 async def _check_upload(
     term: Term, upload: PendingUpload, completion: Completion, parts: Sequence[StagedSummary]
 ) -> bool:
-    """Return whether the upload is whole and undecided. Otherwise, tell its site what to do."""
+    """Return whether the upload is fully staged and undecided. Otherwise, notify its site."""
     recorder, blocks = term.recorder, upload.declaration.example_counts
     chunk_count = sum(len(term.layout.blocks[name].trainable_chunks) for name in blocks)
     if (
@@ -116,7 +122,7 @@ async def _check_upload(
         upload.completion = None
     elif add_checksums(part.checksum for part in parts) != completion.checksum:
         logger.warning("the chunks of site %s do not match its checksum", upload.site)
-        term.uploads.remove_upload(upload)  # a new grant starts from nothing
+        term.uploads.remove_upload(upload)  # a new grant has no staged chunks
     else:
         return True
     term.publish_changes([upload.site])

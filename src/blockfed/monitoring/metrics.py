@@ -39,7 +39,7 @@ def monitor_worker(worker: Worker, credentials: Credentials) -> None:
         return [] if worker.has_leader() else ["no contact with a leader"]
 
     _add_routes(worker.router, credentials, lambda: _collect_worker(worker), list_faults)
-    add_usage_route(worker.router, worker.get_staging())
+    add_usage_route(worker.router, worker.staging)
 
 
 def _add_routes(
@@ -113,7 +113,7 @@ def _collect_round(term: Term) -> Iterator[Metric]:
 
 
 def _collect_worker(worker: Worker) -> Iterator[Metric]:
-    staging, info = worker.get_staging(), worker.info
+    staging, info = worker.staging, worker.info
     staged_bytes = {"memory": staging.memory_bytes, "disk": staging.disk_bytes}
     budget_bytes = {"memory": info.memory_bytes, "disk": info.disk_bytes}
     yield _build_gauges("staged_bytes", "Of updates that are not folded.", "medium", staged_bytes)

@@ -163,7 +163,7 @@ class Replica:
         self._changed.notify()
 
     async def _scrub_disk(self) -> NoReturn:
-        """Read every file again and again, slowly. `_maintain_disk` repairs what is corrupt."""
+        """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
         while True:
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
             for digest in await asyncio.to_thread(self._chunks.list_digests):

@@ -33,7 +33,7 @@ class Link:
 
 
 class Direction:
-    """One direction of a link. Frames pass one at a time, and idle time earns no credit."""
+    """One direction of a link. Frames pass one at a time, and idle time allows no burst."""
 
     def __init__(self, link: Link | None) -> None:
         self.byte_count = 0

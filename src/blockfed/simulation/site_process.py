@@ -30,7 +30,7 @@ from blockfed.simulation.sinks import StepBases
 from blockfed.simulation.site import SimulatedSite, SiteConnection
 from blockfed.simulation.values import ValueTable
 from blockfed.simulation.versions import fetch_manifest
-from blockfed.transport.runtime import run_event_loop, tune_process
+from blockfed.transport.runtime import tune_process
 
 CONNECT_BATCH_SIZE = 16
 PROGRESS_INTERVAL_SECONDS = 0.5
@@ -149,7 +149,7 @@ async def run_assignment(assignment: Assignment) -> None:
 def main() -> None:
     tune_process()
     try:
-        run_event_loop(run_assignment(read_record(Path(sys.argv[1]), Assignment)))
+        asyncio.run(run_assignment(read_record(Path(sys.argv[1]), Assignment)))
     except (BlockfedError, OSError) as error:
         sys.exit(f"site process: {error}")
 

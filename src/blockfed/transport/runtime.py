@@ -1,14 +1,9 @@
 """Process-wide settings for moving many gigabytes over many connections."""
 
-import asyncio
 import contextlib
 import ctypes
 import mmap
 import resource
-from collections.abc import Coroutine
-from typing import Any, TypeVar
-
-Result = TypeVar("Result")
 
 # Parameter numbers from glibc's malloc.h.
 M_TRIM_THRESHOLD = -1
@@ -17,11 +12,6 @@ M_MMAP_MAX = -4
 DEFAULT_MMAP_MAX = 65536
 
 BASE_HEAP_BYTES = 1 << 30
-
-
-def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
-    """Run the main coroutine of a process. The transport works on any selector event loop."""
-    return asyncio.run(coroutine)
 
 
 def tune_process(payload_bytes: int = 0) -> None:

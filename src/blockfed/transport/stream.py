@@ -145,7 +145,7 @@ class TlsStream:
         self._loop.remove_reader(self._socket.fileno())
 
     async def discard_input(self) -> None:
-        """Read until the peer closes. A close with unread input could destroy our last reply."""
+        """Read until the peer closes. A close with unread input could discard the last reply."""
         self.shut_down(socket.SHUT_WR)
         with contextlib.suppress(OSError):
             while await self._loop.sock_recv(self._socket, IO_BYTES):

@@ -56,7 +56,7 @@ class Worker:
         self._replicas = replicas
         self._network = network
         self._timeout = federation.cluster.worker_timeout_seconds
-        self._staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
+        self.staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
         self._accumulators = Accumulators(self._layout)
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
@@ -100,9 +100,6 @@ class Worker:
             await self._changed.wait(REGISTRATION_INTERVAL_SECONDS)
             if self._reconcile and not self._reconcile.is_needed:
                 return
-
-    def get_staging(self) -> Staging:
-        return self._staging
 
     def has_leader(self) -> bool:
         return get_monotonic_time() - self._reconciled_at < RECONCILE_TIMEOUT_SECONDS
@@ -158,7 +155,7 @@ class Worker:
         chunk, upload_id = self._get_declared_chunk(upload.grant, header), upload.grant.upload_id
 
         def check_ownership() -> None:
-            if self._staging.uploads.get(upload_id) is not upload:
+            if self.staging.uploads.get(upload_id) is not upload:
                 raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
             if self._shard is None or chunk.index not in self._shard.chunks:
                 detail = f"{self.info.address} does not own chunk {chunk.index}"
@@ -169,7 +166,7 @@ class Worker:
         if chunk.index not in upload.chunks:
             self._active_upload_ids.add(upload_id)
             self._ingested_bytes += chunk.upload_size
-        await self._staging.add_chunk(upload, chunk, payload, check_ownership)
+        await self.staging.add_chunk(upload, chunk, payload, check_ownership)
 
     def _get_declared_chunk(self, grant: Grant, header: FrameHeader) -> Chunk:
         if header.index >= len(self._layout.chunks):
@@ -194,7 +191,7 @@ class Worker:
             raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
         if self._is_upload_obsolete(grant.upload_id):
             raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
-        return self._staging.open_upload(grant)
+        return self.staging.open_upload(grant)
 
     def _is_upload_obsolete(self, upload_id: Stamp) -> bool:
         return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
@@ -230,7 +227,7 @@ class Worker:
             if command.live_upload_ids is not None:
                 self._live_stamp = command.stamp
                 self._live_upload_ids = frozenset(command.live_upload_ids)
-                self._staging.remove_uploads(self._is_upload_obsolete)
+                self.staging.remove_uploads(self._is_upload_obsolete)
             self._changed.notify()
         return self._build_report(with_grants=command.live_upload_ids is None)
 
@@ -243,7 +240,7 @@ class Worker:
         self._reported_cpu_seconds = cpu_seconds
         self._ingested_bytes, self._reported_at = 0, now
         active_upload_ids, self._active_upload_ids = self._active_upload_ids, set()
-        uploads = self._staging.uploads.values() if with_grants else ()
+        uploads = self.staging.uploads.values() if with_grants else ()
         return workers.WorkerReport(
             is_draining=self._is_draining,
             active_upload_ids=tuple(sorted(active_upload_ids)),
@@ -251,8 +248,8 @@ class Worker:
             ingest_bytes_per_second=ingest_rate,
             cpu_utilization=cpu_utilization,
             served_bytes=served_bytes,
-            staged_memory_bytes=self._staging.memory_bytes,
-            staged_disk_bytes=self._staging.disk_bytes,
+            staged_memory_bytes=self.staging.memory_bytes,
+            staged_disk_bytes=self.staging.disk_bytes,
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:
@@ -265,7 +262,7 @@ class Worker:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
         self._shard = shard
-        self._staging.remove_chunks(lambda index: index not in shard.chunks)
+        self.staging.remove_chunks(lambda index: index not in shard.chunks)
         self._cache.pin_chunks(workers.list_digests(command.owned_chunks))
         self._changed.notify()
         await shard.restore_accumulators()
@@ -273,7 +270,7 @@ class Worker:
 
     async def _prepare_uploads(self, _: Peer, command: workers.Prepare) -> workers.PrepareReply:
         self._get_shard(command)
-        uploads = map(self._staging.uploads.get, command.upload_ids)
+        uploads = map(self.staging.uploads.get, command.upload_ids)
         return workers.PrepareReply(
             summaries=tuple(
                 upload.summarize_chunks() if upload else StagedSummary() for upload in uploads
@@ -281,7 +278,7 @@ class Worker:
         )
 
     async def _fold_batch(self, _: Peer, command: workers.Fold) -> Empty:
-        await self._get_shard(command).fold_batch(command, self._staging)
+        await self._get_shard(command).fold_batch(command, self.staging)
         return Empty()
 
     async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:

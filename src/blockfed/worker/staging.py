@@ -115,7 +115,7 @@ class Staging:
 
     async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
         if self.disk_bytes + chunk.upload_size > self._disk_budget:
-            raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are used up")
+            raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are exhausted")
         self.disk_bytes += chunk.upload_size
         self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)
         upload.spilling_indexes.add(chunk.index)
