@@ -6,6 +6,7 @@ Each update adds 127 to every value, so a block always equals its initial values
 revision. Threads keep some versions while later fetches reuse the cache's and the outbox's files.
 """
 
+import contextlib
 import multiprocessing
 import os
 import random
@@ -31,7 +32,7 @@ rounds = {{ duration_seconds = 1, min_contributors = 1, max_staleness = 2 }}
 encodings = {{ upload = "{encoding}", download = "{encoding}" }}
 retention = {{ daily_versions = 0 }}
 """
-INITIAL_VALUES = np.arange(1_300_000, dtype=np.float32)  # three chunks of the default size
+INITIAL_VALUES = np.arange(4_300_000, dtype=np.float32)  # enough for transfers on threads
 INCREMENT = 127  # exact in int8
 PROCESS_COUNT, THREAD_COUNT = 3, 2
 TIMEOUT_SECONDS = 60
@@ -45,6 +46,8 @@ def check_version(version):
 
 def run_round(client, kept_versions):
     """Return the name of the round's result."""
+    with contextlib.suppress(TimeoutError):  # a cancelled fetch must not affect the next one
+        client.fetch_version(timeout=random.uniform(0, 0.05))
     version = client.fetch_version(timeout=TIMEOUT_SECONDS)
     for kept_version in (version, *kept_versions):
         check_version(kept_version)
