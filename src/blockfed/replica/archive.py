@@ -118,8 +118,12 @@ class Archive:
         """Make every chunk of `digests` durable. Those without a source come from a peer."""
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
         writes: set[asyncio.Task[None]] = set()
+        turn_lock = asyncio.Lock()
 
         async def store_chunk(digest: Digest, payload: memoryview) -> None:
+            # A loop iteration admits only a few sites' calls, so it must not serve every stream.
+            async with turn_lock:
+                await asyncio.sleep(0)
             while len(writes) >= MAX_PARALLEL_WRITES:
                 finished, _ = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
                 writes.difference_update(finished)
