@@ -24,8 +24,9 @@ The floor there was 14.45 s for 110 GB each way, so about 58 s and 750 server CP
 the workers during the upload: libpython 33%, AES-GCM 20-25%, kernel 17%, memmove 8%, fold 6-8%, xxh3 3%. On the
 sites: kernel 29%, AES-GCM 27%, Python 25%. The machine was 50-70% busy.
 
-The last full-size run, on 37ad0f7, is in [docs/performance.md](../docs/performance.md): 89.2 s and 1,456 server CPU
-seconds, 1.70x the floor. Both targets are missed.
+With the C record loops, 24 and 24 processes and 1 MiB chunks (37ad0f7), three rounds took 101.0, 81.8 and 89.2 s and
+1,708, 1,330 and 1,456 server CPU seconds, against a floor of 52.5 s and 785.
+[docs/performance.md](../docs/performance.md) has the current figures.
 
 ## Each change
 
@@ -71,7 +72,7 @@ Idle, scale 0.2, 8 GB of staging, the second round of one run each. The floor wa
 
 The simulator now starts 24 and 24, on weak evidence. Without prefetch, commit and download took 10.7 s against 9.8 s.
 Prefetch also slows the commit itself, from 1.1 s to 2.9 s, because the replicas compete with the sites. Chunks of 4 MiB
-saved 9% of the CPU here and nothing on the loaded setup, and they balance worse over 128 workers, so 1 MiB stays.
+saved 9% of the CPU here and nothing on the loaded setup, and they balance worse over 128 workers, so 1 MiB stayed at first.
 
 ### The order of admission
 
@@ -101,9 +102,64 @@ Length alone would put a pathology site with a fast link last, where an overload
 - **Moving every upload older than 10 s to the disk budget** ran away under overload and filled the disk; see
   [staging-and-admission.md](staging-and-admission.md).
 
+- **uvloop:** the interpreter's share fell from 2.57 to 2.22 units (see below), and the turnaround was within noise.
+  `polling.py` removes the same work without a dependency.
+- **Chunks of 4 MiB,** again: 1.34 units of Python against 1.51 at 2 MiB, but every pass over a chunk missed the cache,
+  and the round needed 205 CPU seconds against 195.
+- **Fewer streams per site** (1 or 2 down, 2 to 4 up), **receive windows** of 0.6 to 4.5 MB, **32 and 32 processes**: the
+  same CPU time within 3% on family 26, and within the range of two equal runs on family 25. Long links need 8 streams.
+- **More streams for larger downloads,** one for each 48 chunks, so that the pathology sites do not finish alone. Full size
+  on 20 cores, one run each: commit and download took 32.0 s against 33.9 s. Too weak for another rule.
+
+## The second pass
+
+Other work shared the host, and wall times varied by 20%. So `perf` sampled all cores, and each cost is given in **units**
+of the time in AES-GCM, which is the same work in every variant. All figures here are from 20 vCPUs of an AMD EPYC
+(family 26), with 15 workers and 15 site processes.
+
+Each row below undoes one change in f12affd. `tuvara --scale 0.4 --sites 160`, three alternating runs:
+
+| | Round 1, s | Round 2, s | Server CPU in round 2, s | Site CPU | Units |
+|---|---|---|---|---|---|
+| **All changes** | 22.6, 21.1, 19.5 | 12.5, 11.6, 11.8 | 114, 108, 108 | 92, 87, 85 | 7.68, 7.45, 7.32 |
+| CUBIC set after the connection, 128 KiB send queue | 20.7, 22.3, 20.9 | 14.0, 14.4, 14.3 | 132, 136, 136 | 98, 104, 103 | 8.67, 8.07, 8.13 |
+| Chunks of 1 MiB | 19.7, 20.4, 20.6 | 13.2, 13.1, 12.5 | 124, 122, 120 | 93, 95, 89 | 8.28, 8.40, 8.32 |
+| Staging in a third of the memory, not half | 20.4, 16.6, 20.3 | 13.3, 12.4, 13.6 | 120, 116, 123 | 92, 87, 96 | 7.79, 7.22, 7.85 |
+| The task resumes at every wake-up | 18.7, 19.2, 18.0 | 11.3, 11.9, 12.7 | 110, 113, 119 | 85, 87, 85 | 8.17, 7.52, 7.72 |
+| No reserved heap | 16.8, 15.8, 17.9 | 12.7, 15.0, 14.1 | 113, 142, 128 | 86, 93, 101 | 7.80, 8.48, 7.88 |
+| No prefetch during the vote | 23.5, 23.5, 24.5 | 14.6, 12.2, 14.6 | 122, 106, 122 | 96, 88, 96 | 7.82, 7.09, 7.79 |
+
+- **Pacing.** The kernel's default was BBR, and a trace showed four high-resolution timers for each MiB, each an exit from
+  the virtual machine. Switching an open connection to CUBIC gained nothing, which led to the wrong conclusion that
+  congestion control does not matter. The connection had kept BBR's pacing. Choosing CUBIC before `connect` and on the
+  listener cut the timers from 1.2 million to 0.17 million in a round. It lowered the floor too.
+- **Wake-ups.** py-spy put half of the interpreter's time in asyncio's futures, timers and selector calls, so we expected
+  10% from `polling.py`. It saves about 4% in units, and its effect on the turnaround is within noise. A first version
+  (a444552) registered the socket and a timer again for each frame.
+- **The reserved heap** makes the first round slower on this host, by about 4 s. The likely cause is that the guest returns
+  free huge pages to its host, so each new one faults there: new page cache pages cost 2-5 CPU seconds per GB.
+- On family 25, with half of the L2 cache and no AVX-512, chunks of 1 and 2 MiB were equal: 22.6 s against 21.1 and 22.6 s.
+
 ## What remains
 
-`perf` during the download, with the C loops, on a host with much steal. Workers: kernel 30%, OpenSSL 29%, libpython 21%,
-libc 15%. Sites: OpenSSL 27%, libpython 23%, kernel 19%, BLAKE3 17%, libc 11%. No Python function stands out. Not tried:
-parsing frames in C, a custom BIO to save one copy and one `memset` per sent record, and serving replicas before sites
-during the vote.
+One full-size round at 4fec161 (64.4 s), and the floor (110 GB, multiplied by four: 34.3 s), in approximate CPU seconds:
+
+| | Round | Floor | The difference |
+|---|---|---|---|
+| AES-GCM and the rest of OpenSSL | 228 | 192 | Backups and replicas move more bytes |
+| Kernel | 383 | 287 | Disk writes, page faults, colder socket buffers |
+| Copies in libc | 158 | 90 | Payloads come from and go to main memory |
+| The interpreter | 201 | 65 | About 0.2 ms for each frame on each side, in no one function |
+| BLAKE3 at the sites | 74 | 0 | |
+| Folds and norms | 41 | 0 | |
+| Upload checksums | 34 | 0 | |
+| **All** | **1,134** | **660** | The round used 88% of the cores, and the floor 96% |
+
+The floor with a 100 MB source and a new 2 MiB buffer for each frame cost 0.86 s per GB instead of 0.78. Adding the 149 s
+of digests, folds and checksums gives 1.33x the floor before any backup, replica or line of Python. So 1.3x is out of
+reach against this floor, which gains from every improvement to our TLS stream. About 1.5x should be possible. Not built:
+
+- Frames, HTTP chunks and the poller in C: up to 130 s, at the price of a second parser of untrusted input.
+- A record layer of our own, which decrypts into the payload's buffer: perhaps 150 s, much of it for the floor too. We write
+  no cryptography.
+- Direct I/O on the replicas: 0.2-0.5 CPU seconds per GB in a test with 4 MiB files, but only 1% of a round.
