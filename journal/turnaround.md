@@ -142,14 +142,15 @@ Each row below undoes one change in f12affd. `tuvara --scale 0.4 --sites 160`, t
 
 ## What remains
 
-One full-size round at 4fec161 (64.4 s), and the floor (110 GB, multiplied by four: 34.3 s), in approximate CPU seconds:
+One full-size round at 4fec161 (64.4 s), and the floor (110 GB, multiplied by four: 34.3 s), in CPU seconds divided by
+`perf`'s shares. The floor's shares include its handshakes.
 
 | | Round | Floor | The difference |
 |---|---|---|---|
-| AES-GCM and the rest of OpenSSL | 228 | 192 | Backups and replicas move more bytes |
-| Kernel | 383 | 287 | Disk writes, page faults, colder socket buffers |
-| Copies in libc | 158 | 90 | Payloads come from and go to main memory |
-| The interpreter | 201 | 65 | About 0.2 ms for each frame on each side, in no one function |
+| AES-GCM and the rest of OpenSSL | 228 | 202 | Backups and replicas move more bytes |
+| Kernel | 383 | 283 | Disk writes, page faults, colder socket buffers |
+| Copies in libc | 158 | 88 | Payloads come from and go to main memory |
+| The interpreter | 201 | 79 | About 0.2 ms for each frame on each side, in no one function |
 | BLAKE3 at the sites | 74 | 0 | |
 | Folds and norms | 41 | 0 | |
 | Upload checksums | 34 | 0 | |
@@ -159,7 +160,7 @@ The floor with a 100 MB source and a new 2 MiB buffer for each frame cost 0.86 s
 of digests, folds and checksums gives 1.33x the floor before any backup, replica or line of Python. So 1.3x is out of
 reach against this floor, which gains from every improvement to our TLS stream. About 1.5x should be possible. Not built:
 
-- Frames, HTTP chunks and the poller in C: up to 130 s, at the price of a second parser of untrusted input.
+- Frames, HTTP chunks and the poller in C: up to 120 s, at the price of a second parser of untrusted input.
 - A record layer of our own, which decrypts into the payload's buffer: perhaps 150 s, much of it for the floor too. We write
   no cryptography.
 - Direct I/O on the replicas: 0.2-0.5 CPU seconds per GB in a test with 4 MiB files, but only 1% of a round.
