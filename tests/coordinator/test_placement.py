@@ -14,7 +14,8 @@ SITE_COUNTS = {"report": 400, "xray": 300, "mri": 60, "pathology": 14}
 def build_layout(chunk_counts):
     blocks = "".join(f'[[blocks]]\nname = "{n}"\ntensors = ["{n}"]\n' for n in chunk_counts)
     headers = {n: TensorHeader(dtype="F32", shape=(c, 1 << 18)) for n, c in chunk_counts.items()}
-    return Layout(build_schema(parse_config(f'name = "x"\n{blocks}'), headers))
+    config = parse_config(f'name = "x"\ncluster.chunk_bytes = {1 << 20}\n{blocks}')
+    return Layout(build_schema(config, headers))
 
 
 def build_workers(count, workers_per_machine=1):
