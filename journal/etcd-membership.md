@@ -55,6 +55,13 @@ Still undetectable before the start:
 - all disks restored or wiped together, which includes any single-member cluster;
 - a disk that ignores fsync.
 
+## A crash during the first start
+
+The bootstrap test once ended with three running members and no leader. Their databases listed no
+member. etcd creates its log before it writes the founding entries, and restarts from a log without
+them as a member of nothing. Truncating the logs to that state reproduces the hang. Such a log now
+counts as absent: it holds no vote, so its founder discards it and starts again.
+
 ## Start time
 
 Three plain etcd processes started at the same instant blocked for 1-2 s in 7 of 10 trials: each

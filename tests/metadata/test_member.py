@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import math
+import os
 import shutil
 
 import pytest
@@ -258,6 +259,30 @@ def test_bootstrap_waits_for_all_members_and_survives_crashes(tmp_path):
         assert await cluster.read_values("abc") == {b"v1"}
 
     run_scenario(tmp_path, "abc", scenario, is_started=False)
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_bootstrap_survives_crashes_before_the_first_raft_record(tmp_path, names):
+    async def scenario(cluster):
+        await cluster.kill()
+        for name in names:
+            member_directory = tmp_path / name / "data" / "member"
+            (member_directory / "snap" / "db").unlink()
+            (segment_path,) = member_directory.glob("wal/*.wal")
+            with segment_path.open("r+b") as file:
+                for _ in range(3):
+                    header = file.read(8)
+                    file.seek(int.from_bytes(header[:7], "little") + header[7] % 8, os.SEEK_CUR)
+                file.write(bytes(1 << 20))
+            identity_path = tmp_path / name / "identity.json"
+            disk = identity.DiskIdentity.decode(identity_path.read_bytes())
+            identity_path.write_bytes(disk.replace(has_started=False).encode())
+        cluster.start(names)
+
+        await cluster.write_value("a", b"v2")
+        assert await cluster.read_values(names) == {b"v2"}
+
+    run_scenario(tmp_path, names, scenario)
 
 
 def test_member_with_full_disk_retries_and_keeps_its_data(tmp_path, monkeypatch):

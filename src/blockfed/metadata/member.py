@@ -187,9 +187,13 @@ class MemberSupervisor:
                 return await self._rejoin_cluster(identity_file)
             case StartupAction.START:
                 self._set_state("waiting for quorum")
+                if view.has_log:
+                    return InitialCluster(self._peer_urls, None)
+                await asyncio.to_thread(self._launcher.discard_data)  # of an interrupted start
                 founders = ",".join(view.identity.founder_disk_ids)
-                token = None if view.has_log else hashlib.sha256(founders.encode()).hexdigest()
-                return InitialCluster(self._peer_urls, token)
+                return InitialCluster(
+                    self._peer_urls, hashlib.sha256(founders.encode()).hexdigest()
+                )
         return None
 
     async def _rejoin_cluster(self, identity_file: IdentityFile) -> InitialCluster | None:

@@ -21,6 +21,7 @@ from yarl import URL
 from blockfed.concurrency import get_monotonic_time
 from blockfed.files import sync_directory
 from blockfed.metadata.binary import EtcdBinaryError
+from blockfed.metadata.wal import is_initial_segment
 from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 logger = logging.getLogger(__name__)
@@ -98,7 +99,8 @@ class EtcdLauncher:
         return self.directory / "data"
 
     def has_log(self) -> bool:
-        return any((self.etcd_directory / "member" / "wal").glob("*.wal"))
+        """Return whether etcd has stored a vote or a log entry."""
+        return not all(map(is_initial_segment, self.etcd_directory.glob("member/wal/*.wal")))
 
     def discard_data(self) -> None:
         """Remove the data directory. The latest one with a Raft log is kept for inspection."""
