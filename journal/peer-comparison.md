@@ -2,7 +2,7 @@
 
 The target is a round 10x faster than the faster peer at 32 sites of 0.24 GB, with 1/5 of its server
 CPU per GB. The problem is to measure that without favoring blockfed. The current figures are in
-[docs/peers.md](../docs/peers.md); they were measured with the source of commit 806800b.
+[docs/peers.md](../docs/peers.md); they were measured with the source of commit eb31ef1.
 
 ## The peers' configurations
 
@@ -18,7 +18,10 @@ From an earlier survey on the same type of machine and core split, at 16 sites o
 
 FLARE's `tcp` driver with 16 MiB and 4 MiB chunks was 1.8x faster than its defaults at 2 sites. Both
 chosen configurations were faster in that survey than in the comparison, which ran under heavier load.
-blockfed ran under that load too, but a run on an idle machine is still missing.
+That first comparison (commit 806800b; family 26, 4 and 8 cores, load average 19-81) gave 12.9x and 1/5.6
+for simulated sites, 6.9x and 1/4.8 for real clients on tmpfs, and 4.7x and 1/4.1 on disk. Its Flower
+figure was one first round. On the idle machine of family 25, Flower takes about as long and blockfed's
+servers need a third more CPU time, so every ratio but tmpfs's speedup is worse.
 
 ## Decisions
 
@@ -29,8 +32,8 @@ blockfed ran under that load too, but a run on an idle machine is still missing.
   FLARE's job process, the etcd members and the simulator's cluster.
 - **Tolerance 2e-5.** At 32 sites, omitting the site closest to the mean moves the result by 5.8e-5,
   so the first choice of 1e-4 would have accepted a lost update. A 1% error in one site's offset fails the run.
-- **Flower at 16 sites too.** At 32 it passed 70 GB in all during the warm-up round, and the machine
-  could spare 100 GB only once.
+- **The site has its own model.** Adding in place to a version's private mapping cost 0.8 more site CPU
+  seconds per GB moved, and no measurable round time with 28 site cores.
 
 ## Where a real client's time goes
 
@@ -43,10 +46,29 @@ CPU seconds per round of one site with 0.24 GB, from `getrusage` around each cal
 | `wait_for_version` | 0.19-0.29 | 0.14-0.71 | TLS, digests, cache |
 | Releasing the previous version | 0 | 0.07-0.11 | |
 
-No step dominates, and more than half is system time, so there was no cheap fix. A 4.4 s round on 8
-site cores allows 1.1 CPU seconds per site even with perfect overlap; the runs used 1.5. Not tried:
-reusing the previous cache and outbox files, instead of allocating and freeing 0.48 GB of page cache
-per round; and more site cores, which would help the peers' sites too.
+At commit 806800b no step dominated, and more than half is system time, so there was no cheap fix. A 4.4 s round on 8
+site cores allows 1.1 CPU seconds per site even with perfect overlap; the runs used 1.5.
+[site-throughput.md](site-throughput.md) has what was done about it.
+
+## 32 sites on one disk
+
+Idle, 4 and 28 cores, commit 4927e26 with `alternatives/site_file_variants.patch`, one run of each:
+
+| Files that are overwritten | Variant | Seconds per round | GB written per round | Site CPU s/GB |
+|---|---|---|---|---|
+| None | | 21.0, 10.3, 15.3 | 12-15 | 2.4-2.7 |
+| Outbox and cache | | 10.8, 12.4, 6.8 | 10-16 | 2.0-5.0 |
+| Outbox and cache | Each takes the other's spare | 14.2, 8.4, 7.2 | 9-11 | 2.0-2.8 |
+| Outbox | | 7.4, 6.5, 7.8 | 9-16 | 2.1-2.5 |
+| Outbox | The site adds in place | 7.6, 6.9, 6.8 | 11-12 | 3.0-3.2 |
+| Outbox | Sync during the encoding | 7.0, 7.3, 7.4 | 12 | 2.3 |
+| Outbox | Completion before the sync ends | 6.8, 7.0, 6.7 | 12 | 2.3-2.7 |
+| Outbox | No sync of the chunks | 9.1, 10.4, 9.9 | 12-13 | 2.0-2.2 |
+
+Weakening durability gains nothing, because the kernel writes the dirty pages anyway. The slow first
+rounds with a spare cache file were taken for warm-up, **probably a wrong guess**: the final nine rounds
+took 10-21 s. Two cache files per site are 15 GB of dirty pages, which likely throttles every writer.
+The cache's spare saves one site 0.16 s per GB, and here it seems to cost a factor of two.
 
 ## Wrong guesses
 

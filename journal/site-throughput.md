@@ -99,6 +99,16 @@ Threads failed before, and work now, for two reasons: the record loops are in C,
 connection and its whole loop, so nothing is handed over. A server always maps to the same thread, so
 the number of connections is unchanged. They cost up to a third more CPU time.
 
+Everything together, with the servers' changes of the same period: commit f25efbc against eb31ef1,
+alternately three times, idle, `interfaces.py dominant` (1.04 GB). Seconds:
+
+| | `Client` submit | `Client` fetch | Adapter submit | Adapter next round | `fetch` | `submit` | `export` |
+|---|---|---|---|---|---|---|---|
+| Before | 2.84 (1.74-6.34) | 1.19 (1.13-4.13) | 1.81 | 1.25 | 2.75 | 5.89 | 2.85 |
+| After | 1.21 (1.05-1.38) | 0.45 (0.42-0.52) | 1.10 | 0.48 | 1.96 | 4.10 | 2.69 |
+
+`fetch` and `export` now also sync their output. **The submission still misses 1 GB/s with 4 workers.**
+
 ## What did not help
 
 `alternatives/site_frame_handover.patch` has the first row, and `site_file_variants.patch` the next three.
