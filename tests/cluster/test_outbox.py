@@ -40,22 +40,22 @@ def test_update_is_not_counted_if_its_sync_fails_after_the_upload(federation, mo
     assert submission.wait(TIMEOUT).version_number == number + 1
 
 
-def test_rounds_reuse_their_files(federation):
+def test_rounds_reuse_the_outbox_file(federation):
     [client], inodes = federation.add_clients(1), []
     version = client.fetch_version(timeout=TIMEOUT)
     for seed in range(4):
         submission = client.submit_update(
             version, add_noise(version, seed), {"fusion": 1}, timeout=TIMEOUT
         )
-        paths = sorted(client.directory.glob("*/*.chunks"))
+        paths = sorted(client.directory.glob("outbox/*.chunks"))
         for index, path in enumerate(paths):  # a deleted file's inode number could be used again
             (client.directory / f"link-{seed}-{index}").hardlink_to(path)
         inodes.append([path.stat().st_ino for path in paths])
         federation.close_round()
         version = client.fetch_version(submission.wait(TIMEOUT).version_number, timeout=TIMEOUT)
 
-    cache_inodes, outbox_inodes = zip(*inodes, strict=True)
-    assert (len(set(cache_inodes)), len(set(outbox_inodes))) == (2, 1)
+    assert len(inodes[0]) == 1
+    assert inodes == [inodes[0]] * 4
 
 
 def test_tensors_keep_their_values_after_later_fetches(federation):

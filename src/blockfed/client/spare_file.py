@@ -1,4 +1,4 @@
-"""Reuse of the outbox's and the cache's files. See journal/site-throughput.md.
+"""Reuse of the outbox's files. See journal/site-throughput.md.
 
 Overwriting a file costs less than freeing its pages and disk blocks and allocating new ones. So a
 directory keeps its last obsolete file as a spare.

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import mmap
 import os
+import threading
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,12 +16,6 @@ from numpy.typing import NDArray
 
 from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.chunk_file import ChunkFile
-from blockfed.client.spare_file import (
-    SPARE_FILE_NAME,
-    claim_spare_file,
-    open_locked_file,
-    retire_file,
-)
 from blockfed.client.threads import map_chunks
 from blockfed.files import create_directory
 from blockfed.model.dtypes import get_dtype
@@ -88,12 +83,8 @@ class VersionCache:
     ) -> Version:
         """Map the fetched version, and remove the files of the others."""
         for path in self._directory.iterdir():
-            if path.stem in (version.digest, SPARE_FILE_NAME):
-                continue
-            if path.suffix == ".chunks":
-                retire_file(path)
-            else:
-                path.unlink(missing_ok=True)
+            if path.stem != version.digest:
+                _delete_in_background(path)
         mapping = mmap.mmap(self._file.descriptor, 0, access=mmap.ACCESS_COPY)
         content = np.frombuffer(mapping, np.uint8)
         blocks = [self._layout.blocks[name] for name in block_names]
@@ -146,10 +137,8 @@ class VersionCache:
         self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
         missing = list(chunks)
         path = self._directory / f"{version.digest}.chunks"
-        if is_new := not path.exists():
-            with contextlib.suppress(FileNotFoundError):
-                claim_spare_file(self._directory).replace(path)
-        self._file = open_locked_file(path, os.O_RDWR | os.O_CREAT)
+        is_new = not path.exists()
+        self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
         if not is_new:
             missing = self._list_corrupt_chunks(missing)
@@ -163,7 +152,7 @@ class VersionCache:
     def _reuse_chunks(self, manifest_path: Path, chunks: list[Chunk]) -> list[Chunk]:
         """Copy another version's equal chunks, note its bases of steps, and return the rest."""
         available = Manifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
-        file = open_locked_file(manifest_path.with_suffix(".chunks"), os.O_RDONLY)
+        file = ChunkFile(os.open(manifest_path.with_suffix(".chunks"), os.O_RDONLY))
         equal_chunks = []
         for chunk in chunks:
             stored, digest = self._expected[chunk.index], available[chunk.index].digest
@@ -190,3 +179,11 @@ class VersionCache:
     def _read_verified_chunk(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
         payload = file.read_chunk(chunk)
         return payload if compute_digest(payload) == self._expected[chunk.index].digest else None
+
+
+def _delete_in_background(path: Path) -> None:
+    """The name is removed at once. The last close frees the pages, at about 3 GB/s."""
+    with contextlib.suppress(FileNotFoundError):
+        file = path.open("rb")
+        path.unlink(missing_ok=True)
+        threading.Thread(target=file.close, name="blockfed-delete").start()
