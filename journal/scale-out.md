@@ -205,8 +205,11 @@ federation that always has an upload in progress therefore keeps its weights.
 | **Later steps halved** (with a faster transport) | 30.2 | 22.6 | 25.1 |
 
 On 29 machines, whose download took only 18 s, the later rounds took 21 and 22 s, of which the vote took
-15. The workers' logs of that run were lost. We suspect a machine that measured fast and then slowed, and
-lowered the highest weight from 2 to 1.25 times the median.
+15. The workers' logs of that run were lost. We suspected a machine that measured fast and then slowed, and
+lowered the highest weight from 2 to 1.25 times the median. 16 may have been the real cause.
+
+With that bound, later rounds were 6-32% faster than the first in five runs on 4 to 64 machines, but the
+first round also pays for handshakes and new pages. In the full-size run on 29 machines they gained nothing.
 
 Uploads come in waves, with most workers idle for a third of the time; the slowest never is. A wrong guess: we reserved 45% of
 the staging memory for complete uploads, so that the next wave would start during a fold. The upload took
@@ -219,7 +222,24 @@ In `tuvara-day`, versions committed 10.6 and 14.0 s after the deadline, because 
 210-290 MB/s. Yet almost nothing changes in a round's last minute. The leader now finalizes 16 s early
 and has the replicas store that candidate; the real vote reads the equal chunks back and copies the rest.
 This needs no new message, because a vote could always replace an abandoned candidate. An update that
-arrives in between costs the full time again for its blocks.
+arrives in between costs the full time again for its blocks. In three more rounds, versions committed
+1.8, 1.7 and 2.0 s after the deadline. The first early vote took 15 of its 16 s.
+
+### 16. The leader's own copy starved its sites
+
+The fix for 12 had a cost that 4-core replicas hid. On a 2-core leader, each loop iteration served up to 64
+streams but only four calls, so about 1,600 calls timed out in two commits, and the workers idled while
+sites looked for the leader. A replica's chunks now take turns. On the same servers, no call timed out, and
+rounds took 95 and 85 s instead of 143 and 135. Much of that gain came from leaving out the 10 slowest of
+128 site machines: one, with 60% steal time, had held a round open for 30 s. A leader that shares 2 cores
+with a worker still times out.
+
+### 17. The slowest of 64 machines
+
+From 8 to 128 worker cores, the upload grew from 38 to 52 s, and the commit from 1 to 13. In the upload, one
+machine was saturated throughout at 200 MB/s while the others idled in waves; it served fast, so its weight
+stayed high. Weights from both directions, or a second source for each chunk of a download, are the next
+steps. Neither was built.
 
 ### Open
 
