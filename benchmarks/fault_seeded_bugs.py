@@ -52,13 +52,6 @@ BUGS = {
     "minimum_is_one": Bug(
         "coordinator/round.py", "if len(block_weights) >= ", "if 9 >= ", "kill_sites", "P4"
     ),
-    "cache_overwrites_a_mapped_file": Bug(
-        "client/spare_file.py",
-        "            return True",
-        "            pass",
-        "kill_sites",
-        "liveness",
-    ),
     "rollback_keeps_old_bases": Bug(
         "coordinator/round.py", "base < state.min_base_version", "False", "roll_back", "P2"
     ),
@@ -79,7 +72,7 @@ def run_with_bug(bug, directory):
         capture_output=True,
         text=True,
     )
-    return sorted(set(re.findall(r"^(P\d|liveness): ", result.stdout, re.MULTILINE)))
+    return sorted(set(re.findall(r"^(P\d): ", result.stdout, re.MULTILINE)))
 
 
 def main():

@@ -19,7 +19,7 @@ from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.history.events import Accept, Failure, Fetch, Outcome, Submit
 from blockfed.testing.record import Recorder, read_events
 
-KEPT_VERSION_INTERVAL = 8  # the other versions are released, so that the cache reuses their files
+KEPT_VERSION_INTERVAL = 8  # a kept version is compared again this many versions later
 
 
 class RecordingSite:
