@@ -1,9 +1,130 @@
 # The independent promise check
 
+The check ran twice, each time by a model that had written none of the code. The second check followed
+the work on speed, and is described first.
+
+## Result
+
+No record violated P1-P9, on one machine or on twelve. One local run missed the harness's 90 s limit for
+a replica to catch up; see [Failed runs](#failed-runs). The final source is 1227f0c. It differs from
+294630b, on which the longer runs began, only in how the client deletes its cache files.
+
+## Promises and their checks
+
+| Promise | Check |
+|---|---|
+| P1-P9 in [guarantees.md](../docs/guarantees.md) | The history checker, on every run |
+| Rounds continue through a tolerated fault, and resume after any other | Three versions during the fault and one after it, within 90 s; no client call above 180 s |
+| A replica with an old, empty or full disk catches up | The local runs' disk audit; `version verify` on every machine |
+| An accepted update and the highest version seen survive a site's power loss | The site's files were compared with its record before each restart. All 151 accepted updates without an outcome were in the outbox, also when every server lost power during a paused round. |
+| A fetched version never changes; clients may share a directory | Sites compare one version again eight versions later. `benchmarks/fault_shared_directory.py` kills, pauses and cancels clients of one directory. |
+| int8 gives every site the same bits | The history checker, within one quantum of each step |
+| Sites work while only they cannot reach the leader | The new fault `partition_leader_from_sites` |
+| A site's full disk loses nothing | A file size limit at four sizes, during a fetch and a submission: each raised `OSError`, and the repeated call succeeded |
+
+## Whether the checks can fail
+
+- `benchmarks/fault_seeded_bugs.py` reported each of its seven bugs under the expected promise.
+- Without the lock on the cache's spare file, since removed, both checks of fetched versions failed.
+- A federation whose replicas skipped `fsync` never recovered from its first power loss: its chunks and
+  records were corrupt, and the checker reported the hang.
+
+The fault runs had not reached most of the new code. Their model is 0.8 MB, below the thresholds of the
+early vote (300 MB), of transfer threads (32 MiB) and of placement by speed. Their sites waited for the
+outcome before the next version, so they were almost never offered a candidate. The workload now has
+sites that prefetch, and the runs below add larger models. **Lowered** marks a copy of the source with
+those thresholds at zero, an early vote in the last 60% of a round, and two prefetching sites at most.
+
+## One machine
+
+A 32-core AMD EPYC virtual machine, of which the runs shared 6 or 12 cores. Chunks are 64 KiB, with three
+replicas, unless stated. Nested faults are not counted.
+
+| Commit | Seed | Variant | Faults | Updates | Result |
+|---|---|---|---|---|---|
+| 4927e26 | 9101 | 5 replicas | 38 | 976 | Passed |
+| 4927e26 | 9102, 9103 | Lowered; 9102 in int8 | 80 | 1,632 | Passed |
+| 55ae077 | 9104 | 2 MiB chunks | 40 | 755 | Passed |
+| eb31ef1 | 9105 | 5 replicas, int8, 512 KiB chunks | 60 | 1,261 | Passed |
+| eb31ef1 | 9106 | Lowered, 5 replicas | 70 | 1,472 | Passed |
+| eb31ef1 | 9107 | 40 MB in 2 MiB chunks, int8 | 40 | 715 | Passed |
+| 294630b | 9201 | | 60 | 1,415 | Stopped for the next commit; no violation, but no final read |
+| 294630b | 9202 | 5 replicas, int8 | 55 | 1,331 | The same |
+| 294630b | 9203 | Lowered, int8 | 38 | 983 | **Catch-up timeout** |
+| 294630b | 9204 | 40 MB in 2 MiB chunks | 40 | 698 | Passed |
+| 1227f0c | 9301 | 5 replicas, int8 | 24 | 615 | Passed |
+| 1227f0c | 9302 | 40 MB in 2 MiB chunks | 16 | 334 | Passed |
+
+Deterministic seeds 800,000-800,899 (55ae077, lowered; 6,178 node faults) and 930,000-930,599 (1227f0c;
+3,764) passed. A run from seed 910,000 on 294630b was stopped before it reported.
+
+## Twelve machines
+
+Five replica machines, four worker machines with two processes for each federation, and three for sites.
+Every fault hit three federations at once: 12 sites on five replicas with 2 MiB chunks (24 MB, later
+40 MB); 16 sites in int8, lowered; and 6 sites with 320 MB, whose source had one more log line.
+
+| | 36e571c | 294630b, then 1227f0c |
+|---|---|---|
+| Power losses (of site machines; of every server) | 15 (8; 3) | 17 (7; 3) |
+| Partitions, two-way and one-way | 15 | 8 |
+| Pauses | 3 | 5 |
+| Delay or loss; slow disk | 4; 1 | 3; 1 |
+| Full file system, etcd's included | 5 | 5 |
+| Old disk; empty disk | 1; 1 | 1; 1 |
+| Killed site processes | 240 | 175 |
+| Versions; updates | 853; 5,946 | 624; 3,799 |
+| Early votes at 320 MB; when lowered | 25; 366 | 29; 283 |
+| Moves by speed; queued prefetches, when lowered | 94; 322 | 55; 158 |
+| Violations | 0 | 0 |
+
+The servers' code is the same in both later commits. The sites changed to 1227f0c as they restarted: some
+ran it for the last 17 faults, and all for the last 8.
+
+## Failed runs
+
+1. **Seed 9203: an erased replica was not caught up after 90 s.** The load average was 80, largely from
+   the concurrent checks on 12 cores. The replica copied 230 version records at five a second, and then
+   the chunks. The others committed throughout. The run was not repeated. `History` reads and syncs the
+   records one at a time, so this time grows with the federation's age. That is not fixed.
+2. **The shared-directory check reported wrong values on 294630b.** The check was wrong. If a block's
+   first update has staleness 2, its weighted mean is 127.00001, and a value near zero keeps that error.
+   Forcing that case reproduced it, with errors of at most 3.1e-5. The values now start at 1,024, and the
+   comparison is still exact. A first test of this explanation used later updates, and seemed to refute it.
+3. **Its client processes then exited without output, in two simultaneous runs** on 294630b. The kernel
+   logged no crash, and the exit codes were not recorded. They are now. Three runs on 1227f0c had no such
+   exit. The cause is unknown.
+
+Seed 9101 had 57 s without a commit: two replicas had just restarted when two others were cut off. That
+is the documented wait of 30 s, plus an election. In isolation it took 42 and 43 s.
+
+## Changed tests
+
+All changes to existing tests from f25efbc to 1227f0c were compared as syntax trees.
+
+| Commit | Verdict |
+|---|---|
+| 9bcc639 | **Less strict:** merging two `wait_until` helpers raised a timeout from 30 s to 60 s. It is 30 s again. |
+| 6b617dd | Stricter: a file that was corrupt before a vote is no longer exempt. |
+| 05786d3, 355f474 | As strict: the removed cases moved to other files. |
+| aa10eb6 | As strict: the limits are the same, and the cut-off worker is one that both sites need. |
+| c290105 | As strict: the placement tests keep the chunk size that they had. |
+| c08c2e9, 1227f0c, 1ebbe0c, 389f422 | They follow intended changes: the spare files, the bound on weights, and a message. |
+| 27b541a | The checker's own: int8's tolerance scales with the step, so it is at most the earlier one. A first attempt with half of that failed, because equal weights near a tie round one quantum apart. Nobody else has reviewed it. |
+
+## Not covered
+
+Clock steps and destroyed machines ran only in [the earlier run](separate-machine-faults.md). Nothing ran
+with a full-size model, more than 16 sites, placement by speed at its real thresholds, bfloat16 outside the
+deterministic tests, a proxy or gateway, or the PyTorch adapter under faults. The check does not read
+network traffic, and did not time the speed targets.
+
+## The first check
+
 A model that had written none of the code listed the promises, used the public interfaces on real
 clusters, read the core, and then ran the fault tests with new seeds.
 
-## Promises and how each was checked
+### Promises and how each was checked
 
 | Promise | Check | Result |
 |---|---|---|
@@ -20,7 +141,7 @@ clusters, read the core, and then ran the fault tests with new seeds.
 Not checked here: separate machines, the speed targets, and the dashboard. The assumptions about etcd,
 safetensors and pyOpenSSL were reviewed in our code and exercised, but not compared with their source.
 
-## Faults found and fixed
+### Faults found and fixed
 
 Each but the last has a regression test.
 
@@ -39,7 +160,7 @@ Each but the last has a regression test.
    revoked. The ID is now kept.
 9. Each TLS handshake fragmented the heap; see below.
 
-## Memory
+### Memory
 
 Three sites, a 16 kB model, and one new client every second round. Resident MB gained from round 250
 to round 5,500, in one run each:
@@ -58,7 +179,7 @@ The leader still gained 1.6 kB per round after round 1,000, and no bound was sho
 keeps one digest per version. The rest is mostly holes; asyncio's TLS reads for etcd allocate and shrink
 in the same way, but that cause was not tested.
 
-## Three replaced tests
+### Three replaced tests
 
 | Change | Verdict |
 |---|---|
@@ -69,7 +190,7 @@ in the same way, but that cause was not tested.
 `tests/deterministic/test_regressions.py` now replays a deposed leader's commands. It fails if either the
 workers' or the replicas' epoch check is removed.
 
-## Fault runs
+### Fault runs
 
 With the native extensions, on one 32-core AMD EPYC virtual machine that had other load. The faults are
 drawn from the types in `python -m blockfed.testing.faults run --help`: kills, pauses, partitions, and
