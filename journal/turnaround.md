@@ -89,6 +89,9 @@ prints that time over the slowest site's own 300 s:
 
 Length alone would put a pathology site with a fast link last, where an overloaded round would drop it.
 
+On one machine at full size (12 workers with 4,500 MiB each), `tuvara` on `tuvara-day`'s links took at most 627 s, 1.05x
+the slowest site's own time. `tuvara-day` counted all 359 on-time sites and committed 5.6 s after its deadline.
+
 ## What did not help
 
 - **Fewer syncs on the replicas.** Three processes writing 1 MiB files with 16 threads each, loaded: 1.25-1.31 GB/s
@@ -158,7 +161,10 @@ One full-size round at 4fec161 (64.4 s), and the floor (110 GB, multiplied by fo
 
 The floor with a 100 MB source and a new 2 MiB buffer for each frame cost 0.86 s per GB instead of 0.78. Adding the 149 s
 of digests, folds and checksums gives 1.33x the floor before any backup, replica or line of Python. So 1.3x is out of
-reach against this floor, which gains from every improvement to our TLS stream. About 1.5x should be possible. Not built:
+reach against this floor, which gains from every improvement to our TLS stream. On 20 cores about 1.5x should be possible.
+
+On all 32 vCPUs of that machine, a round took 56-58 s against 65-67 s on 20, and a third more CPU time, while the floor fell
+from 34 to 27 s. Shared cores or memory bandwidth are the likely cause; neither was confirmed. Not built:
 
 - Frames, HTTP chunks and the poller in C: up to 120 s, at the price of a second parser of untrusted input.
 - A record layer of our own, which decrypts into the payload's buffer: perhaps 150 s, much of it for the floor too. We write
