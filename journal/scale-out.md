@@ -241,6 +241,14 @@ machine was saturated throughout at 200 MB/s while the others idled in waves; it
 stayed high. Weights from both directions, or a second source for each chunk of a download, are the next
 steps. Neither was built.
 
+### 18. The floor on the same machines
+
+An earlier 64-core run, with 115 site machines and other runs on the same hosts, took 157, 157 and over 180 s
+(unverified: one worker had over 40% steal time), and 203 and 157 s with the replicas on three of 32 worker
+machines. It had no floor, so we estimated 1.85x from 12 workers at scale 0.2, where rounds took 76, 62 and
+63 s against a floor of 45.3 s (1.69x, 1.37x, 1.38x). Measured with its floor on new machines, the ratio is
+1.43x; the machines, their load and the commit all differ, so the cause of the gain is not known.
+
 ### Open
 
 - Streams pile up on the slowest worker. With 4,000 sites, 6,570 of about 116,000 download streams timed
