@@ -69,6 +69,7 @@ Weakening durability gains nothing, because the kernel writes the dirty pages an
 rounds with a spare cache file were taken for warm-up, **probably a wrong guess**: the final nine rounds
 took 10-21 s. Two cache files per site are 15 GB of dirty pages, which likely throttles every writer.
 The cache's spare saves one site 0.16 s per GB, and here it seems to cost a factor of two.
+It was removed in 1227f0c. Six rounds then took 5.9-7.5 s, on family 26.
 
 ## Wrong guesses
 
