@@ -3,8 +3,8 @@
 Overwriting a file costs less than freeing its pages and disk blocks and allocating new ones. So a
 directory keeps its last obsolete file as a spare.
 
-Invariant: a file that a process reads or maps never receives other content. That process holds a
-shared lock, which lasts until its last descriptor and mapping are closed.
+Invariant: a file that a process reads never receives other content. That process holds a shared
+lock until it removes the update or closes the file.
 """
 
 import contextlib
