@@ -12,7 +12,7 @@ from rich import progress
 from rich.console import Console
 from rich.table import Table
 
-from blockfed.client.upload import ProgressCallback
+from blockfed.client.progress import ProgressCallback
 
 _MONTHS = {"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"}
 _BOOLEANS = {"true", "false"}

@@ -9,10 +9,10 @@ from pydantic import ValidationError
 
 from blockfed.client.counts import validate_count
 from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
 from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.threads import THREAD_COUNT
-from blockfed.client.upload import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Layout

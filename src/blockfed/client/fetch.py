@@ -7,8 +7,9 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Protocol
 
+from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, Progress, ProgressCallback
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, VersionId

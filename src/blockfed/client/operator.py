@@ -7,8 +7,9 @@ from pathlib import Path
 from pydantic import ValidationError
 
 from blockfed.client.fetch import VersionFetcher, fetch_profile
+from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, ProgressCallback
+from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.client.version_cache import VersionCache
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
 from blockfed.deployment.model_file import write_safetensors

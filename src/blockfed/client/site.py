@@ -14,7 +14,8 @@ from pydantic import TypeAdapter, ValidationError
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
-from blockfed.client.upload import ProgressCallback, UpdateSender
+from blockfed.client.progress import ProgressCallback
+from blockfed.client.upload import UpdateSender
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.concurrency import cancel_tasks
 from blockfed.deployment.connection import read_record, write_record

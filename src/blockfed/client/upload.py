@@ -3,12 +3,12 @@
 import asyncio
 import logging
 import random
-import threading
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
 from typing import Protocol
 
+from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
 from blockfed.concurrency import get_monotonic_time, run_all, run_until_first
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
@@ -34,25 +34,7 @@ TRANSFER_TIMEOUT_SECONDS = 10  # without progress
 STALL_CHECK_SECONDS = 2
 STALL_CHECK_TIMEOUT_SECONDS = 3
 
-ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
-
 logger = logging.getLogger(__name__)
-
-
-class Progress:
-    """The bytes of one transfer, which several threads may add to."""
-
-    def __init__(self, total_bytes: int, callback: ProgressCallback | None) -> None:
-        self.completed_bytes = 0
-        self._total_bytes = total_bytes
-        self._callback = callback
-        self._lock = threading.Lock()
-
-    def add_bytes(self, size: int) -> None:
-        with self._lock:
-            self.completed_bytes += size
-            if self._callback:
-                self._callback(self.completed_bytes, self._total_bytes)
 
 
 class UpdateSource(Protocol):

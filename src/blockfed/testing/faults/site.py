@@ -11,7 +11,7 @@ import numpy as np
 
 from blockfed.chunk_file import ChunkFile
 from blockfed.client.client import Client, Submission
-from blockfed.client.upload import ProgressCallback
+from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.files import write_file_durably
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from blockfed.client.fetch import VersionUnavailableError
-from blockfed.client.upload import ProgressCallback
+from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.faults.plan import RunDirectory
