@@ -72,6 +72,7 @@ def test_a_site_cannot_read_other_sites_counts(cluster):
     directory = cluster.directory / "sites" / "st-anne"
     for node in (*cluster.replicas, *cluster.workers):
         assert fetch_page(directory, node.address, "/metrics")[0] == 403
+    version = cluster.operator.get_record(1).id
     with Operator(directory) as session:
         for endpoint, request in [
             (control.GET_DASHBOARD, Empty()),
@@ -81,7 +82,7 @@ def test_a_site_cannot_read_other_sites_counts(cluster):
             (control.GET_RESTORE_POINT, Empty()),
             (operators.GET_STATUS, Empty()),
             (operators.GET_RECORD, operators.VersionNumber(number=1)),
-            (replicas.READ_RECORD, cluster.operator.get_record(1).id),
+            (replicas.READ_CHAIN, replicas.ChainRequest(newest=version, max_count=1)),
         ]:
             with pytest.raises(RequestError, match="forbidden"):
                 session.call(endpoint, request, 60)

@@ -66,7 +66,7 @@ RECOVERY_STEPS = (
     workers.ASSIGN.path,
     workers.READ_ACCUMULATORS.path,
     PLACEMENT_STEP,
-    replicas.READ_RECORD.path,
+    replicas.READ_CHAIN.path,
 )
 SINGLE_NODE_FAULTS = ("crash_node", "cut_power", "pause_node", "isolate_node", "drain_worker")
 # Of the message at which a fault is aimed, so that the fault takes effect before it arrives.

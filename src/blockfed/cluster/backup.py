@@ -92,6 +92,7 @@ def write_backup(operator: Operator, directory: Path, timeout: float | None = No
         if record.manifest.number < oldest_missing:
             break
         backup.records.commit_record(record)
+    backup.records.sync_records()
     write_record(directory / SNAPSHOT_FILE_NAME, snapshot)
     backup.chunks.remove_except(digests)
     return state.latest
@@ -134,6 +135,7 @@ def restore_backup(
         while record.manifest.number < highest_number + 2:
             record, actions = _build_successor(record, latest.number, actions), []
             draft.records.commit_record(record)
+        draft.records.sync_records()
         state = state.replace(
             latest=record.id,
             grant_key=generate_grant_key(),
@@ -210,9 +212,9 @@ def _copy_versions(
             pinned_numbers.append(version.number)
         if version == latest or version.number in pinned_numbers:
             digests |= record.chunk_digests
-        if record.manifest.parent_digest is None:
+        if record.manifest.parent_id is None:
             break
-        version = VersionId(number=version.number - 1, digest=record.manifest.parent_digest)
+        version = record.manifest.parent_id
     if version != federation.initial_version:
         raise ConfigurationError(f"{source.path} does not belong to this node's federation")
     for digest in digests:

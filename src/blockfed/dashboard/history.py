@@ -52,12 +52,12 @@ class VersionSampler:
 
     async def _read_summary(self, number: int) -> VersionSummary | None:
         digest = self._history.get_digest(number)
-        record = digest and await self._history.read_local_record(
-            VersionId(number=number, digest=digest)
+        records = digest and await self._history.read_local_chain(
+            VersionId(number=number, digest=digest), max_count=1
         )
-        if not record:
+        if not records:
             return None
-        ledger = record.ledger
+        ledger = records[0].ledger
         evaluations = {
             evaluated_number: {name: summary.mean for name, summary in summaries.items()}
             for evaluated_number, summaries in ledger.evaluations.summaries.items()

@@ -4,7 +4,7 @@ import operator
 from collections.abc import Iterable
 from typing import Literal
 
-from pydantic import Field
+from pydantic import ConfigDict, Field
 
 from blockfed.model.layout import Layout
 from blockfed.model.record import Count, Digest, Record
@@ -47,12 +47,27 @@ class BlockEntry(Record):
     chunks: tuple[StoredChunk, ...]  # in layout order
 
 
-class Manifest(Record):
+class ManifestHeader(Record):
+    """The part of a manifest that links it into the chain. It decodes much faster."""
+
+    model_config = ConfigDict(extra="ignore")
+
     format_version: Literal[1] = 1
     number: int
     parent_digest: Digest | None
     schema_digest: Digest
     ledger_digest: Digest
+
+    @property
+    def parent_id(self) -> VersionId | None:
+        if self.parent_digest is None:
+            return None
+        return VersionId(number=self.number - 1, digest=self.parent_digest)
+
+
+class Manifest(ManifestHeader):
+    model_config = ConfigDict(extra="forbid")
+
     created_at: float  # Unix time
     rollback_of: int | None = None  # the version whose content this one restores
     blocks: dict[str, BlockEntry]

@@ -4,7 +4,7 @@ from functools import cached_property
 from typing import Self
 
 from blockfed.model.ledger import Ledger
-from blockfed.model.manifest import BlockEntry, Manifest, VersionId
+from blockfed.model.manifest import BlockEntry, Manifest, ManifestHeader, VersionId
 from blockfed.model.record import Digest, Record, compute_digest
 
 
@@ -35,6 +35,10 @@ class VersionRecord(Record):
         return cls(manifest_json=manifest.model_dump_json(), ledger_json=ledger_json)
 
     @cached_property
+    def header(self) -> ManifestHeader:
+        return ManifestHeader.decode(self.manifest_json)
+
+    @cached_property
     def manifest(self) -> Manifest:
         return Manifest.decode(self.manifest_json)
 
@@ -48,7 +52,7 @@ class VersionRecord(Record):
 
     @property
     def id(self) -> VersionId:
-        return VersionId(number=self.manifest.number, digest=self.digest)
+        return VersionId(number=self.header.number, digest=self.digest)
 
     @cached_property
     def chunk_digests(self) -> frozenset[Digest]:
@@ -62,5 +66,5 @@ class VersionRecord(Record):
         """Return whether both documents are intact and belong to the version named `digest`."""
         return (
             self.digest == digest
-            and compute_digest(self.ledger_json.encode()) == self.manifest.ledger_digest
+            and compute_digest(self.ledger_json.encode()) == self.header.ledger_digest
         )

@@ -1,7 +1,7 @@
 """What replicas exchange with the coordinator and with each other."""
 
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Record
+from blockfed.model.record import PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import Routing, Stamp
@@ -18,6 +18,15 @@ class Vote(Record):
 
     # The replica's process, as registered in etcd. None: still copying; ask again.
     incarnation_id: str | None
+
+
+class ChainRequest(Record):
+    newest: VersionId
+    max_count: PositiveCount
+
+
+class Chain(Record):
+    records: tuple[VersionRecord, ...]  # the requested version, then some of its ancestors
 
 
 class ReplicaStatus(Record):
@@ -47,5 +56,5 @@ class ReplicaStatus(Record):
 _REPLICAS = {Role.REPLICA}
 
 VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=256 << 20)
-READ_RECORD = Call("/v1/replica/record", _REPLICAS, VersionId, VersionRecord)
+READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

@@ -14,11 +14,9 @@ from blockfed.coordinator.service import Coordinator
 from blockfed.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
-from blockfed.model.manifest import VersionId
-from blockfed.model.version import VersionRecord
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.replicas import ReplicaStatus, Vote, VoteRequest
+from blockfed.protocol.replicas import Chain, ChainRequest, ReplicaStatus, Vote, VoteRequest
 from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
 from blockfed.protocol.sites import ChunkRequest, Stamp
 from blockfed.replica.archive import Archive
@@ -87,7 +85,7 @@ class Replica:
 
         self.router = router = Router(self._check_peer)
         router.add_call(endpoints.VOTE, self._handle_vote_request)
-        router.add_call(endpoints.READ_RECORD, self._read_record)
+        router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
@@ -208,9 +206,8 @@ class Replica:
             ):
                 detail = f"version {self.history.highest_number} is already committed"
                 raise RequestError(ErrorCode.STALE_COMMAND, detail)
-            if manifest.parent_digest:
-                parent = VersionId(number=manifest.number - 1, digest=manifest.parent_digest)
-                await self.history.load_chain(parent)
+            if manifest.parent_id:
+                await self.history.load_chain(manifest.parent_id)
                 await self.history.save_records()
             sources = {
                 digest: routing.get_address(index)
@@ -227,10 +224,9 @@ class Replica:
         self._alerts.pop("vote", None)
         return None
 
-    async def _read_record(self, _: Peer, version: VersionId) -> VersionRecord:
-        if record := await self.history.read_local_record(version):
-            return record
-        raise RequestError(ErrorCode.NOT_FOUND, f"{self.name} lacks version {version.number}")
+    async def _read_chain(self, _: Peer, request: ChainRequest) -> Chain:
+        records = await self.history.read_local_chain(request.newest, request.max_count)
+        return Chain(records=tuple(records))
 
     async def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
         for position, digest in enumerate(request.digests):

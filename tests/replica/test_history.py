@@ -1,0 +1,146 @@
+import asyncio
+
+import pytest
+
+from blockfed.model.ledger import Ledger
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import Chain
+from blockfed.protocol.rpc import Address
+from blockfed.replica import record_store
+from blockfed.replica.history import MAX_CHAIN_LENGTH, ForkedHistoryError, History
+from blockfed.replica.record_store import RecordStore
+
+
+def build_chain(count, parent=None, created_at=0):
+    records = []
+    for _ in range(count):
+        parent = VersionRecord.build(parent and parent.id, "0" * 64, {}, Ledger(), created_at)
+        records.append(parent)
+    return records
+
+
+def create_store(directory, records=()):
+    store = RecordStore(directory)
+    for record in records:
+        store.commit_record(record)
+    return store
+
+
+class PeerNetwork:
+    """Answers from one store for each peer. `alter_reply` may change a reply or raise."""
+
+    def __init__(self, *stores, alter_reply=lambda records: records):
+        self.peers = [Address(node=f"peer-{i}", host="", port=1) for i in range(len(stores))]
+        self.call_count = 0
+        self._histories = [History(store, self, []) for store in stores]
+        self._alter_reply = alter_reply
+
+    async def call(self, address, _endpoint, request, _timeout):
+        self.call_count += 1
+        history = self._histories[self.peers.index(address)]
+        records = await history.read_local_chain(request.newest, request.max_count)
+        return Chain(records=self._alter_reply(records))
+
+
+def catch_up(store, network, latest):
+    async def load_and_save():
+        history = History(store, network, network.peers)
+        await history.load_chain(latest.id)
+        await history.save_records()
+
+    asyncio.run(load_and_save())
+
+
+def assert_stored(store, records):
+    assert store.list_committed_versions() == [record.id for record in records]
+    assert all(store.read_record(record.id) for record in records)
+
+
+RECORDS = build_chain(3 * MAX_CHAIN_LENGTH)
+
+
+@pytest.mark.parametrize(
+    ("stored_records", "call_count"),
+    [([], 6), (RECORDS[:-5], 2), (RECORDS[:10] + RECORDS[20:], 2), (RECORDS, 0)],
+    ids=["empty", "old", "gap", "complete"],
+)
+def test_replica_copies_missing_records_in_batches(tmp_path, stored_records, call_count):
+    network = PeerNetwork(create_store(tmp_path / "peer", RECORDS))
+    store = create_store(tmp_path / "own", stored_records)
+
+    catch_up(store, network, RECORDS[-1])
+
+    assert_stored(store, RECORDS)
+    assert network.call_count == call_count
+
+
+def test_peers_with_different_gaps_supply_the_whole_chain(tmp_path):
+    first = create_store(tmp_path / "first", RECORDS[:30] + RECORDS[40:])
+    second = create_store(tmp_path / "second", RECORDS[20:100])
+    store = create_store(tmp_path / "own")
+
+    catch_up(store, PeerNetwork(first, second), RECORDS[-1])
+
+    assert_stored(store, RECORDS)
+
+
+def test_records_after_a_wrong_ancestor_are_ignored(tmp_path):
+    wrong_record = build_chain(1, RECORDS[4], created_at=1)[0]
+    network = PeerNetwork(
+        create_store(tmp_path / "peer", RECORDS[:9]),
+        alter_reply=lambda records: [*records[:2], wrong_record, *records[3:]],
+    )
+    store = create_store(tmp_path / "own")
+
+    catch_up(store, network, RECORDS[8])
+
+    assert_stored(store, RECORDS[:9])
+
+
+def test_interrupted_load_continues_where_it_stopped(tmp_path):
+    def fail_third_call(records):
+        if network.call_count == 3:
+            raise RequestError(ErrorCode.UNREACHABLE, "the peer restarted")
+        return records
+
+    async def load_twice():
+        with pytest.raises(RequestError, match="no reachable replica"):
+            await history.load_chain(RECORDS[-1].id)
+        await history.load_chain(RECORDS[-1].id)
+
+    network = PeerNetwork(create_store(tmp_path / "peer", RECORDS), alter_reply=fail_third_call)
+    history = History(create_store(tmp_path / "own"), network, network.peers)
+
+    asyncio.run(load_twice())
+
+    assert history.get_digest(0) == RECORDS[0].digest
+    assert network.call_count == 4
+
+
+def test_disk_of_another_history_is_refused_and_unchanged(tmp_path):
+    forked_records = RECORDS[:5] + build_chain(3, RECORDS[4], created_at=1)
+    store = create_store(tmp_path / "own", forked_records)
+
+    with pytest.raises(ForkedHistoryError, match="version 7"):
+        catch_up(store, PeerNetwork(create_store(tmp_path / "peer", RECORDS)), RECORDS[-1])
+
+    assert_stored(store, forked_records)
+
+
+def test_chain_ends_at_the_size_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(record_store, "MAX_CHAIN_BYTES", 1)
+
+    records = create_store(tmp_path, RECORDS[:3]).read_chain(RECORDS[2].id, max_count=3)
+
+    assert [record.id for record in records] == [RECORDS[2].id]
+
+
+def test_corrupt_candidate_is_not_committed(tmp_path):
+    store = create_store(tmp_path / "own")
+    store.write_candidate(RECORDS[0])
+    next((tmp_path / "own" / "candidates").iterdir()).write_text("corrupt")
+
+    catch_up(store, PeerNetwork(create_store(tmp_path / "peer", RECORDS[:1])), RECORDS[0])
+
+    assert_stored(store, RECORDS[:1])
