@@ -47,3 +47,10 @@ working quorum before they take over.
 A site asks only after a replica has named the leader and a later connection to it has failed, so a cluster
 that is merely starting causes no relaying. Where packets are dropped, the first call takes two timeouts, 16 s,
 and one more every 60 s, when the site tries the direct link again.
+
+A relayed call first waited for its own timeout, 8 s, even after the relaying replica had lost the quorum. A fault
+test then saw a timeout that named no cause, once in about twenty runs: an earlier test had killed a leader, which
+led again within 60 s, so the client still relayed. Wrong guesses: a leak in the test's partition, and a log write
+that stalled the event loop (possible, and also fixed). 66 repeats, 18 of them beside heavy disk writes, did not
+reproduce it; a scripted schedule does every time. The relaying replica now follows its own view of the leader,
+and any direct reply ends a client's relaying.

@@ -17,6 +17,7 @@ from blockfed.model.config import (
 )
 from blockfed.protocol import operators, replicas, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty
 from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
 from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
@@ -99,6 +100,43 @@ def test_leader_that_no_site_can_reach_counts_their_updates_through_another_repl
             assert any(record.ledger.updates for record in versions[start:])
 
         assert simulation.cluster.find_leader() is leader
+        simulation.cluster.fabric.blocked_until.clear()
+
+    run_scenario(scenario)
+
+
+async def start_relaying(simulation):
+    """Return an operator that cannot reach the leader, and the leader."""
+    await simulation.wait_for_progress()
+    operator, leader = connect_operator(simulation), simulation.cluster.find_leader()
+    block_links(simulation, leader, [simulation.node])
+    await operator.call(operators.GET_LATEST, Empty())
+    assert operator.presumed_leader.node != leader.name
+    return operator, leader
+
+
+def test_relayed_call_reports_a_lost_quorum():
+    async def scenario(simulation):
+        operator, _ = await start_relaying(simulation)
+        for node in simulation.cluster.replicas:
+            block_links(simulation, node, set(simulation.cluster.replicas) - {node})
+
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(operator.call(operators.GET_LATEST, Empty()), 4)
+
+        assert "no_quorum" in str(operator.describe_errors())
+        simulation.cluster.fabric.blocked_until.clear()
+
+    run_scenario(scenario)
+
+
+def test_relayed_call_follows_a_new_leader_before_its_timeout():
+    async def scenario(simulation):
+        operator, leader = await start_relaying(simulation)
+        block_links(simulation, leader, set(simulation.cluster.replicas) - {leader})
+
+        await asyncio.wait_for(operator.call(operators.GET_LATEST, Empty(), timeout=60), 10)
+
         simulation.cluster.fabric.blocked_until.clear()
 
     run_scenario(scenario)

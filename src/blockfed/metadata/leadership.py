@@ -119,10 +119,26 @@ class Leadership:
 
 class Election:
     def __init__(self, store: MetadataStore, replica: str, timeout: float) -> None:
-        self.leader: str | None = None  # as last observed; None without a quorum
         self._store = store
         self._replica = replica
         self._timeout = timeout
+        self._leader: str | None = None
+        self._leader_changed = Signal()
+
+    @property
+    def leader(self) -> str | None:
+        """The leader as last observed, or None without a quorum."""
+        return self._leader
+
+    @leader.setter
+    def leader(self, name: str | None) -> None:
+        if name != self._leader:
+            self._leader = name
+            self._leader_changed.notify()
+
+    async def wait_for_change(self, leader: str) -> None:
+        """Return once this replica no longer observes `leader`."""
+        await self._leader_changed.wait_until(lambda: self._leader != leader)
 
     async def resign_leadership(self) -> None:
         """Let another replica take over at once. Call this only after the last term has ended."""

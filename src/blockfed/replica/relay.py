@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from blockfed.concurrency import run_until_first
 from blockfed.metadata.leadership import Election
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import FORWARD, RELAY, ForwardedRequest, RelayReply, RelayRequest
@@ -20,11 +21,16 @@ def add_relay_routes(
     addresses = {address.node: address for address in replicas}
 
     async def relay_request(peer: Peer, request: RelayRequest) -> RelayReply:
-        if election.leader not in addresses:
-            raise RequestError(ErrorCode.NO_QUORUM, "the relaying replica knows no leader")
+        """Follow each change of the leader: a call to one that is cut off would only time out."""
         forwarded = ForwardedRequest(peer=peer, **request.model_dump())
-        address = addresses[election.leader]
-        return await network.call(address, FORWARD, forwarded, FORWARD_TIMEOUT_SECONDS)
+        while (leader := election.leader) and leader in addresses:
+            reply = await run_until_first(
+                network.call(addresses[leader], FORWARD, forwarded, FORWARD_TIMEOUT_SECONDS),
+                election.wait_for_change(leader),
+            )
+            if reply is not None:
+                return reply
+        raise RequestError(ErrorCode.NO_QUORUM, "the relaying replica knows no leader")
 
     async def answer_request(_: Peer, request: ForwardedRequest) -> RelayReply:
         endpoint, handler = router.routes.get(request.path, (RELAY, relay_request))

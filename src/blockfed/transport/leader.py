@@ -79,7 +79,9 @@ class LeaderClient:
     ) -> Reply:
         """Call `address`. If it names a leader that is unreachable from here, have it relay."""
         try:
-            return await self.network.call(address, endpoint, request, timeout)
+            direct_reply = await self.network.call(address, endpoint, request, timeout)
+            self._relayed_until.clear()  # a replica that failed earlier may have been down
+            return direct_reply
         except RequestError as error:
             is_relayed = (
                 error.code is ErrorCode.NOT_LEADER
