@@ -131,7 +131,7 @@ def test_hospital_reaches_no_operator_or_node_endpoint(cluster, site, role, perm
         ("/v1/profile", "[", 400),
         ("/v1/renew", " " * 2001, 413),
         ("/v1/operator/sites/list", "{}", 403),
-        ("/v1/replica/record", "{}", 403),
+        ("/v1/replica/chain", "{}", 403),
         *[(path, "{}", 400) for path in ("/v1/relay", "/v1/replica/forward", "/v1/chunks", "/")],
     ],
     ids=lambda value: str(value)[:30],
