@@ -109,6 +109,29 @@ alternately three times, idle, `interfaces.py dominant` (1.04 GB). Seconds:
 
 `fetch` and `export` now also sync their output. **The submission still misses 1 GB/s with 4 workers.**
 
+## Writes of 256 KiB
+
+Once the cache no longer overwrote a spare file ([why](peer-comparison.md#32-sites-on-one-disk)), a fetch on
+family 26 fell to 0.27 GB/s, with 14 CPU seconds in the kernel. Linux 6.18 backs a write of 2 MiB with one huge
+page, and the guest returns exactly those to its host. A smaller write takes the smaller free blocks first.
+Seconds per GB into a new file from four threads, otherwise idle:
+
+| Write size | 2 MiB | 1 MiB | **256 KiB** | 64 KiB | 2 MiB after `POSIX_FADV_WILLNEED` | 2 MiB after reading the hole |
+|---|---|---|---|---|---|---|
+| Pages returned to the host | 3.5-4.0 | 0.27-0.98 | 0.19-0.25 | 0.34-0.43 | 0.59 | 1.3-1.4 |
+| Pages still backed | 0.19-0.58 | 0.17-0.25 | 0.20-0.21 | 0.47-0.48 | 0.64-0.77 | 0.39-0.68 |
+
+The first guess was the file's write lock, which serializes the faults; reading the hole first avoids it, and gains
+less. `interfaces.py dominant`, alternated twice, in seconds:
+
+| | Fetch | First submit | Second submit | Adapter submit | Adapter next round |
+|---|---|---|---|---|---|
+| 2 MiB | 3.5-4.1 | 7.3-7.6 | 1.3-1.4 | 0.8-1.1 | 1.1-1.8 |
+| **256 KiB** | 0.38-0.65 | 4.0-4.3 | 1.9-2.2 | 1.0-1.1 | 0.62-0.69 |
+
+The second submit is slower at nearly the same client CPU time. It now starts 3.5 s sooner after a commit, which may be
+the cause; that was not tested. The gain lasts only while the machine has small free blocks, here about 30 GB.
+
 ## What did not help
 
 `alternatives/site_frame_handover.patch` has the first row, and `site_file_variants.patch` the next three.

@@ -8,6 +8,7 @@ import weakref
 from pathlib import Path
 from typing import Self
 
+from blockfed.files import WRITE_BYTES
 from blockfed.model.layout import Chunk
 
 
@@ -39,4 +40,5 @@ class ChunkFile:
             os.posix_fallocate(self.descriptor, chunk.offset, len(payload))
         written = 0
         while written < len(payload):
-            written += os.pwrite(self.descriptor, payload[written:], chunk.offset + written)
+            piece = payload[written : written + WRITE_BYTES]
+            written += os.pwrite(self.descriptor, piece, chunk.offset + written)

@@ -7,6 +7,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 TEMPORARY_SUFFIX = ".tmp"
+# A larger write takes huge pages for the page cache. A virtual machine may have returned those to
+# its host, and they then cost up to 4 s per GB. See journal/site-throughput.md.
+WRITE_BYTES = 256 << 10
 
 
 def sync_directory(directory: Path) -> None:

@@ -12,11 +12,9 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from blockfed.errors import ConfigurationError
-from blockfed.files import stage_file
+from blockfed.files import WRITE_BYTES, stage_file
 from blockfed.model.dtypes import NUMPY_NAMES, get_dtype
 from blockfed.model.schema import TensorHeader
-
-WRITE_BYTES = 1 << 20
 
 
 class ModelFile(Mapping[str, NDArray[Any]]):
