@@ -59,3 +59,21 @@ An I/O error in the scrub used to stop the replica. The chunk now counts as miss
 a peer. It is not deleted: a temporary error on shared storage could then erase every copy.
 
 The deterministic simulation no longer excuses a bit that flipped before the vote's first request.
+
+## Copying a long history
+
+A fault run erased a replica, which then copied 230 version records at five a second and missed the 90 s limit.
+Each record cost two calls, four decodings of its manifest and three syncs, in sequence, and any error started the
+walk again from the newest. A year has 52,000 versions.
+
+Seconds to copy 2,001 records of 73 kB (300 blocks), three erasures each, beside other work:
+
+| | Seconds |
+|---|---|
+| One record for each call | 62, 130, 61 |
+| Up to 64 records or 4 MiB for each call, synced concurrently | 37, 72, 40 |
+| **And only the manifest's header is decoded** | 8.6, 10.1, 9.5 |
+
+We expected round trips and syncs to dominate; on loopback it was decoding and the garbage collector. The first two rows
+ran at the same time, with heavy disk writes during their second erasure. Records still travel twice, because a leader with a full
+disk must learn the chain without storing it. Asking a peer for its list of digests would avoid that, but nothing could verify the list.

@@ -24,6 +24,7 @@ def shared_scenario(tmp_path_factory):
 
 @pytest.fixture
 def scenario(shared_scenario):
+    shared_scenario.cluster.heal()  # a test that failed may have left a partition
     shared_scenario.cluster.wait_until_ready()
     shared_scenario.wait_for_replicas()
     return shared_scenario
