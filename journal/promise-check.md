@@ -1,15 +1,134 @@
 # The independent promise check
 
-The check ran twice, each time by a model that had written none of the code. The second check followed
-the work on speed, and is described first.
+The check ran three times, each time by a model that had written none of the code. The newest is first.
 
-## Result
+## The third check
+
+The source is 33c3bb0, which copies version records in batches and ends a relayed call when its leader is
+lost. **No record violated a promise, in 564 faults on one machine and 37 on twelve.** No run failed, and
+none was repeated.
+
+### Promises and their checks
+
+The list was drawn again from the requirements, the README and `docs/`. The second check's
+[table](#promises-and-their-checks-1) still holds, and its checks ran again, except that of a site's full disk.
+It lacked these promises:
+
+| Promise | Check |
+|---|---|
+| The PyTorch loop loads whole versions, declares only trained blocks, resumes its outbox after a crash and restores its private blocks | New: `benchmarks/fault_torch_loop.py`, which gives the history checker the module's own values and the adapter's logged outcomes |
+| bfloat16 uploads keep P1-P9 | The same run |
+| An interrupted backup stays restorable | 20 kills of `blockfed backup` while it wrote records, each leaving a gap. Every restore succeeded, and each of five complete backups in between filled the gaps. The restored directories were not started. |
+| A replica can be replaced by an empty machine | The leader's machine was destroyed and replaced |
+| One lost machine adds at most 15 s and loses no contributor | `benchmarks/fault_machine_loss.py`; [guarantees.md](../docs/guarantees.md#time-that-one-lost-machine-adds) has the figures |
+| No block is older than in a counted update's base | Follows from P2's checks: revisions only grow, and no base from before a rollback counts |
+| Rounds close on schedule; a held block keeps its optimizer state; revocation; evaluations are durable; flat memory and disk | Only the test suite. No fault run checks them. |
+
+### One machine
+
+24 cores of a 32-core AMD EPYC virtual machine, with up to six runs at once and load averages of up to 46.
+Chunks are 64 KiB, with three replicas and float32, unless stated. Nested faults are not counted.
+[Lowered](#whether-the-checks-can-fail) is as in the second check.
+
+| Seed | Variant | Faults | Versions | Updates |
+|---|---|---|---|---|
+| 9401 | | 100 | 482 | 2,187 |
+| 9402 | 5 replicas, int8 | 100 | 526 | 2,284 |
+| 9403 | 5 replicas | 100 | 532 | 2,317 |
+| 9404 | 2 MiB chunks, int8, 30 retained versions | 80 | 417 | 1,630 |
+| 9407 | 2 MiB chunks, 5 replicas, 24 retained versions | 40 | 204 | 814 |
+| 9203 | Lowered, int8: the second check's failed run | 60 | 300 | 1,339 |
+| 9405 | From version 1,500 on: 12 erased disks, 6 old disks and 6 killed leaders; rounds of 0.5 s, 200 retained versions | 24 | 2,240 | 10,208 |
+| 9406 | The PyTorch loop, bfloat16 uploads | 60 | 366 | 1,932 |
+| **Total** | | **564** | **5,067** | **22,711** |
+
+- **The slow catch-up is [fixed](votes-and-storage.md#copying-a-long-history).** The erasure that ended seed 9203
+  took 11 s, from the kill to the next commit after the catch-up, but at about half of the earlier load. With
+  1,528-2,177 versions, the twelve erasures took 18-34 s. The earlier five records a second would need 300 s.
+- Seed 9406 killed about 120 site processes. Twelve updates have no outcome, each because its process died
+  before `submit` returned. The loop trains a new update then, so the check allows exactly that case.
+- Deterministic seeds 1,100,000-1,102,999 passed, with 20,042 node faults, 54,820 updates and 433 voided rounds.
+- `benchmarks/fault_seeded_bugs.py` reported each of its seven bugs under the expected promise. With an
+  adapter that skips one tensor when it loads a version, the PyTorch run reported P2.
+- `benchmarks/fault_shared_directory.py` ran six times for 150 s, in simultaneous pairs of float32 and int8:
+  199 kills, 362 pauses and 2,924 committed updates, with no wrong value and no exit.
+
+**The second check's silent exits remain unexplained.** Two simultaneous runs of 150 s on the same commit,
+294630b, with exit codes recorded, had no exit in 171 faults. Both failed runs had counted exactly 5, at about
+the time when other runs were stopped, so an outside signal is possible but unproven. The script counts each
+dead process in every iteration and replaces one at most. A single signal to all three clients would so
+give at least 6, unless the run ended first.
+
+### Twelve machines
+
+The machines and the three federations were as in the second check: 40 MB on five replicas, int8 and
+lowered, and 320 MB. The run took 25 minutes.
+
+| Fault | Count |
+|---|---|
+| Power loss: of 1-3 replicas; of all five; of worker machines; of a site machine; of all twelve | 6; 1; 3; 3; 2 |
+| Partition: sites from the leaders; sites from a worker machine; a minority; one-way; no majority | 2; 1; 3; 1; 1 |
+| Pause | 4 |
+| Full file system: of one replica, of all five, of a worker machine | 3 |
+| Slow disk; delay and loss | 2; 1 |
+| Old disk; empty disk | 1; 2 |
+| The machine of all three leaders destroyed, and replaced by an empty one | 1 |
+| **Total**, and 363 killed site processes | **37** |
+
+The records have 1,321 versions and 9,498 updates. The observers waited at most 42 s for a version.
+
+- The first partition between the sites and the leaders ended in the leaders' isolation, and the second in a
+  power loss of every other replica. All three federations counted relayed updates in both.
+- Power losses hit the replicas with old and empty disks 7-33 s after those disks were put in, once on a
+  disk limited to 100 operations per second.
+- The replacement held the latest version of every federation within 38 s of its start. The next partition
+  made each majority depend on it.
+- At the end, `version verify` found every record and retained chunk intact on every replica, and no server's
+  disk had the private marker. All 28 accepted updates without an outcome at a restart were in the outbox.
+- The leaders logged 61 early votes at 320 MB. Lowered, they logged 579, with 130 moves by speed and 547
+  queued prefetches.
+
+### Review
+
+The changes from 4e9b458 to 33c3bb0 showed no defect, and no test became less strict. Two races in the
+batched copy cost time only:
+
+- A cancelled vote leaves its threads running. One can move a candidate record under the next vote, which
+  then declines once.
+- A replica that is killed between a batch's renames and its directory sync counts those records as saved,
+  until its next batch syncs the directory. A power loss in between leaves a gap, which it fills from its peers.
+
+**The int8 tolerance of 27b541a hides no lost or doubled update.** It is one quantum, 1/127 of the step's
+largest value, and the workload's lightest update is 2.5 quanta. The real codec and checker were given 12,000
+steps of each kind, half of them with extreme weights:
+
+| Step | Reported |
+|---|---|
+| Correct | 0 |
+| An update is lost, or doubled: in the sum only, or in the total weight too | 12,000 of each of the four |
+| An update is doubled in the total weight only | 11,662 |
+
+The last kind shrinks the whole step, and passes if that is by less than a quantum. Runs in float32 have no such
+tolerance, and the total weight is computed alike for every encoding.
+
+### Not covered
+
+A full-size model, more than 16 sites, placement by speed at its real thresholds, a proxy or gateway, and
+bfloat16 tensors (only the upload encoding ran). The PyTorch loop and the backup met kills but no power loss, and no
+restored cluster ran under load. Clock steps ran only in [an earlier run](separate-machine-faults.md), and the
+control without `fsync` only in the second check. The check does not read network traffic.
+
+## The second check
+
+It followed the work on speed.
+
+### Result
 
 No record violated P1-P9, on one machine or on twelve. One local run missed the harness's 90 s limit for
-a replica to catch up; see [Failed runs](#failed-runs). The final source is 1227f0c. It differs from
+a replica to catch up; see [Failed runs](#failed-runs). Its final source was 1227f0c. It differs from
 294630b, on which the longer runs began, only in how the client deletes its cache files.
 
-## Promises and their checks
+### Promises and their checks
 
 | Promise | Check |
 |---|---|
@@ -22,7 +141,7 @@ a replica to catch up; see [Failed runs](#failed-runs). The final source is 1227
 | Sites work while only they cannot reach the leader | The new fault `partition_leader_from_sites` |
 | A site's full disk loses nothing | A file size limit at four sizes, during a fetch and a submission: each raised `OSError`, and the repeated call succeeded |
 
-## Whether the checks can fail
+### Whether the checks can fail
 
 - `benchmarks/fault_seeded_bugs.py` reported each of its seven bugs under the expected promise.
 - Without the lock on the cache's spare file, since removed, both checks of fetched versions failed.
@@ -35,7 +154,7 @@ outcome before the next version, so they were almost never offered a candidate. 
 sites that prefetch, and the runs below add larger models. **Lowered** marks a copy of the source with
 those thresholds at zero, an early vote in the last 60% of a round, and two prefetching sites at most.
 
-## One machine
+### One machine
 
 A 32-core AMD EPYC virtual machine, of which the runs shared 6 or 12 cores. Chunks are 64 KiB, with three
 replicas, unless stated. Nested faults are not counted.
@@ -58,7 +177,7 @@ replicas, unless stated. Nested faults are not counted.
 Deterministic seeds 800,000-800,899 (55ae077, lowered; 6,178 node faults) and 930,000-930,599 (1227f0c;
 3,764) passed. A run from seed 910,000 on 294630b was stopped before it reported.
 
-## Twelve machines
+### Twelve machines
 
 Five replica machines, four worker machines with two processes for each federation, and three for sites.
 Every fault hit three federations at once: 12 sites on five replicas with 2 MiB chunks (24 MB, later
@@ -81,12 +200,13 @@ Every fault hit three federations at once: 12 sites on five replicas with 2 MiB 
 The servers' code is the same in both later commits. The sites changed to 1227f0c as they restarted: some
 ran it for the last 17 faults, and all for the last 8.
 
-## Failed runs
+### Failed runs
 
 1. **Seed 9203: an erased replica was not caught up after 90 s.** The load average was 80, largely from
    the concurrent checks on 12 cores. The replica copied 230 version records at five a second, and then
-   the chunks. The others committed throughout. The run was not repeated. `History` reads and syncs the
-   records one at a time, so this time grows with the federation's age. That is not fixed.
+   the chunks. The others committed throughout. The run was not repeated. `History` read and synced the
+   records one at a time, so this time grew with the federation's age. It now
+   [copies batches](votes-and-storage.md#copying-a-long-history).
 2. **The shared-directory check reported wrong values on 294630b.** The check was wrong. If a block's
    first update has staleness 2, its weighted mean is 127.00001, and a value near zero keeps that error.
    Forcing that case reproduced it, with errors of at most 3.1e-5. The values now start at 1,024, and the
@@ -98,7 +218,7 @@ ran it for the last 17 faults, and all for the last 8.
 Seed 9101 had 57 s without a commit: two replicas had just restarted when two others were cut off. That
 is the documented wait of 30 s, plus an election. In isolation it took 42 and 43 s.
 
-## Changed tests
+### Changed tests
 
 All changes to existing tests from f25efbc to 1227f0c were compared as syntax trees.
 
@@ -110,9 +230,9 @@ All changes to existing tests from f25efbc to 1227f0c were compared as syntax tr
 | aa10eb6 | As strict: the limits are the same, and the cut-off worker is one that both sites need. |
 | c290105 | As strict: the placement tests keep the chunk size that they had. |
 | c08c2e9, 1227f0c, 1ebbe0c, 389f422 | They follow intended changes: the spare files, the bound on weights, and a message. |
-| 27b541a | The checker's own: int8's tolerance scales with the step, so it is at most the earlier one. A first attempt with half of that failed, because equal weights near a tie round one quantum apart. Nobody else has reviewed it. |
+| 27b541a | The checker's own: int8's tolerance scales with the step, so it is at most the earlier one. A first attempt with half of that failed, because equal weights near a tie round one quantum apart. The third check [reviewed it](#review). |
 
-## Not covered
+### Not covered
 
 Clock steps and destroyed machines ran only in [the earlier run](separate-machine-faults.md). Nothing ran
 with a full-size model, more than 16 sites, placement by speed at its real thresholds, bfloat16 outside the
