@@ -20,7 +20,7 @@ It lacked these promises:
 | bfloat16 uploads keep P1-P9 | The same run |
 | An interrupted backup stays restorable | 20 kills of `blockfed backup` while it wrote records, each leaving a gap. Every restore succeeded, and each of five complete backups in between filled the gaps. The restored directories were not started. |
 | A replica can be replaced by an empty machine | The leader's machine was destroyed and replaced |
-| One lost machine adds at most 15 s and loses no contributor | `benchmarks/fault_machine_loss.py`; [guarantees.md](../docs/guarantees.md#time-that-one-lost-machine-adds) has the figures |
+| One lost machine adds at most 15 s and loses no contributor | `benchmarks/fault_machine_loss.py`: 56 further faults added [at most 13.7 s](../docs/guarantees.md#time-that-one-lost-machine-adds), and all 1,536 updates were counted |
 | No block is older than in a counted update's base | Follows from P2's checks: revisions only grow, and no base from before a rollback counts |
 | Rounds close on schedule; a held block keeps its optimizer state; revocation; evaluations are durable; flat memory and disk | Only the test suite. No fault run checks them. |
 
@@ -56,8 +56,8 @@ Chunks are 64 KiB, with three replicas and float32, unless stated. Nested faults
 **The second check's silent exits remain unexplained.** Two simultaneous runs of 150 s on the same commit,
 294630b, with exit codes recorded, had no exit in 171 faults. Both failed runs had counted exactly 5, at about
 the time when other runs were stopped, so an outside signal is possible but unproven. The script counts each
-dead process in every iteration and replaces one at most. A single signal to all three clients would so
-give at least 6, unless the run ended first.
+dead process in every iteration and replaces one at most. A single signal to all three clients would
+therefore give at least 6, unless the run ended first.
 
 ### Twelve machines
 
@@ -79,7 +79,7 @@ The records have 1,321 versions and 9,498 updates. The observers waited at most 
 
 - The first partition between the sites and the leaders ended in the leaders' isolation, and the second in a
   power loss of every other replica. All three federations counted relayed updates in both.
-- Power losses hit the replicas with old and empty disks 7-33 s after those disks were put in, once on a
+- Power losses hit the replicas with old and empty disks 6-29 s after those disks were put in, once on a
   disk limited to 100 operations per second.
 - The replacement held the latest version of every federation within 38 s of its start. The next partition
   made each majority depend on it.
