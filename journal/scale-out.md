@@ -246,8 +246,42 @@ steps. Neither was built.
 An earlier 64-core run, with 115 site machines and other runs on the same hosts, took 157, 157 and over 180 s
 (unverified: one worker had over 40% steal time), and 203 and 157 s with the replicas on three of 32 worker
 machines. It had no floor, so we estimated 1.85x from 12 workers at scale 0.2, where rounds took 76, 62 and
-63 s against a floor of 45.3 s (1.69x, 1.37x, 1.38x). Measured with its floor on new machines, the ratio is
+63 s against a floor of 45.3 s (1.69x, 1.37x, 1.38x). Measured with its floor on new machines, the ratio was
 1.43x; the machines, their load and the commit all differ, so the cause of the gain is not known.
+
+That run was at commit b096835, with 3 replica, 29 worker and 67 site machines. A 68th took part in the first
+floor, had 48% steal time and was then left out. The history check passed on 4,805 events. The largest worker
+peaked at 4.27 GB, and the largest replica at 0.39 GB. Its copy of the source also logged request errors, and
+had three experiment switches, which were at their defaults.
+
+| | p99, s | Maximum | Upload | Commit | Download | Server CPU, s | Over the faster floor |
+|---|---|---|---|---|---|---|---|
+| Floor, before the rounds | | 88.3 | 44.5 | | 43.8 | 838 | |
+| Round 1 | 145.3 | 145.8 | 81.1 | 10.9 | 53.8 | 1,376 | 1.65x |
+| Round 2 | 126.3 | 127.0 | 71.7 | 10.5 | 44.9 | 1,059 | 1.43x |
+| Round 3 | 115.5 | 115.7 | 69.5 | 11.1 | 35.1 | 1,033 | 1.31x |
+| Floor, after the rounds | | 94.5 | 47.8 | | 46.6 | 855 | |
+
+### 19. The same run again: the ratio depends on the machines
+
+The run was repeated on new machines with the unmodified source of 33c3bb0, and four rounds.
+[docs/scaling.md](../docs/scaling.md#tuvara-on-64-server-cores) has every round.
+
+| Commit | Median p99, s | Fastest round | Upload of later rounds | Floor before | Floor after | Median over the faster floor |
+|---|---|---|---|---|---|---|
+| b096835 | 126.3 | 115.5 | 69-72 | 88.3 | 94.5 | 1.43x |
+| 33c3bb0 | 123.7 | 105.5 | 65-69 | 75.1 | 101.9 | 1.65x |
+
+The rounds took about as long, and the ratio rose because the first floor's download took 32 s instead of 44.
+A fourth round dilutes the slow first one: the median of the first three is 131.2 s, or 1.75x. The commits
+were not run alternately on the same machines, so these figures show neither a gain nor a regression.
+
+We had assumed that steal time during the first floor identifies the slow site machines (see 14). This time
+one passed that check and then stayed near 50%, receiving about 120 MB/s. Samples of every machine's traffic,
+2 s apart, show it downloading alone for the last 7, 26 and 12 s of rounds 2 to 4 and the last 25 s of the
+second floor. It held 6 of the 400 sites, more than the 4 that a p99 ignores. The run was not repeated without
+it. Subtracting those times from the rounds' maxima leaves 105-111 s, about 1.4-1.5x the first floor, so the
+target would probably still be missed: the upload and the commit together take as long as that whole floor.
 
 ### Open
 
