@@ -164,7 +164,19 @@ of digests, folds and checksums gives 1.33x the floor before any backup, replica
 reach against this floor, which gains from every improvement to our TLS stream. On 20 cores about 1.5x should be possible.
 
 On all 32 vCPUs of that machine, a round took 56-58 s against 65-67 s on 20, and a third more CPU time, while the floor fell
-from 34 to 27 s. Shared cores or memory bandwidth are the likely cause; neither was confirmed. Not built:
+from 34 to 27 s. Memory bandwidth is the likely cause. One process for each core, in GB/s in all, one run:
+
+| Cores | 1 | 8 | 16 | 20 | 32 |
+|---|---|---|---|---|---|
+| AES-GCM on 64 KiB, in the cache | 8.9 | 71 | 185 | 184 | 269 |
+| Copies of 64 MiB | 9.2 | 46 | 90 | 97 | 88 |
+
+Computation scales to 32 cores, but copies stop at 16. Each pass of a round's 882 GB through main memory thus needs
+about 10 s, and the floor's one cached buffer avoids those passes. Fewer processes showed no clear gain: at 33c3bb0,
+16 and 16 took 67 and 56 s after the first round, against 68 and 68 s for 24 and 24, which had taken 49 and 49 s ten minutes
+earlier. The host's other load varies more than the setting.
+
+Not built:
 
 - Frames, HTTP chunks and the poller in C: up to 120 s, at the price of a second parser of untrusted input.
 - A record layer of our own, which decrypts into the payload's buffer: perhaps 150 s, much of it for the floor too. We write
