@@ -2,7 +2,7 @@
 
 The target is a round 10x faster than the faster peer at 32 sites of 0.24 GB, with 1/5 of its server
 CPU per GB. The problem is to measure that without favoring blockfed. The current figures are in
-[docs/peers.md](../docs/peers.md); they were measured with the source of commit eb31ef1.
+[docs/peers.md](../docs/peers.md).
 
 ## The peers' configurations
 
@@ -69,7 +69,24 @@ Weakening durability gains nothing, because the kernel writes the dirty pages an
 rounds with a spare cache file were taken for warm-up, **probably a wrong guess**: the final nine rounds
 took 10-21 s. Two cache files per site are 15 GB of dirty pages, which likely throttles every writer.
 The cache's spare saves one site 0.16 s per GB, and here it seems to cost a factor of two.
-It was removed in 1227f0c. Six rounds then took 5.9-7.5 s, on family 26.
+It was removed in 1227f0c, and the median round on family 25 fell from 13.1 s to 6.1 s.
+
+## Earlier results
+
+Commit eb31ef1, idle, family 25, 9 rounds from 3 alternating runs:
+
+| System | Seconds per round | Server CPU s/GB | Site CPU s/GB | Speedup | Server CPU |
+|---|---|---|---|---|---|
+| `flower` | 40.7 (38.5-50.8) | 4.47 (4.28-5.40) | 5.9 (5.5-8.4) | 1 | 1 |
+| `blockfed-clients` | 13.1 (10.1-20.9) | 1.45 (1.23-1.72) | 2.6 (2.3-3.0) | 3.1x | 1/3.1 |
+| `blockfed-clients-tmpfs` | 5.03 (4.85-5.24) | 1.25 (1.20-1.32) | 2.6 (2.4-2.8) | 8.1x | 1/3.6 |
+| `blockfed-simulated` | 4.47 (4.12-4.75) | 1.11 (1.02-1.16) | 1.2 (1.1-1.2) | 9.1x | 1/4.0 |
+
+The speedups of the last two rows are a little lower at 33c3bb0, because Flower was 6% faster in that comparison.
+
+After 1227f0c, `blockfed-clients` took 7.0 s (5.9-7.5, 6 rounds) and 1.25 server CPU s/GB on family 26, against
+77 s (72-88, 3 rounds) and 7.8 for Flower. That is 11x and 1/6.3. We did not count it as meeting the targets, because
+Flower ran once and had been much faster on that machine.
 
 ## Wrong guesses
 

@@ -132,6 +132,16 @@ less. `interfaces.py dominant`, alternated twice, in seconds:
 The second submit is slower at nearly the same client CPU time. It now starts 3.5 s sooner after a commit, which may be
 the cause; that was not tested. The gain lasts only while the machine has small free blocks, here about 30 GB.
 
+## Two runs of every interface
+
+Before the last changes, `dominant` took 0.45 s (0.42-0.52) to fetch and 1.21 s (1.05-1.38) to submit on an idle
+machine of family 25. About a third of the submission was the servers' fold and backup. `blockfed fetch` took 1.96 s,
+and `version export` 2.69 s. At 33c3bb0 these four are 7-18% slower, and the start of a command, which moves no data, is slower too (1.1 s against
+0.9 s). The runs were on different virtual machines and were not alternated.
+
+The first three large transfers on that new machine took 2.7-6.2 s at 33c3bb0, so pieces of 256 KiB have not
+removed the slow first transfers everywhere. They were not profiled.
+
 ## What did not help
 
 `alternatives/site_frame_handover.patch` has the first row, and `site_file_variants.patch` the next three.

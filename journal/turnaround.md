@@ -28,6 +28,27 @@ With the C record loops, 24 and 24 processes and 1 MiB chunks (37ad0f7), three r
 1,708, 1,330 and 1,456 server CPU seconds, against a floor of 52.5 s and 785.
 [docs/performance.md](../docs/performance.md) has the current figures.
 
+## Earlier commits at full size
+
+Three alternating runs of one round, idle, each version with its own defaults:
+
+| | p99, s | Server CPU, s | Site CPU, s |
+|---|---|---|---|
+| `baseline` | 228, 195, 201 | 2,676, 2,204, 2,149 | 1,921, 1,881, 1,813 |
+| 36e571c | 92, 93, 93 | 1,409, 1,426, 1,391 | 1,251, 1,268, 1,223 |
+
+Commit 294630b, after the second pass, idle:
+
+| AMD EPYC | Floor, s | p99 of each round, s | Over the floor | Server CPU of each round, s | Of the floor |
+|---|---|---|---|---|---|
+| Family 25 | 53.3 | 103.8, 86.6, 82.2 | 1.63x | 1,738, 1,346, 1,278 | 816 |
+| | 45.9 | 84.3, 81.2, 78.3 | 1.77x | 1,312, 1,285, 1,214 | 685 |
+| | 44.0 | 86.1, 81.0, 78.1 | 1.84x | 1,306, 1,266, 1,227 | 662 |
+| Family 26 | 26.8 | 80.9, 56.3, 57.8 | 2.16x | 1,381, 853, 873 | 396 |
+
+At 33c3bb0, the median round on family 25 took 9% longer, and the floor 6% longer. The two commits ran on
+different virtual machines and were not alternated, so a regression of a few percent is not excluded.
+
 ## Each change
 
 ### Huge pages and an untrimmed heap
