@@ -88,6 +88,9 @@ After 1227f0c, `blockfed-clients` took 7.0 s (5.9-7.5, 6 rounds) and 1.25 server
 77 s (72-88, 3 rounds) and 7.8 for Flower. That is 11x and 1/6.3. We did not count it as meeting the targets, because
 Flower ran once and had been much faster on that machine.
 
+On a busy machine (family 26, 4 and 8 cores), FLARE took 69.4 s (60.5-72.4, 4 rounds) and 8.26 server CPU s/GB,
+against 44.2 s and 4.56 in one round of Flower.
+
 ## Wrong guesses
 
 - One warm-up round was assumed to be enough. Flower's rounds at 16 sites took 29.4 then 23.0 s, 34.0
