@@ -139,8 +139,11 @@ machine of family 25. About a third of the submission was the servers' fold and 
 and `version export` 2.69 s. At 33c3bb0 these four are 7-18% slower, and the start of a command, which moves no data, is slower too (1.1 s against
 0.9 s). The runs were on different virtual machines and were not alternated.
 
-The first three large transfers on that new machine took 2.7-6.2 s at 33c3bb0, so pieces of 256 KiB have not
-removed the slow first transfers everywhere. They were not profiled.
+Alternated three times on one such machine, 2 MiB writes (6c21c7b) fetched in 0.46 s (0.37-0.57) and submitted in 1.13 s
+(1.03-1.40); 256 KiB took 0.52 s (0.45-0.77) and 1.28 s (1.06-1.43). So where free pages stay backed, the small writes may cost
+a tenth. They stay, because elsewhere they gain a factor of eight.
+
+The first three large transfers on a new machine took 2.7-6.2 s with either size. They were not profiled.
 
 ## What did not help
 

@@ -31,13 +31,3 @@ def wait_until(condition, timeout=30):
     while not condition():
         assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
         time.sleep(0.05)
-
-
-def wait_for_healthy_replicas(cluster):
-    """A cluster is ready with a majority, while another replica may still be joining."""
-
-    def are_healthy():
-        statuses = cluster.operator.get_status(60).replicas.values()
-        return all(status and not status.list_faults() for status in statuses)
-
-    wait_until(are_healthy, 90)

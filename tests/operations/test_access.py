@@ -30,7 +30,7 @@ from tests.operations.harness import (
     run_as,
     start_cluster,
 )
-from tests.support import wait_for_healthy_replicas, wait_until
+from tests.support import wait_until
 
 SITE_PATHS = {
     *("/v1/profile", "/v1/version", "/v1/update", "/v1/chunks", "/v1/renew"),
@@ -138,7 +138,6 @@ def test_hospital_reaches_no_operator_or_node_endpoint(cluster, site, role, perm
 )
 def test_relayed_call_has_the_limits_of_its_site(cluster, site, path, message, expected_status):
     body = json.dumps({"path": path, "message_json": message})
-    wait_for_healthy_replicas(cluster)
 
     for node in cluster.replicas:
         assert get_status_code(node, site, "/v1/relay", body) == expected_status

@@ -100,7 +100,7 @@ class LocalCluster:
             resources.callback(self._kill_nodes)
             self._start_nodes()
             self.operator = resources.enter_context(Operator(self.federation_directory))
-            self.wait_until_ready()
+            self.wait_until_ready(all_replicas=True)
             self._resources = resources.pop_all()
         return self
 
@@ -178,8 +178,13 @@ class LocalCluster:
         node.start()
         return node
 
-    def wait_until_ready(self, timeout: float = START_TIMEOUT_SECONDS) -> None:
-        """Wait until there is a leader and every running worker has its chunks."""
+    def wait_until_ready(
+        self, timeout: float = START_TIMEOUT_SECONDS, *, all_replicas: bool = False
+    ) -> None:
+        """Wait until there is a leader and every running worker has its chunks.
+
+        A majority suffices, unless `all_replicas` requires each to know the leader and the state.
+        """
         deadline, cause = time.monotonic() + timeout, ""
         while time.monotonic() < deadline:
             for node in self.nodes:
@@ -192,9 +197,17 @@ class LocalCluster:
                 cause = str(error)
                 continue
             assigned = {worker.address for worker in status.workers if worker.is_assigned}
-            if assigned == {node.address for node in self.workers if node.is_running}:
+            joining_names = [
+                name
+                for name, replica in status.replicas.items()
+                if not replica or replica.leader is None or replica.latest_version is None
+            ]
+            if assigned != {node.address for node in self.workers if node.is_running}:
+                cause = f"{len(assigned)} workers have chunks"
+            elif all_replicas and joining_names:
+                cause = f"replicas {joining_names} have not joined"
+            else:
                 return
-            cause = f"{len(assigned)} workers have chunks"
             time.sleep(0.05)
         raise TimeoutError(f"the cluster is not ready after {timeout} s: {cause}")
 
