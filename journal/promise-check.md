@@ -6,7 +6,7 @@ The check ran three times, each time by a model that had written none of the cod
 
 The source is 33c3bb0, which copies version records in batches and ends a relayed call when its leader is
 lost. **No record violated a promise, in 564 faults on one machine and 37 on twelve.** No run failed, and
-none was repeated.
+none was repeated. [120 more faults](#after-the-last-source-change) on 6be8e1b showed no violation either.
 
 ### Promises and their checks
 
@@ -110,6 +110,23 @@ steps of each kind, half of them with extreme weights:
 
 The last kind shrinks the whole step, and passes if that is by less than a quantum. Runs in float32 have no such
 tolerance, and the total weight is computed alike for every encoding.
+
+### After the last source change
+
+In 6be8e1b, `LocalCluster` waits at its start until every replica has joined. Three simultaneous runs on that
+commit, beside the test suite, each injected all 40 fault types once. **None violated a promise**, and none was repeated.
+
+| Seed | Variant | Faults | Versions | Updates |
+|---|---|---|---|---|
+| 9501 | | 40 | 208 | 918 |
+| 9502 | 5 replicas, int8 | 40 | 206 | 942 |
+| 9503 | 2 MiB chunks | 40 | 240 | 877 |
+| **Total**, with the runs on 33c3bb0 | | **684** | **5,721** | **25,448** |
+
+No server or client code differs from 33c3bb0, so the results above still apply, and no test became less strict.
+In `src/` and `tests/`, only `testing/cluster.py` and `tests/conftest.py` changed. The first adds a condition to the start, with
+the same timeout, and leaves the waits after a fault as they were. The second freezes the objects that exist
+after test collection, so the garbage collector still examines every object that a test creates.
 
 ### Not covered
 
