@@ -35,7 +35,7 @@ from blockfed.model.record import Record
 from blockfed.protocol import rpc
 from blockfed.protocol.rpc import Address, Call, Empty, Peer, Role, Router
 from blockfed.security.authority import CertificateAuthority
-from blockfed.transport import site_connections
+from blockfed.transport import cpu_budget, site_connections
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.runtime import tune_process
 from blockfed.transport.server import serve_router
@@ -69,7 +69,7 @@ def prepare_credentials(directory):
 
 async def serve_engines(directory, host, port, bound_ports):
     # All sites share one credential here, so the limits for one site must not apply.
-    site_connections.MAX_CONNECTIONS = rpc.REQUEST_BURST = 1 << 30
+    site_connections.MAX_CONNECTIONS = rpc.REQUEST_BURST = cpu_budget.CPU_BURST_SECONDS = 1 << 30
     credentials, counts, released = Credentials(directory / Role.WORKER), Counter(), Signal()
 
     async def wait_at_barrier(peer, arrival):

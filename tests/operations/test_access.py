@@ -272,15 +272,17 @@ def test_request_rate_is_limited_for_one_site_only(cluster, nodes, site):
         assert get_status_code(node, other_site, "/v1/chunks", NO_DIGESTS) == 200
 
 
-def test_connection_count_is_limited_until_one_closes(nodes, site):
-    for node in nodes:
-        connections = [open_connection(node, site) for _ in range(64)]
+def test_connection_past_the_limit_replaces_the_longest_idle_one(nodes, site):
+    for node in (nodes[0], nodes[-1]):
+        connections = [open_connection(node, site) for _ in range(256)]
         assert {
             send_request(connection, "/v1/chunks", NO_DIGESTS)[0] for connection in connections
         } == {200}
 
-        assert get_status_code(node, site, "/v1/chunks", NO_DIGESTS) == 429
+        assert get_status_code(node, site, "/v1/chunks", NO_DIGESTS) == 200
 
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            send_request(connections[0], "/v1/chunks", NO_DIGESTS)
+        assert send_request(connections[1], "/v1/chunks", NO_DIGESTS)[0] == 200
         for connection in connections:
             connection.close()
-        wait_until(lambda node=node: get_status_code(node, site, "/v1/chunks", NO_DIGESTS) == 200)

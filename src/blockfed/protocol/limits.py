@@ -5,7 +5,11 @@ from collections.abc import Hashable
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 
-MAX_CONNECTIONS = 64
+MAX_CONNECTIONS = 256
+HALF_OPEN_SECONDS = 10  # a connection that is silent this long is closed if its site is at a limit
+CPU_SHARE = 0.2  # of one core
+CPU_BURST_SECONDS = 0.2
+CPU_SECONDS_PER_BYTE = 10e-9  # free for each byte of plaintext; several times a chunk's real cost
 REQUEST_BURST = 1000
 REQUESTS_PER_SECOND = 200
 # A JSON message counts as one more request for each of these sizes. Chunks are not counted.

@@ -12,6 +12,10 @@
 #include <string.h>
 #include <sys/socket.h>
 
+#ifndef MSG_NOSIGNAL /* sockets.py sets SO_NOSIGPIPE instead */
+#define MSG_NOSIGNAL 0
+#endif
+
 enum {
     RECORD_BYTES = 16 << 10,
     MAX_ENCRYPTED_RECORD_BYTES = RECORD_BYTES + 256 + 5,
@@ -115,7 +119,8 @@ static Transmission send_records(Connection connection, Py_buffer prefix, Py_buf
         }
         if (!state.batch_size) return state;
         /* The caller retries the unsent ciphertext, and so finds the cause of a failure. */
-        ssize_t sent_size = send(connection.descriptor, scratch, (size_t)state.batch_size, 0);
+        ssize_t sent_size =
+            send(connection.descriptor, scratch, (size_t)state.batch_size, MSG_NOSIGNAL);
         if (sent_size < state.batch_size) {
             state.sent_size = (int)Py_MAX(sent_size, 0);
             return state;

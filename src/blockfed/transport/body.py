@@ -1,6 +1,5 @@
 """HTTP/1.1 messages on a `TlsStream`. h11 parses the heads; it would copy the bodies."""
 
-import asyncio
 import re
 from collections.abc import Callable
 
@@ -11,13 +10,17 @@ from blockfed.transport.stream import TlsStream
 
 Head = h11.Request | h11.InformationalResponse | h11.Response
 
-CHUNKS_PER_TURN = 16  # a body of tiny chunks must not hold the event loop
+MAX_HEADER_COUNT = 100
 LAST_CHUNK = b"0\r\n\r\n"
 CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]{1,16})(;.*)?\r\n")
 
 
 async def read_head(stream: TlsStream, parser: h11.Connection) -> Head:
-    parser.receive_data(await stream.read_until(b"\r\n\r\n", "the HTTP head"))
+    content = await stream.read_until(b"\r\n\r\n", "the HTTP head")
+    if content.count(b"\n") > MAX_HEADER_COUNT + 2:
+        detail = f"the HTTP head is above the limit of {MAX_HEADER_COUNT} headers"
+        raise RequestError(ErrorCode.TOO_LARGE, detail)
+    parser.receive_data(content)
     try:
         head = parser.next_event()
     except h11.RemoteProtocolError as error:
@@ -82,8 +85,6 @@ class BodyReader:
         if self._chunk_count:
             await self._read_empty_line()
         self._chunk_count += 1
-        if self._chunk_count % CHUNKS_PER_TURN == 0:
-            await asyncio.sleep(0)
         line = await self.stream.read_until(b"\r\n", "an HTTP chunk size")
         if not (match := CHUNK_SIZE_LINE.fullmatch(line)):
             raise RequestError(ErrorCode.BAD_REQUEST, f"invalid HTTP chunk size {line!r:.80}")

@@ -87,7 +87,7 @@ class HttpNetwork:
         self, address: Address, endpoint: Download[Request], request: Request, timeout: float
     ) -> AsyncIterator[FrameReader]:
         async with self._post_request(address, endpoint, request, None, timeout) as body:
-            yield framing.BodyFrameReader(body)
+            yield framing.BodyFrameReader(body, is_download=True)
 
     @asynccontextmanager
     async def _post_request(
@@ -115,7 +115,8 @@ class HttpNetwork:
                 head = await read_head(stream, parser)
             body = BodyReader(stream, head, on_end=lambda: None)
             if not (isinstance(head, h11.Response) and head.status_code == 200):
-                raise framing.decode_error(await _read_reply(body))
+                content = await framing.read_whole_body(body, "an error", framing.MAX_ERROR_BYTES)
+                raise framing.decode_error(content)
             yield body
         finally:
             is_finished = body is not None and body.is_finished and is_sent

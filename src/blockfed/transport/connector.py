@@ -13,7 +13,11 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.session import TlsSession
-from blockfed.transport.sockets import select_congestion_control
+from blockfed.transport.sockets import (
+    SEND_FLAGS,
+    close_in_forked_children,
+    select_congestion_control,
+)
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import Credentials, check_server_certificate, get_server_name
 
@@ -103,6 +107,7 @@ async def _open_socket(host: str, port: int) -> socket.socket:
 
 def _create_socket(candidate: aiohappyeyeballs.AddrInfoType) -> socket.socket:
     connection = socket.socket(*candidate[:3])
+    close_in_forked_children(connection)
     select_congestion_control(connection)
     return connection
 
@@ -118,7 +123,7 @@ async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socke
     loop = asyncio.get_running_loop()
     connection = await _open_socket(str(proxy.hostname), proxy.port or 80)
     try:
-        await loop.sock_sendall(connection, f"{head}\r\n".encode())
+        connection.sendall(f"{head}\r\n".encode(), SEND_FLAGS)  # it fits in the empty buffer
         reply = b""
         while b"\r\n\r\n" not in reply and len(reply) < MAX_PROXY_REPLY_BYTES:
             if not (piece := await loop.sock_recv(connection, MAX_PROXY_REPLY_BYTES)):

@@ -45,6 +45,7 @@ class Exchange:
     def __init__(
         self, router: Router, peer: Peer, stream: TlsStream, cancel: Callable[[], object]
     ) -> None:
+        self.error_code: ErrorCode | None = None  # of the reply
         self._router = router
         self._peer = peer
         self._stream = stream
@@ -59,6 +60,7 @@ class Exchange:
             status, content = 200, await self._dispatch_request()
         except Exception as exception:
             error = _convert_handler_error(self._path, exception)
+            self.error_code = error.code
             if error.code is ErrorCode.BAD_REQUEST:
                 self._router.charge_units(self._peer, WASTED_REQUEST_UNITS)
             status, content = HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
@@ -106,7 +108,7 @@ class Exchange:
         if isinstance(endpoint, Download):
             await self._send_frames(handler(self._peer, request))
             return None
-        reader = framing.BodyFrameReader(body)
+        reader = framing.BodyFrameReader(body, is_download=False)
         reply = await handler(self._peer, request, *([reader] if is_upload else []))
         while await reader.read_header():
             pass

@@ -17,6 +17,8 @@ Message = TypeVar("Message", bound=Record)
 MESSAGE_LENGTH = struct.Struct("<I")
 FRAME_HEADER = struct.Struct("<II")
 ERROR_FRAME_INDEX = 0xFFFFFFFF  # only in a download; the payload is an ErrorBody
+MAX_ERROR_BYTES = 64 << 10
+MAX_DETAIL_LENGTH = 10_000  # JSON takes at most 6 bytes for each character
 
 
 def decode_message(message_type: type[Message], content: bytes) -> Message:
@@ -28,7 +30,8 @@ def decode_message(message_type: type[Message], content: bytes) -> Message:
 
 
 def encode_error(error: RequestError) -> bytes:
-    return ErrorBody(code=error.code, detail=error.detail, node=error.node).encode()
+    detail = error.detail[:MAX_DETAIL_LENGTH]
+    return ErrorBody(code=error.code, detail=detail, node=error.node).encode()
 
 
 def decode_error(content: bytes) -> RequestError:
@@ -78,8 +81,9 @@ async def read_prefixed_message(body: BodyReader, description: str, limit: int) 
 class BodyFrameReader:
     """The `FrameReader` over the rest of `body`. A payload that was not read is skipped."""
 
-    def __init__(self, body: BodyReader) -> None:
+    def __init__(self, body: BodyReader, *, is_download: bool) -> None:
         self._body = body
+        self._is_download = is_download
         self._unread_payload_size = 0
 
     async def read_header(self) -> FrameHeader | None:
@@ -93,6 +97,10 @@ class BodyFrameReader:
         check_size(f"frame {header.index}", header.size, MAX_CHUNK_BYTES)
         self._unread_payload_size = header.size
         if header.index == ERROR_FRAME_INDEX:
+            if not self._is_download:
+                detail = f"frame index {header.index} is reserved for the error of a download"
+                raise RequestError(ErrorCode.BAD_REQUEST, detail)
+            check_size("an error frame", header.size, MAX_ERROR_BYTES)
             raise decode_error(bytes(await self.read_payload()))
         return header
 

@@ -1,4 +1,4 @@
-"""Bounds the connections whose peer has not proved an identity."""
+"""Bounds the connections whose peer has not proved an identity, or that are being closed."""
 
 import asyncio
 import resource

@@ -53,6 +53,15 @@ class SocketWaiter:
             self._timer.cancel()
         self._attempt = self._timer = None
 
+    def is_stalled(self, seconds: float) -> bool:
+        """Return whether an operation has waited that long for the peer, and not for its turn."""
+        return (
+            self._poller is not None
+            and not self._result.done()
+            and self._loop.time() - self._ready_at >= seconds
+            and (self.descriptor, self.event) not in self._poller.list_ready_keys()
+        )
+
     def handle_readiness(self) -> None:
         if self._attempt is None or self._result.done():
             self._unregister_socket()

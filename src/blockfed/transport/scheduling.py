@@ -41,3 +41,5 @@ class TurnQueue:
 TRANSFER_QUEUE = TurnQueue()
 CALL_QUEUE = TurnQueue()
 HANDSHAKE_QUEUE = TurnQueue()
+# Anyone can request priority, so these handshakes take turns too.
+PRIORITY_HANDSHAKE_QUEUE = TurnQueue()

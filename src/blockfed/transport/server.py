@@ -9,13 +9,14 @@ from contextlib import asynccontextmanager, suppress
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Router
+from blockfed.transport.cpu_budget import measure_steps
 from blockfed.transport.exchange import Exchange, refuse_connection
 from blockfed.transport.handshakes import PendingHandshakes
 from blockfed.transport.session import TlsSession
 from blockfed.transport.site_connections import SiteConnections
-from blockfed.transport.sockets import select_congestion_control
+from blockfed.transport.sockets import close_in_forked_children, select_congestion_control
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import Credentials, parse_subject
 
@@ -43,6 +44,7 @@ async def serve_router(
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
     with listener:
+        close_in_forked_children(listener)
         select_congestion_control(listener)
         server = _Server(router, credentials, listener)
         try:
@@ -87,36 +89,50 @@ class _Server:
                     ACCEPT_RETRY_SECONDS, self._start_accepting
                 )
                 return
+            close_in_forked_children(connection)
             session = TlsSession(self._credentials.context, server_name=None)
             stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
-            task = asyncio.create_task(self._serve_connection(stream, session))
+            task = asyncio.create_task(self._serve_connection(stream, session, host))
             self._streams[task] = stream
             task.add_done_callback(lambda task: self._streams.pop(task).close())
             self._handshakes.add_task(task, host)
 
-    async def _serve_connection(self, stream: TlsStream, session: TlsSession) -> None:
+    async def _serve_connection(self, stream: TlsStream, session: TlsSession, host: str) -> None:
+        task = asyncio.current_task()
+        assert task is not None
         try:
-            await self._serve_peer(stream, session)
+            await self._serve_peer(stream, session, task)
         except (RequestError, TimeoutError, ValueError) as error:
             logger.debug("closing the connection from %s: %r", stream.label, error)
         stream.stop_watching()
+        self._handshakes.add_task(task, host)  # no site's limit covers the connection any more
         with suppress(TimeoutError):
             async with asyncio.timeout(LINGER_TIMEOUT_SECONDS):
                 await stream.discard_input()
 
-    async def _serve_peer(self, stream: TlsStream, session: TlsSession) -> None:
+    async def _serve_peer(
+        self, stream: TlsStream, session: TlsSession, task: asyncio.Task[None]
+    ) -> None:
+        step_seconds: list[float] = []
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            await stream.accept_handshake()
+            await measure_steps(stream.accept_handshake(), step_seconds.append)
         certificate = session.get_peer_certificate()
-        peer, task = parse_subject(certificate.subject), asyncio.current_task()
-        assert task is not None
+        peer = parse_subject(certificate.subject)
+        if peer.is_external:  # this also delays a site that reconnects after each refusal
+            stream.cpu_budget = self._site_connections.cpu_budgets[peer]
+            stream.cpu_budget.charge_seconds(sum(step_seconds))
+            await stream.cpu_budget.wait_until_available()
         self._handshakes.remove_task(task)
-        if error := self._site_connections.find_refusal(peer):
+        if error := self._site_connections.admit_connection(peer):
             await refuse_connection(stream, error)
             return
-        with self._site_connections.register_connection(peer, task):
+        with self._site_connections.register_connection(peer, task, stream):
             expires_at = certificate.not_valid_after_utc.timestamp()
-            await self._answer_requests(stream, peer, expires_at, task)
+            serving, budget = (
+                self._answer_requests(stream, peer, expires_at, task),
+                stream.cpu_budget,
+            )
+            await (measure_steps(serving, budget.charge_seconds) if budget else serving)
 
     async def _answer_requests(
         self, stream: TlsStream, peer: Peer, expires_at: float, task: asyncio.Task[None]
@@ -124,9 +140,14 @@ class _Server:
         while True:
             async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
                 await stream.wait_for_data()
+            stream.idle_since = None
             if time.time() > expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
                 return  # the caller reconnects, with its renewed certificate and a new key
-            is_reusable = await Exchange(self._router, peer, stream, task.cancel).answer_request()
+            exchange = Exchange(self._router, peer, stream, task.cancel)
+            is_reusable = await exchange.answer_request()
+            if exchange.error_code is ErrorCode.RATE_LIMITED:
+                self._site_connections.close_stalled_connections(peer)
             if not is_reusable or task.cancelling():  # a handler may have absorbed a cancellation
                 return
+            stream.idle_since = time.monotonic()
             await asyncio.sleep(0)

@@ -18,6 +18,8 @@ from cryptography.hazmat.bindings._rust import _openssl
 from OpenSSL import SSL
 from OpenSSL._util import ffi, lib
 
+from blockfed.transport.sockets import SEND_FLAGS
+
 try:
     from blockfed.transport import _records
 except ImportError:  # installed without a C compiler
@@ -135,7 +137,7 @@ class TlsSession:
     def _flush_ciphertext(self, connection: socket.socket) -> bool:
         if ciphertext := self.unsent_ciphertext:
             with contextlib.suppress(BlockingIOError):
-                self.unsent_ciphertext = ciphertext[connection.send(ciphertext) :]
+                self.unsent_ciphertext = ciphertext[connection.send(ciphertext, SEND_FLAGS) :]
         return not self.unsent_ciphertext
 
     def _send_in_python(self, connection: socket.socket, prefix: bytes, payload: memoryview) -> int:

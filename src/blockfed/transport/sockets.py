@@ -1,9 +1,11 @@
-"""Socket options that bound kernel memory and wake-ups. journal/transport.md has their gains."""
+"""Socket options, and what a fork does to sockets. journal/transport.md has the options' gains."""
 
 import contextlib
+import os
 import socket
 import struct
 import sys
+from weakref import WeakSet
 
 SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
     (socket.IPPROTO_TCP, "TCP_NODELAY", 1),
@@ -13,7 +15,10 @@ SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
     (socket.SOL_SOCKET, "SO_KEEPALIVE", 1),
     (socket.IPPROTO_TCP, "TCP_KEEPIDLE", 60),
     (socket.IPPROTO_TCP, "TCP_KEEPINTVL", 15),
+    (socket.SOL_SOCKET, "SO_NOSIGPIPE", 1),  # where MSG_NOSIGNAL is missing
 ]
+# A write to a closed connection must not kill a host program that has the default SIGPIPE action.
+SEND_FLAGS: int = getattr(socket, "MSG_NOSIGNAL", 0)
 RECEIVE_WINDOW_BYTES = 1200 << 10  # so that a default frame passes in one turn
 SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least 600 MB/s
 
@@ -21,6 +26,22 @@ SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
+
+_process_sockets: WeakSet[socket.socket] = WeakSet()
+
+
+def close_in_forked_children(connection: socket.socket) -> None:
+    """Keep a child, such as a DataLoader worker, from holding `connection` open or using it."""
+    _process_sockets.add(connection)
+
+
+def _close_inherited_sockets() -> None:
+    for connection in list(_process_sockets):
+        with contextlib.suppress(OSError):
+            connection.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_sockets)
 
 
 def select_congestion_control(connection: socket.socket) -> None:

@@ -7,12 +7,19 @@ TCP supplies the backpressure. One task may read while another writes.
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.transport.cpu_budget import CpuBudget
 from blockfed.transport.polling import Attempt, SocketWaiter
-from blockfed.transport.scheduling import HANDSHAKE_QUEUE, TRANSFER_QUEUE
+from blockfed.transport.scheduling import (
+    HANDSHAKE_QUEUE,
+    PRIORITY_HANDSHAKE_QUEUE,
+    TRANSFER_QUEUE,
+    TurnQueue,
+)
 from blockfed.transport.session import (
     IO_BYTES,
     PRIORITY_PROTOCOL,
@@ -24,6 +31,8 @@ from blockfed.transport.sockets import configure_socket
 
 READ_AHEAD_BYTES = 1024
 TURN_BYTES = 1 << 20
+READS_PER_TURN = 32  # tiny HTTP chunks or frames must not hold the event loop
+MAX_HANDSHAKE_BYTES = 16 << 10  # of ciphertext; a client sends about 3 KiB
 # From this size, a low-priority payload starts in the poller's queue, which then is its only turn.
 # A read may skip its first attempt only because the session buffers fewer bytes than this.
 QUEUED_PAYLOAD_BYTES = 2 * IO_BYTES
@@ -44,6 +53,8 @@ class TlsStream:
         self.is_low_priority = False  # whether to queue behind other bulk transfers
         self.is_broken = False
         self.transferred_bytes = 0  # of payload, in both directions
+        self.cpu_budget: CpuBudget | None = None  # reads and waits pause while it is exhausted
+        self.idle_since: float | None = None  # set by a server between two requests
         self._socket = connection
         self._session = session
         self._loop = asyncio.get_running_loop()
@@ -51,18 +62,21 @@ class TlsStream:
         self._writer = SocketWaiter(connection.fileno(), EVENT_WRITE)
         self._plaintext = bytearray()
         self._turn_start_bytes = 0
+        self._read_count = 0  # since the last wait
+        self._handshake_size = 0
         configure_socket(connection)
 
     async def accept_handshake(self) -> None:
         """Perform the server's handshake, at a low priority unless the client asks otherwise."""
         client_hello = await self._receive_handshake()
-        await self.perform_handshake(is_low_priority=PRIORITY_PROTOCOL not in client_hello)
+        has_priority = PRIORITY_PROTOCOL in client_hello
+        await self.perform_handshake(PRIORITY_HANDSHAKE_QUEUE if has_priority else HANDSHAKE_QUEUE)
 
-    async def perform_handshake(self, *, is_low_priority: bool = False) -> None:
+    async def perform_handshake(self, queue: TurnQueue | None = None) -> None:
         try:
             while True:
-                if is_low_priority:
-                    await HANDSHAKE_QUEUE.wait_for_turn()
+                if queue:
+                    await queue.wait_for_turn()
                 if self._session.advance_handshake():
                     break
                 await self.write()
@@ -74,6 +88,7 @@ class TlsStream:
 
     async def read_into(self, buffer: memoryview) -> None:
         """Fill `buffer`."""
+        await self._start_read()
         offset = min(len(buffer), len(self._plaintext))
         buffer[:offset] = self._plaintext[:offset]
         del self._plaintext[:offset]
@@ -90,6 +105,7 @@ class TlsStream:
 
     async def read_until(self, delimiter: bytes, description: str) -> bytes:
         """Return the bytes up to and including `delimiter`, which must come within a record."""
+        await self._start_read()
         while (index := self._plaintext.find(delimiter)) < 0:
             if len(self._plaintext) > RECORD_BYTES:
                 detail = f"{description} is above the limit of {RECORD_BYTES} bytes"
@@ -113,7 +129,7 @@ class TlsStream:
         def send_payload() -> bool:
             nonlocal prefix, view
             size = self._session.send_payload(self._socket, prefix, view)
-            self.transferred_bytes += size
+            self._count_payload(size)
             prefix, view = b"", view[size:]
             return not view and not self._session.unsent_ciphertext
 
@@ -131,6 +147,10 @@ class TlsStream:
         if self.transferred_bytes - self._turn_start_bytes >= TURN_BYTES:
             await (TRANSFER_QUEUE.wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
             self._turn_start_bytes = self.transferred_bytes
+
+    def is_stalled(self, seconds: float) -> bool:
+        """Return whether a read or a write has waited `seconds` for the peer."""
+        return self._reader.is_stalled(seconds) or self._writer.is_stalled(seconds)
 
     def start_watching(self, callback: Callable[[], object]) -> None:
         """Call `callback` once if the peer, which is expected to be silent, sends or closes."""
@@ -161,7 +181,21 @@ class TlsStream:
             self.stop_watching()
             self._reader.close()
             self._writer.close()
+            self.shut_down()  # a process that was forked without Python's hooks has a copy
             self._socket.close()
+
+    async def _start_read(self) -> None:
+        self._read_count += 1
+        if self._read_count > READS_PER_TURN:
+            self._read_count = 0
+            await asyncio.sleep(0)
+        if self.cpu_budget:
+            await self.cpu_budget.wait_until_available()
+
+    def _count_payload(self, size: int) -> None:
+        self.transferred_bytes += size
+        if self.cpu_budget:
+            self.cpu_budget.credit_bytes(size)
 
     def _needs_turn(self, payload_size: int) -> bool:
         return self.is_low_priority and payload_size >= QUEUED_PAYLOAD_BYTES
@@ -171,7 +205,7 @@ class TlsStream:
             size = self._session.receive_into(self._socket, buffer)
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
-        self.transferred_bytes += size
+        self._count_payload(size)
         return size
 
     async def _extend_plaintext(self, timeout: float | None) -> None:
@@ -186,10 +220,15 @@ class TlsStream:
             await self._repeat_attempt(self._reader, receive_plaintext, timeout)
 
     async def _receive_handshake(self) -> bytes:
+        if self._handshake_size >= MAX_HANDSHAKE_BYTES:
+            cause = f"the TLS handshake is above the limit of {MAX_HANDSHAKE_BYTES} bytes"
+            raise self._create_error(cause)
         while True:
             try:
                 # `recv` allocates the limit and shrinks it. A large one fragments the heap.
-                return self._session.receive_ciphertext(self._socket, RECORD_BYTES)
+                ciphertext = self._session.receive_ciphertext(self._socket, RECORD_BYTES)
+                self._handshake_size += len(ciphertext)
+                return ciphertext
             except BlockingIOError:
                 pass
             except OSError as error:
@@ -200,10 +239,27 @@ class TlsStream:
         self, waiter: SocketWaiter, attempt: Attempt, timeout: float | None
     ) -> None:
         """Run `attempt` each time the socket is ready, until it returns True."""
-        if not await waiter.repeat_attempt(attempt, timeout, self.is_low_priority):
-            detail = f"{self.label}: no progress for {timeout:g} s"
-            raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
-        self._turn_start_bytes = self.transferred_bytes
+        budget, is_complete = self.cpu_budget, False
+
+        def run_within_budget() -> bool:  # in the poller, so the task's steps do not include it
+            nonlocal is_complete
+            if budget is None:
+                is_complete = attempt()
+            elif budget.is_exhausted:
+                return True
+            else:
+                start_seconds = time.thread_time()
+                is_complete = attempt()
+                budget.charge_seconds(time.thread_time() - start_seconds)
+            return is_complete
+
+        while not is_complete:
+            if not await waiter.repeat_attempt(run_within_budget, timeout, self.is_low_priority):
+                detail = f"{self.label}: no progress for {timeout:g} s"
+                raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
+            if budget:
+                await budget.wait_until_available()
+        self._turn_start_bytes, self._read_count = self.transferred_bytes, 0
 
     def _create_error(self, cause: object) -> ConnectionLostError:
         self.is_broken = True
