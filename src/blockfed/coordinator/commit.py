@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from blockfed.coordinator.audit import append_actions
 from blockfed.coordinator.prefetch import Prefetch
@@ -95,15 +95,21 @@ async def store_candidate(term: Term, record: VersionRecord) -> dict[str, str]:
     return await collect_votes(term.network, term.replicas, request)
 
 
-async def commit_candidate(term: Term, record: VersionRecord) -> None:
-    """Have a majority store `record`, then publish it and open the next round."""
+async def commit_candidate(
+    term: Term, record: VersionRecord, is_still_valid: Callable[[], bool] = lambda: True
+) -> None:
+    """Have a majority store `record`, then publish it unless `is_still_valid` abandons it."""
     offer = asyncio.get_running_loop().call_later(
         PREFETCH_DELAY_SECONDS, _offer_candidate, term, record
     )
     try:
         votes = await store_candidate(term, record)
-        if not await term.recorder.commit_version(record, votes):
-            raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+        if not await term.recorder.commit_version(record, votes, is_still_valid):
+            if is_still_valid():
+                raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+            logger.info("round %d reopens for an operator's command", record.manifest.number)
+            term.schedule.clear_cutoff()
+            return
     finally:
         offer.cancel()
         if term.prefetch:

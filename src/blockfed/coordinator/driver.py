@@ -107,7 +107,25 @@ class Driver:
             await run_batch(term, assignment, limit_batch(uploads))
             self._is_assignment_valid = True
         else:
-            await commit_candidate(term, await self._finalize_round(assignment))
+            await self._commit_round(assignment)
+
+    async def _commit_round(self, assignment: Assignment) -> None:
+        term, recorder, state = self._term, self._term.recorder, self._term.recorder.state
+
+        def is_still_valid() -> bool:
+            """Return False if an operator's command since the cutoff affects the candidate."""
+            revoked_credentials = recorder.state.revoked_credentials
+            return (
+                recorder.state.settings == state.settings
+                and self._get_cutoff(get_monotonic_time()) is not None
+                and recorder.round.updates.keys() <= recorder.sites.keys()
+                and not any(
+                    worker.credential_id in revoked_credentials
+                    for worker in assignment.placement.workers
+                )
+            )
+
+        await commit_candidate(term, await self._finalize_round(assignment), is_still_valid)
 
     async def _finalize_round(self, assignment: Assignment) -> VersionRecord:
         self._is_assignment_valid = False

@@ -180,8 +180,18 @@ class Recorder:
         self.refusals.add_records(records, self.round.number)
 
     @serialize_calls
-    async def commit_version(self, record: VersionRecord, votes: Mapping[str, str]) -> bool:
-        """Publish `record` and open the next round, unless a voter has restarted since its vote."""
+    async def commit_version(
+        self,
+        record: VersionRecord,
+        votes: Mapping[str, str],
+        is_still_valid: Callable[[], bool] = lambda: True,
+    ) -> bool:
+        """Publish `record` and open the next round.
+
+        Returns False if `is_still_valid` abandons it, or if a voter has restarted since its vote.
+        """
+        if not is_still_valid():
+            return False
         await self._prune_refusals()
         state = self.state.apply_commit(record.id, record.manifest, time.time())
         transaction = Transaction(

@@ -1,0 +1,111 @@
+"""A command that returns while a round is finalizing applies to that round."""
+
+import asyncio
+
+import pytest
+
+from blockfed.protocol import control, membership, replicas, workers
+from tests.deterministic.test_regressions import connect_operator, run_scenario
+
+DELAY_SECONDS = 2
+parametrize_steps = pytest.mark.parametrize("step", [workers.FINALIZE.path, replicas.VOTE.path])
+
+
+async def delay_commit(simulation, step):
+    """Delay `step` of a round that has every site's update, and return the round's number."""
+    await simulation.wait_for_progress()
+    recorder = simulation.cluster.find_leader().service.coordinator.term.recorder
+    started = asyncio.get_running_loop().create_future()
+
+    def observe_step(name, is_reply, *_):
+        if name == step and not is_reply:
+            if not started.done() and len(recorder.round.updates) == len(recorder.sites):
+                started.set_result(recorder.round.number)
+            if started.done() and started.result() == recorder.round.number:
+                return DELAY_SECONDS
+        return None
+
+    simulation.cluster.fabric.step_observers.append(observe_step)
+    return await started
+
+
+async def wait_for_record(simulation, number):
+    versions = simulation.auditor.versions
+    await simulation.wait_until(lambda: len(versions) > number, f"version {number} commits")
+    return versions[number]
+
+
+def run_until_checked(scenario):
+    """Run `scenario` without the history checker, which assumes fixed settings and sites."""
+
+    class ScenarioFinishedError(Exception):
+        pass
+
+    async def run_and_stop(simulation):
+        await scenario(simulation)
+        raise ScenarioFinishedError
+
+    with pytest.raises(pytest.fail.Exception, match=r"\.ScenarioFinishedError\s*$"):
+        run_scenario(run_and_stop)
+
+
+@parametrize_steps
+def test_pause_keeps_the_round_open(step):
+    async def scenario(simulation):
+        number, operator = await delay_commit(simulation, step), connect_operator(simulation)
+
+        await operator.call(control.SET_PAUSED, control.PauseRequest(is_paused=True))
+        await asyncio.sleep(30)
+
+        assert simulation.auditor.state.latest.number == number - 1
+        await operator.call(control.SET_PAUSED, control.PauseRequest(is_paused=False))
+        record = await wait_for_record(simulation, number)
+        assert len(record.ledger.updates) == simulation.cluster.probe.site_count
+
+    run_scenario(scenario)
+
+
+@parametrize_steps
+def test_raised_min_contributors_holds_the_block(step):
+    async def scenario(simulation):
+        number = await delay_commit(simulation, step)
+
+        change = control.SettingsChange(values={"rounds.min_contributors": 5})
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+
+        health = (await wait_for_record(simulation, number)).ledger.blocks["trunk"]
+        assert (health.contributor_count, health.hold_reason) == (4, "too_few_contributors")
+
+    run_until_checked(scenario)
+
+
+@parametrize_steps
+def test_longer_duration_moves_the_deadline(step):
+    async def scenario(simulation):
+        number = await delay_commit(simulation, step)
+
+        change = control.SettingsChange(values={"rounds.duration_seconds": 60})
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+        await asyncio.sleep(40)
+
+        assert simulation.auditor.state.latest.number == number - 1
+        await wait_for_record(simulation, number)
+
+    run_until_checked(scenario)
+
+
+@parametrize_steps
+def test_revoked_site_is_not_counted(step):
+    async def scenario(simulation):
+        number = await delay_commit(simulation, step)
+        revoked_site, *other_sites = simulation.workload.sites
+        revoked_site.node.crash()
+        simulation.auditor.is_void_justified = True
+
+        request = membership.SiteName(name=revoked_site.name)
+        await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+
+        record = await wait_for_record(simulation, number)
+        assert record.ledger.updates_by_site.keys() == {site.name for site in other_sites}
+
+    run_until_checked(scenario)
