@@ -117,6 +117,25 @@ def test_base_file_replaces_dropped_metadata(cluster, site):
     assert outcome["counted_blocks"] == ["encoder.xray"]
 
 
+def test_sharded_bfloat16_checkpoint_declares_only_its_trained_blocks(cluster, site):
+    fetch_and_train(site)
+    noisy_path = site / "noisy.safetensors"
+    base = ModelFile(site / "base.safetensors")
+    save_file({**base, "frozen": base["frozen"] + np.float32(0.1)}, noisy_path, base.metadata)
+    run_command("submit", site, noisy_path, *COUNT, cluster=cluster)
+    base = ModelFile(fetch_and_train(site).with_name("base.safetensors"))
+    (directory := site / "checkpoint").mkdir()
+    for number, name in enumerate(base, start=1):
+        tensor = (base[name] + (name == "fusion")).astype(ml_dtypes.bfloat16)
+        save_file({name: tensor}, directory / f"model-{number:05}-of-00004.safetensors")
+
+    outcome = run_command(
+        "submit", site, directory, *COUNT, "--base", site / "base.safetensors", cluster=cluster
+    )
+
+    assert outcome["counted_blocks"] == ["fusion"]
+
+
 def test_stale_base_is_refused_with_its_reason(cluster, site):
     trained_path = fetch_and_train(site)
     for _ in range(5):
@@ -132,7 +151,7 @@ def test_bad_input_names_the_cause(site):
     trained = ModelFile(trained_path)
     foreign_id = json.loads(trained.metadata[BASE_VERSION_KEY]) | {"digest": "0" * 64}
     save_file(dict(trained), site / "foreign", {BASE_VERSION_KEY: json.dumps(foreign_id)})
-    save_file({**trained, "fusion": np.ones(4, np.float16)}, site / "rounded", trained.metadata)
+    save_file({**trained, "fusion": np.ones(4, np.int32)}, site / "integer", trained.metadata)
     save_file({"xray": trained["xray"]}, site / "incomplete", trained.metadata)
     cases = {
         "expected NAME=INT": (trained_path, "--count", "xray"),
@@ -141,9 +160,10 @@ def test_bad_input_names_the_cause(site):
         "no block with a positive count differs": (site / "base.safetensors", *COUNT),
         "unknown_base_version": (site / "foreign", *COUNT),
         "another base version": (trained_path, *COUNT, "--base", site / "foreign"),
-        "save it as F32": (site / "rounded", *COUNT),
+        "has dtype int32": (site / "integer", *COUNT),
         "schema_mismatch": (site / "incomplete", *COUNT),
-        "as a safetensors file": (site / "connection.json", *COUNT),
+        "as a safetensors file": (site / "highest-version.lock", *COUNT),
+        "as an index of shards": (site / "connection.json", *COUNT),
     }
 
     for expected_message, arguments in cases.items():

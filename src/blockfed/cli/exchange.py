@@ -7,6 +7,7 @@ from typing import Annotated, TypeVar
 import typer
 
 from blockfed.cli.options import (
+    CHECKPOINT_HELP,
     JsonOption,
     OutputFileOption,
     SiteDirectoryArgument,
@@ -57,7 +58,7 @@ def fetch_version(
 
 def submit_update(
     site_directory: SiteDirectoryArgument,
-    trained_file: Annotated[Path, typer.Argument(help="A safetensors file of trained values.")],
+    trained_file: Annotated[Path, typer.Argument(help=f"The trained values. {CHECKPOINT_HELP}")],
     count: Annotated[
         list[str],
         typer.Option(metavar="NAME=N", help="The examples of a modality or a block. Repeatable."),

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from blockfed.cli.options import (
+    CHECKPOINT_HELP,
     DEFAULT_DIRECTORY,
     REPLICA_PORT,
     REPLICA_PORT_COUNT,
@@ -24,7 +25,7 @@ LOCAL_REPLICAS = [f"127.0.0.1:{REPLICA_PORT + 10 * index}" for index in range(3)
 
 def create_federation(
     config: Annotated[Path, typer.Argument(help="The federation.toml file.")],
-    model: Annotated[Path, typer.Argument(help="The initial model, as a safetensors file.")],
+    model: Annotated[Path, typer.Argument(help=f"The initial model. {CHECKPOINT_HELP}")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     replica: Annotated[
         list[str] | None,

@@ -11,6 +11,7 @@ from pydantic import ByteSize, TypeAdapter, ValidationError
 
 from blockfed.errors import ConfigurationError
 
+CHECKPOINT_HELP = "A safetensors file or a state dict; if sharded, its directory, index or a shard."
 DEFAULT_DIRECTORY = Path("federation")
 DEFAULT_TIMEOUT_SECONDS = 30
 COMMIT_TIMEOUT_SECONDS = 600

@@ -15,6 +15,7 @@ from blockfed.aggregation.kernels import (
     encode_values,
     view_bytes,
 )
+from blockfed.client.rounding import round_base
 from blockfed.client.threads import THREAD_COUNT, map_chunks
 from blockfed.client.version_cache import Version
 from blockfed.model.dtypes import get_dtype, is_bfloat16
@@ -77,22 +78,25 @@ class DeltaEncoder:
 
     @np.errstate(all="ignore")
     def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
-        if chunk.kind is not TensorKind.PARAMETER:
-            return np.concatenate(parts, dtype=np.float32, casting="unsafe")
+        """Return parameters' deltas or buffers' values, without the rounding of the base."""
         assert self._base.file is not None
         values = np.empty(chunk.size // 4, np.float32)
         self._base.file.read_into(chunk, view_bytes(values))
-        if chunk.dtype != "F32":  # the delta is relative to the rounded values that the site loaded
-            values[:] = values.astype(get_dtype(chunk.dtype))
+        fetched = values.astype(get_dtype(chunk.dtype), copy=False).astype(np.float32, copy=False)
         for piece, part in zip(chunk.slices, parts, strict=True):
             window = values[piece.chunk_range]
-            np.subtract(part, window, out=window, dtype=np.float32, casting="unsafe")
+            untrained = round_base(fetched[piece.chunk_range], part)
+            if chunk.kind is TensorKind.PARAMETER:
+                np.subtract(part, untrained, out=window, dtype=np.float32, casting="unsafe")
+            else:
+                np.copyto(window, part, casting="unsafe", where=part != untrained)
         return values
 
     def _convert_count(self, block_name: str, count: Any) -> int:
         if hasattr(count, "__index__") and not isinstance(count, bool):
             return operator.index(count)
-        detail = f"block {block_name!r} has example count {count!r}; expected a positive integer"
+        # The coordinator receives the detail, and a wrong argument may hold the examples.
+        detail = f"block {block_name!r} has a count of type {type(count).__name__}, not an integer"
         self._add_fault(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
         return 1
 

@@ -9,9 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 from pydantic import ValidationError
 
+from blockfed.client.rounding import round_base
 from blockfed.client.version_cache import Version
-from blockfed.deployment.model_file import ModelFile, write_safetensors
+from blockfed.deployment.checkpoint import Checkpoint
+from blockfed.deployment.model_file import write_safetensors
 from blockfed.errors import ConfigurationError
+from blockfed.model.dtypes import is_bfloat16
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema, TensorKind
 
@@ -44,7 +47,7 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
     """A trainer's output, without the second names of tied tensors."""
 
     def __init__(self, path: Path, schema: Schema) -> None:
-        self._file = ModelFile(path)
+        self._file = Checkpoint(path)
         self._kinds_by_block: dict[str, dict[str, TensorKind]] = defaultdict(dict)
         self._names = [
             name
@@ -53,23 +56,13 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
         ]
         for name, expected in schema.tensors.items():
             self._kinds_by_block[expected.block][name] = expected.kind
-            dtype = self._file.headers.get(name, expected).dtype
-            if expected.kind is TensorKind.PARAMETER and dtype not in (
-                expected.dtype,
-                "F32",
-                "F64",
-            ):
-                raise ConfigurationError(
-                    f"{path} holds {name!r} as {dtype}, whose rounding error would count as "
-                    f"training; save it as {expected.dtype}"
-                )
 
     def is_unchanged(self, block: str, base: Version) -> bool:
         """Return whether the parameters of `block`, or else its buffers, equal those of `base`."""
         kinds = self._kinds_by_block[block]
         kind = TensorKind.PARAMETER if TensorKind.PARAMETER in kinds.values() else TensorKind.BUFFER
         return block in base.block_revisions and all(
-            name in self._file and _is_equal(self._file[name], base.tensors[name])
+            name in self._file and _is_untrained(self._file[name], base.tensors[name])
             for name in kinds
             if kinds[name] is kind
         )
@@ -84,16 +77,20 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
         return len(self._names)
 
 
-def _is_equal(first: NDArray[Any], second: NDArray[Any]) -> bool:
+def _is_untrained(trained: NDArray[Any], base: NDArray[Any]) -> bool:
     """Stop at the first difference, so that little of a trained tensor's base becomes resident."""
-    windows = (slice(i, i + COMPARED_ELEMENTS) for i in range(0, first.size, COMPARED_ELEMENTS))
-    return first.shape == second.shape and all(
-        np.array_equal(first.ravel()[window], second.ravel()[window]) for window in windows
+    if trained.shape != base.shape or not (trained.dtype.kind == "f" or is_bfloat16(trained.dtype)):
+        return False  # the encoder names the fault
+    trained, base = trained.ravel(), base.ravel()
+    windows = (slice(i, i + COMPARED_ELEMENTS) for i in range(0, base.size, COMPARED_ELEMENTS))
+    return all(
+        np.array_equal(trained[window], round_base(base[window].astype("f4"), trained[window]))
+        for window in windows
     )
 
 
 def _read_version_id(path: Path) -> VersionId | None:
-    text = ModelFile(path).metadata.get(BASE_VERSION_KEY)
+    text = Checkpoint(path).metadata.get(BASE_VERSION_KEY)
     try:
         return None if text is None else VersionId.decode(text)
     except ValidationError:

@@ -12,9 +12,9 @@ import numpy as np
 
 from blockfed.cluster.keys import issue_node_credentials
 from blockfed.deployment import nodes
+from blockfed.deployment.checkpoint import Checkpoint
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, Connection, write_record
 from blockfed.deployment.federation import Federation
-from blockfed.deployment.model_file import ModelFile
 from blockfed.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
@@ -55,7 +55,7 @@ def initialize_federation(
         raise ConfigurationError(f"{directory} already exists and is not empty")
     if len(members) % 2 == 0:
         raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
-    config, model = read_config(config_path), ModelFile(model_path)
+    config, model = read_config(config_path), Checkpoint(model_path)
     layout = Layout(build_schema(config, model.headers, model.metadata))
     if len(layout.chunks) > MAX_CHUNK_COUNT:
         raise ConfigurationError(
@@ -147,7 +147,9 @@ def _write_node_files(
     return node_directory
 
 
-def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Path) -> VersionRecord:
+def _store_initial_version(
+    layout: Layout, model: Checkpoint, data_directory: Path
+) -> VersionRecord:
     """Store version 0 as a candidate. The other replicas copy it when they vote for it."""
     chunk_store = ChunkStore(data_directory / "chunks")
 
@@ -174,7 +176,7 @@ def _store_initial_version(layout: Layout, model: ModelFile, data_directory: Pat
     return record
 
 
-def _read_chunk(model: ModelFile, chunk: Chunk) -> memoryview:
+def _read_chunk(model: Checkpoint, chunk: Chunk) -> memoryview:
     payload = np.empty(chunk.size, np.uint8)
     values = payload.view(get_storage_dtype(chunk.kind, chunk.dtype))
     for piece in chunk.slices:
