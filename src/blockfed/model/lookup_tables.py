@@ -1,0 +1,83 @@
+"""Which tensors are lookup tables. The rows of a table that change name the tokens in the data."""
+
+import re
+from collections.abc import Mapping
+from enum import StrEnum
+
+from pydantic import TypeAdapter, ValidationError
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import describe_validation_error
+
+METADATA_KEY = "blockfed.lookup_tables"  # in a model file: JSON of `LookupTables`
+MIN_VOCABULARY_SIZE = 256  # a smaller row count often equals a layer's width by chance
+
+_POSITION_NAME = re.compile(
+    r"(^|_)(positions?|positional|wpe|pos|relative|rel|token_type|segment)(_|$)"
+    r"|^(pos|row|col|column|query|modality)_?emb|^(cls|mask|iou)_tokens?$"
+)
+_TABLE_NAME = re.compile(
+    r"(^|_)(emb|embed|embeds|embedding|embeddings|wte|wpe)(_|$)|^(shared|relative_attention_bias)$"
+)
+
+
+class IndexSource(StrEnum):
+    """What selects the rows of a lookup table."""
+
+    DATA = "data"  # such as tokens or diagnosis codes
+    POSITION = "position"  # anything that does not depend on patient data
+
+
+LookupTables = dict[str, IndexSource]  # by tensor name
+Shapes = Mapping[str, tuple[int, ...]]  # by tensor name
+
+
+def infer_index_source(tensor_name: str) -> IndexSource:
+    """Return POSITION if the table's module has a conventional name for positions."""
+    is_position = _POSITION_NAME.search(_get_module_name(tensor_name))
+    return IndexSource.POSITION if is_position else IndexSource.DATA
+
+
+def detect_tables(shapes: Shapes, file_metadata: Mapping[str, str]) -> LookupTables:
+    """Return the tables that a model file lists, or else those with conventional names."""
+    if METADATA_KEY in file_metadata:
+        try:
+            tables = TypeAdapter(LookupTables).validate_json(file_metadata[METADATA_KEY])
+        except ValidationError as error:
+            cause = describe_validation_error(error)
+            raise ConfigurationError(f"invalid model metadata {METADATA_KEY!r}: {cause}") from None
+    else:
+        # A tied tensor is stored under one name, and the metadata maps the others to it.
+        aliases = {alias: name for alias, name in file_metadata.items() if name in shapes}
+        tables = {
+            name: infer_index_source(alias)
+            for alias, name in (aliases | {name: name for name in shapes}).items()
+            if len(shapes[name]) == 2
+            and _TABLE_NAME.search(_get_module_name(alias))
+            and f"{alias.removesuffix('weight')}bias" not in shapes  # a linear layer has one
+        }
+    return {name: source for name, source in tables.items() if name in shapes}
+
+
+def add_output_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
+    """Add the tensors with one row for each token, such as an untied output layer and its bias.
+
+    The training targets select their rows. A hidden layer differs in that another layer reads it.
+    """
+    input_sizes = {shape[1] for name, shape in shapes.items() if name not in tables and shape[1:]}
+    vocabulary_sizes = {
+        size
+        for name, source in tables.items()
+        for size in shapes[name][:1]
+        if source is IndexSource.DATA and size >= MIN_VOCABULARY_SIZE and size not in input_sizes
+    }
+    names = [name for name, shape in shapes.items() if shape and shape[0] in vocabulary_sizes]
+    return dict(sorted((dict.fromkeys(names, IndexSource.DATA) | tables).items()))
+
+
+def _get_module_name(tensor_name: str) -> str:
+    """Return the last component before `.weight` that is not a list index, in snake case."""
+    components = [part for part in tensor_name.split(".") if not part.isdigit()]
+    if components[-1:] != ["weight"] or len(components) == 1:
+        return ""
+    return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", components[-2]).lower()

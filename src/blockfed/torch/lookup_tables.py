@@ -1,0 +1,93 @@
+"""The lookup tables of a module, and whether their indexes depend on its inputs."""
+
+import copy
+import operator
+from collections.abc import Iterator, Mapping
+
+import torch
+from torch import fx, nn
+
+from blockfed.model.lookup_tables import IndexSource, LookupTables, infer_index_source
+
+TABLE_TYPES = (nn.Embedding, nn.EmbeddingBag)
+# Attributes and methods of a tensor whose results do not depend on its values.
+METADATA_ACCESSORS = {"shape", "size", "dim", "ndim", "device", "dtype"}
+
+
+def find_table_names(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> set[str]:
+    """Return the keys of `tensors` that are a lookup table of `model`, or are tied to one."""
+    addresses = {
+        _get_address(tensor) for module in model.modules() for tensor in _list_tables(module)
+    }
+    return {name for name, tensor in tensors.items() if _get_address(tensor) in addresses}
+
+
+def classify_tables(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> LookupTables:
+    """Return the index source of each table in `tensors`. An unknown source counts as DATA."""
+    position_addresses = {
+        _get_address(tensor)
+        for parent in model.modules()
+        for module in _find_position_tables(parent)
+        for tensor in _list_tables(module)
+    }
+    return {
+        name: IndexSource.POSITION
+        if _get_address(tensors[name]) in position_addresses
+        else infer_index_source(name)
+        for name in sorted(find_table_names(model, tensors))
+    }
+
+
+def _get_address(tensor: torch.Tensor) -> tuple[torch.device, int, int]:
+    return tensor.device, tensor.data_ptr(), tensor.numel()
+
+
+def _is_table(module: nn.Module) -> bool:
+    if isinstance(module, torch.jit.ScriptModule):
+        return module.original_name in {table_type.__name__ for table_type in TABLE_TYPES}
+    return isinstance(module, TABLE_TYPES)
+
+
+def _list_tables(module: nn.Module) -> Iterator[torch.Tensor]:
+    if _is_table(module):
+        yield from module.parameters()  # includes those of a parametrization
+    # PEFT's low-rank factor of an embedding has one column for each token.
+    if isinstance(factors := getattr(module, "lora_embedding_A", None), nn.Module):
+        yield from factors.parameters()
+
+
+class _ShallowTracer(fx.Tracer):
+    """Records the calls of one `forward`, without running any submodule or changing a buffer."""
+
+    proxy_buffer_attributes = True
+
+    def is_leaf_module(self, m: nn.Module, module_qualified_name: str) -> bool:
+        return True
+
+
+def _find_position_tables(parent: nn.Module) -> list[nn.Module]:
+    """Return the child tables that `parent.forward` indexes without reading an input's values."""
+    tables = {name: child for name, child in parent.named_children() if _is_table(child)}
+    if not tables:
+        return []
+    try:
+        graph = _ShallowTracer().trace(copy.copy(parent))  # tracing may assign attributes
+    except Exception:  # arbitrary code runs on symbolic values, so any error can occur
+        return []
+    data_nodes: set[fx.Node] = set()
+    for node in graph.nodes:
+        accessor = node.args[1] if node.target is getattr else node.target
+        is_metadata = node.op != "call_module" and accessor in METADATA_ACCESSORS
+        has_data_input = not data_nodes.isdisjoint(node.all_input_nodes)
+        if node.op == "placeholder" or (has_data_input and not is_metadata):
+            data_nodes.add(node)
+
+    used_names, data_names = set(), set()
+    for node in graph.nodes:
+        if node.op in ("call_module", "get_attr"):
+            used_names.add(name := str(node.target).partition(".")[0])
+            # Adding the whole weight to the input selects no row.
+            weight_users = [user for user in node.users if user.target is not operator.add]
+            if not data_nodes.isdisjoint([node] if node.op == "call_module" else weight_users):
+                data_names.add(name)
+    return [table for name, table in tables.items() if name in used_names - data_names]
