@@ -3,6 +3,7 @@
 from blockfed.client.client import Client, Submission
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.operator import Operator
+from blockfed.client.policy import PolicyError
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
@@ -14,6 +15,7 @@ __all__ = [
     "ConfigurationError",
     "Operator",
     "Outcome",
+    "PolicyError",
     "RefusalReason",
     "RequestError",
     "Submission",

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from blockfed.client.diagnosis import Diagnosis
+from blockfed.client.policy import write_default_policy
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, open_network, write_record
 from blockfed.deployment.token import Invitation
 from blockfed.errors import BlockfedError, ConfigurationError
@@ -44,6 +45,7 @@ async def enroll_site(invitation: Invitation, directory: Path, timeout: float | 
             certificate_pem = await _request_certificate(token_directory, key, timeout)
             write_record(directory / CONNECTION_FILE_NAME, invitation.connection)
             write_credentials(directory, invitation.ca_pem.encode(), key, certificate_pem)
+    write_default_policy(directory)
     (directory / PENDING_KEY_FILE_NAME).unlink(missing_ok=True)
     return invitee.name
 

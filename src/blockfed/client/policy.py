@@ -8,13 +8,15 @@ from typing import Any
 import numpy as np
 from pydantic import ValidationError
 
+from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import write_file_durably
+from blockfed.model.dtypes import get_dtype
+from blockfed.model.layout import Layout
 from blockfed.model.record import Record, describe_validation_error
 from blockfed.model.schema import Schema, TensorKind, format_names
 
 POLICY_FILE_NAME = "policy.toml"
-COMPARED_ROW_COUNT = 4096
 
 # The documents repeat this text verbatim.
 EGRESS_STATEMENT = (
@@ -64,21 +66,27 @@ def read_policy(site_directory: Path) -> SitePolicy:
 def check_lookup_tables(
     site_directory: Path,
     schema: Schema,
-    table_names: Iterable[str],
-    base_tensors: Mapping[str, Any],
-    trained_tensors: Mapping[str, Any],
+    base: Version,
+    tensors: Mapping[str, Any],
     declared_blocks: Collection[str],
+    module_tables: Iterable[str] = (),
 ) -> None:
-    """Raise if the update would send a change of one of `table_names` that the policy forbids."""
+    """Raise if the update would send a change of a lookup table that the policy does not allow.
+
+    `module_tables` names the tables that the site found in its own model, whatever `schema` lists.
+    """
     allowed_names = read_policy(site_directory).allowed_lookup_tables
-    forbidden_names = [
+    names = [
         name
-        for name in table_names
-        if name not in allowed_names
-        and schema.tensors[name].kind is not TensorKind.CONSTANT
-        and schema.tensors[name].block in declared_blocks
-        and _has_changed(base_tensors.get(name), trained_tensors.get(name))
+        for name in {*schema.lookup_tables, *module_tables}.difference(allowed_names)
+        if (tensor := schema.tensors[name]).kind is not TensorKind.CONSTANT
+        and tensor.block in declared_blocks
+        and tensor.block in base.block_revisions
     ]
+    if not names:
+        return
+    layout = Layout(schema)
+    forbidden_names = [name for name in names if _has_changed(layout, base, name, tensors)]
     if forbidden_names:
         raise PolicyError(
             f"the update changes the lookup tables {format_names(forbidden_names)}, whose rows "
@@ -88,13 +96,22 @@ def check_lookup_tables(
         )
 
 
-def _has_changed(base_tensor: Any, trained_tensor: Any) -> bool:
-    """Return False for a missing or malformed tensor too: the encoder refuses that update."""
-    if base_tensor is None or trained_tensor is None:
+def _has_changed(layout: Layout, base: Version, name: str, tensors: Mapping[str, Any]) -> bool:
+    """Compare with the stored base, because a trainer may change `base.tensors` in place.
+
+    Returns False for a missing or malformed tensor, since the encoder refuses that update.
+    """
+    expected = layout.schema.tensors[name]
+    if name not in tensors or (tensor := np.asarray(tensors[name])).shape != expected.shape:
         return False
-    base, trained = np.atleast_1d(base_tensor, trained_tensor)
-    starts = range(0, len(base), COMPARED_ROW_COUNT)
-    return base.shape == trained.shape and not all(
-        np.array_equal(base[rows].astype(trained.dtype), trained[rows])
-        for rows in (slice(start, start + COMPARED_ROW_COUNT) for start in starts)
-    )
+    assert base.file is not None
+    trained_values = tensor.reshape(-1)
+    for chunk in layout.blocks[expected.block].trainable_chunks:
+        for piece in (piece for piece in chunk.slices if piece.name == name):
+            stored_values = np.frombuffer(base.file.read_chunk(chunk), np.float32)
+            loaded_values = stored_values[piece.chunk_range].astype(get_dtype(expected.dtype))
+            if not np.array_equal(
+                loaded_values.astype(tensor.dtype), trained_values[piece.start : piece.stop]
+            ):
+                return True
+    return False

@@ -31,6 +31,7 @@ class RoundConfig(Record):
     max_staleness: Annotated[Count, Field(le=MAX_STALENESS_LIMIT)] = 12
     close_when_complete: bool = False
     max_norm_ratio: Annotated[float, Field(gt=1)] = 100
+    min_table_examples: Count = 2048  # for the blocks that read a lookup table
 
 
 class ModalityConfig(Record):
@@ -48,6 +49,7 @@ class Settings(Record):
     rounds: RoundConfig = RoundConfig()
     modalities: dict[Name, ModalityConfig] = {}
     retention: RetentionConfig = RetentionConfig()
+    min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
 
     def get_min_contributors(self, block: "BlockConfig") -> int:
         """Return K for `block`: the largest K of its modalities."""
@@ -86,6 +88,10 @@ class ModelConfig(Record):
 
     buffers: tuple[str, ...] = ()  # in addition to *.running_mean and *.running_var
     constants: tuple[str, ...] = ()
+    # Lookup tables, in addition to the detected ones. They are constants unless listed as trained.
+    lookup_tables: tuple[str, ...] = ()
+    position_tables: tuple[str, ...] = ()  # their indexes do not depend on patient data
+    trained_tables: tuple[str, ...] = ()
 
 
 class EncodingConfig(Record):
@@ -113,7 +119,7 @@ class FederationConfig(Settings):
 
     @property
     def settings(self) -> Settings:
-        return Settings(rounds=self.rounds, modalities=self.modalities, retention=self.retention)
+        return Settings(**{name: getattr(self, name) for name in Settings.model_fields})
 
     @property
     def modality_names(self) -> list[str]:
@@ -126,6 +132,8 @@ class FederationConfig(Settings):
             raise ValueError(f"block name {name!r} is used {count} times")
         if unused_names := sorted(self.modalities.keys() - self.modality_names):
             raise ValueError(f"no block needs the configured modalities {unused_names}")
+        if unknown_names := sorted(self.min_examples.keys() - {b.name for b in self.blocks}):
+            raise ValueError(f"min_examples has the unknown blocks {unknown_names}")
         if all(block.private for block in self.blocks):
             raise ValueError("every block is private; at least one must be shared")
         return self

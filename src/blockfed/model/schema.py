@@ -7,10 +7,18 @@ import re
 import sys
 from collections.abc import Collection, Mapping, Sequence
 from enum import StrEnum
+from functools import cached_property
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
 from blockfed.model.dtypes import NUMPY_NAMES, TRAINABLE_DTYPES, get_dtype
+from blockfed.model.lookup_tables import (
+    IndexSource,
+    LookupTables,
+    add_output_tables,
+    detect_tables,
+    infer_index_source,
+)
 from blockfed.model.record import Record
 
 DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
@@ -45,6 +53,14 @@ class Schema(Record):
     encodings: EncodingConfig = EncodingConfig()
     # The model file's metadata, which an export repeats.
     file_metadata: dict[str, str] = {}
+    declared_tables: LookupTables | None = None  # None in a schema that release 0.1.0 stored
+
+    @cached_property
+    def lookup_tables(self) -> LookupTables:
+        if self.declared_tables is not None:
+            return self.declared_tables
+        shapes = _get_float_shapes(self.tensors)
+        return add_output_tables(detect_tables(shapes, self.file_metadata), shapes)
 
 
 def build_schema(
@@ -61,6 +77,14 @@ def build_schema(
     buffer_names = set(_match_patterns(config.model.buffers, sorted(headers), "model.buffers"))
     for pattern in DEFAULT_BUFFER_PATTERNS:
         buffer_names.update(fnmatch.filter(headers, pattern))
+    tables, trained_tables = _resolve_tables(config, headers, metadata)
+    if names := trained_tables & constant_names:
+        raise ConfigurationError(
+            f"tensors {format_names(names)} are in both model.trained_tables and model.constants"
+        )
+    constant_names.update(
+        name for name in tables.keys() - trained_tables if not blocks_by_tensor[name].private
+    )
 
     tensors = {}
     for name, header in sorted(headers.items()):
@@ -85,6 +109,7 @@ def build_schema(
         tensors=tensors,
         encodings=config.encodings,
         file_metadata=metadata,
+        declared_tables=tables,
     )
 
 
@@ -102,6 +127,31 @@ def format_names(names: Collection[str], limit: int = 8) -> str:
     """Return the first `limit` names in sorted order, and the count of the others."""
     text = ", ".join(repr(name) for name in sorted(names)[:limit])
     return text if len(names) <= limit else f"{text} and {len(names) - limit} more"
+
+
+def _get_float_shapes(headers: Mapping[str, TensorHeader]) -> dict[str, tuple[int, ...]]:
+    return {
+        name: header.shape for name, header in headers.items() if header.dtype in TRAINABLE_DTYPES
+    }
+
+
+def _resolve_tables(
+    config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
+) -> tuple[LookupTables, set[str]]:
+    """Return all lookup tables, and the names of the trained ones."""
+    shapes, names = _get_float_shapes(headers), sorted(headers)
+    data_names, position_names, trained_names = (
+        set(_match_patterns(getattr(config.model, key), names, f"model.{key}"))
+        for key in ("lookup_tables", "position_tables", "trained_tables")
+    )
+    tables = (
+        {name: infer_index_source(name) for name in trained_names}
+        | detect_tables(shapes, metadata)
+        | dict.fromkeys(data_names, IndexSource.DATA)
+        | dict.fromkeys(position_names, IndexSource.POSITION)
+    )
+    tables = {name: source for name, source in tables.items() if name in shapes}
+    return add_output_tables(tables, shapes), trained_names
 
 
 def _assign_blocks(

@@ -13,12 +13,14 @@ from torch import nn
 from blockfed.files import write_file_durably
 from blockfed.model.config import parse_config
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, TRAINABLE_DTYPES
+from blockfed.model.lookup_tables import METADATA_KEY, IndexSource, LookupTables
 from blockfed.model.schema import (
     DEFAULT_BUFFER_PATTERNS,
     TensorHeader,
     build_schema,
 )
 from blockfed.torch.arrays import get_dtype_name
+from blockfed.torch.lookup_tables import classify_tables
 from blockfed.torch.naming import find_ties, get_unwrapped_tensors, normalize_name
 from blockfed.torch.storage import save_tensors
 
@@ -28,34 +30,46 @@ DRAFT_HEADER = """\
 #   private = true         each site keeps its own copy, which it never uploads
 name = "federation"
 """
+TABLE_COMMENT = """\
+# Lookup tables are constants, because the rows that training changes reveal the tokens in the data.
+# A block that reads one of lookup_tables is held in a round with fewer than 2,048 examples.
+# List a table in position_tables instead if its indexes do not depend on patient data.
+"""
 
 
 def write_initial_model(model: nn.Module, model_path: str | Path, config_path: str | Path) -> None:
     """Write the two files that `blockfed init` reads.
 
     If `config_path` exists, it is left unchanged and validated against `model`; nothing is written
-    if that fails. Otherwise a draft is written there.
+    if that fails. Otherwise a draft is written there. The model file lists the lookup tables, which
+    are constants with either configuration.
     """
     model_path, config_path = Path(model_path), Path(config_path)
     tensors = get_unwrapped_tensors(model)
     aliases = {alias: name for name, *other_names in find_ties(tensors) for alias in other_names}
+    stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
+    tables = classify_tables(model, tensors)
+    tables = {name: source for name, source in tables.items() if name in stored_tensors}
+    metadata = aliases | {METADATA_KEY: json.dumps(tables)}
     if has_config := config_path.exists():
         text = config_path.read_text("utf-8-sig")
     else:
-        text = _draft_config(model, tensors, aliases)
-    stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
+        text = _draft_config(model, tensors, aliases, tables)
     headers = {
         name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))
         for name, tensor in stored_tensors.items()
     }
-    build_schema(parse_config(text), headers, aliases)
-    save_tensors(model_path, stored_tensors, aliases)
+    build_schema(parse_config(text), headers, metadata)
+    save_tensors(model_path, stored_tensors, metadata)
     if not has_config:
         write_file_durably(config_path, text.encode())
 
 
 def _draft_config(
-    model: nn.Module, tensors: Mapping[str, torch.Tensor], aliases: Mapping[str, str]
+    model: nn.Module,
+    tensors: Mapping[str, torch.Tensor],
+    aliases: Mapping[str, str],
+    tables: LookupTables,
 ) -> str:
     buffers, constants = [], []
     for name, tensor in tensors.items():
@@ -68,13 +82,22 @@ def _draft_config(
             buffers.append(glob.escape(name))
 
     sections = [DRAFT_HEADER]
-    if buffers or constants:
-        sections.append(
-            f"[model]\nbuffers = {_format_array(buffers)}\nconstants = {_format_array(constants)}\n"
-        )
+    if buffers or constants or tables:
+        section = f"[model]\nbuffers = {_format_array(buffers)}\n"
+        section += f"constants = {_format_array(constants)}\n"
+        sections.append(section + (_draft_tables(tables) if tables else ""))
     for name, patterns in _draft_blocks(model, tensors, aliases).items():
         sections.append(f'[[blocks]]\nname = "{name}"\ntensors = {_format_array(patterns)}\n')
     return "\n".join(sections)
+
+
+def _draft_tables(tables: LookupTables) -> str:
+    text = TABLE_COMMENT
+    keys = {IndexSource.DATA: "lookup_tables", IndexSource.POSITION: "position_tables"}
+    for source, key in keys.items():
+        patterns = [glob.escape(name) for name in tables if tables[name] is source]
+        text += f"{key} = {_format_array(patterns)}\n"
+    return text
 
 
 def _draft_blocks(

@@ -70,8 +70,14 @@ def _find_position_tables(parent: nn.Module) -> list[nn.Module]:
     tables = {name: child for name, child in parent.named_children() if _is_table(child)}
     if not tables:
         return []
+    # `forward` may assign symbolic values to attributes and buffers.
+    traced_module = object.__new__(type(parent))
+    vars(traced_module).update(
+        (key, copy.copy(value) if isinstance(value, dict | list | set) else value)
+        for key, value in vars(parent).items()
+    )
     try:
-        graph = _ShallowTracer().trace(copy.copy(parent))  # tracing may assign attributes
+        graph = _ShallowTracer().trace(traced_module)
     except Exception:  # arbitrary code runs on symbolic values, so any error can occur
         return []
     data_nodes: set[fx.Node] = set()
@@ -82,12 +88,19 @@ def _find_position_tables(parent: nn.Module) -> list[nn.Module]:
         if node.op == "placeholder" or (has_data_input and not is_metadata):
             data_nodes.add(node)
 
-    used_names, data_names = set(), set()
-    for node in graph.nodes:
-        if node.op in ("call_module", "get_attr"):
-            used_names.add(name := str(node.target).partition(".")[0])
-            # Adding the whole weight to the input selects no row.
-            weight_users = [user for user in node.users if user.target is not operator.add]
-            if not data_nodes.isdisjoint([node] if node.op == "call_module" else weight_users):
-                data_names.add(name)
+    uses = [node for node in graph.nodes if node.op in ("call_module", "get_attr")]
+    used_names = {str(node.target).partition(".")[0] for node in uses}
+    data_names = {
+        str(node.target).partition(".")[0]
+        for node in uses
+        if node in data_nodes or (node.op == "get_attr" and _is_indexed_by(node, data_nodes))
+    }
     return [table for name, table in tables.items() if name in used_names - data_names]
+
+
+def _is_indexed_by(weight: fx.Node, data_nodes: set[fx.Node]) -> bool:
+    """Return whether `weight`, or a value derived from it, meets data other than in a sum."""
+    return any(
+        user.target is not operator.add if user in data_nodes else _is_indexed_by(user, data_nodes)
+        for user in weight.users
+    )
