@@ -128,6 +128,7 @@ class Cluster:
             node.network,
             store,
             node.disk.directory,
+            attestation_key=b"simulated",
         )
         await node.service.run()
 

@@ -14,6 +14,7 @@ from blockfed.cli import (
     initialize,
     monitoring,
     nodes,
+    recovery,
     rounds,
     settings,
     simulate,
@@ -83,6 +84,7 @@ version_group.command("list")(versions.list_versions)
 version_group.command("show")(versions.show_version)
 version_group.command("export")(versions.export_version)
 version_group.command("rollback")(versions.roll_back)
+version_group.command("accept-loss")(recovery.accept_loss)
 version_group.command("pin")(versions.pin_version)
 version_group.command("unpin")(versions.unpin_version)
 version_group.command("verify")(audit.verify_versions)

@@ -11,6 +11,7 @@ from typing import Any
 
 from pydantic import TypeAdapter, ValidationError
 
+from blockfed.client.attestation import read_attestation, store_attestation
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
@@ -33,6 +34,7 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     select_refusal,
 )
+from blockfed.protocol.witnesses import Attestation
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5
@@ -103,6 +105,7 @@ class Site:
             if site_blocks_only:
                 block_names = layout.get_permitted_blocks(profile.modalities)
             fetcher.highest_seen = self._read_highest_seen()
+            fetcher.attestation = read_attestation(self._directory)
             cache = VersionCache(self._directory / "cache", layout)
             version, manifest = await fetcher.fetch_version(
                 cache, block_names, number=number, after=after, on_progress=on_progress
@@ -111,7 +114,7 @@ class Site:
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
             # A concurrent fetch, even by another process, may have exposed a higher version.
-            if await asyncio.to_thread(self._update_highest_seen, version):
+            if await asyncio.to_thread(self._update_highest_seen, version, fetcher.attestation):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def reopen_version(
@@ -243,13 +246,14 @@ class Site:
         path = self._directory / "highest-version.json"
         return read_record(path, VersionId) if path.exists() else None
 
-    def _update_highest_seen(self, version: VersionId) -> bool:
+    def _update_highest_seen(self, version: VersionId, attestation: Attestation | None) -> bool:
         """Record `version` as seen. Returns False if a higher one was seen."""
         with (self._directory / "highest-version.lock").open("ab") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             seen = self._read_highest_seen()
             if seen is None or version.number > seen.number:
                 write_record(self._directory / "highest-version.json", version)
+                store_attestation(self._directory, attestation)
             return seen is None or version.number >= seen.number
 
 

@@ -6,18 +6,17 @@ A backup has the layout of a replica's data directory, plus a snapshot of etcd.
 import asyncio
 import getpass
 import tempfile
-import time
 from pathlib import Path
 
 from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
-from blockfed.coordinator.audit import append_actions, build_action, list_new_actions
+from blockfed.coordinator.audit import build_action, list_new_actions
+from blockfed.coordinator.restore import build_successor
 from blockfed.coordinator.state import SITE_PREFIX, STATE_KEY, ClusterState
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
-from blockfed.model.ledger import Action, Ledger
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
@@ -133,7 +132,7 @@ def restore_backup(
         # A site compares a new version's parent with the highest version that it has seen.
         record = restored
         while record.manifest.number < highest_number + 2:
-            record, actions = _build_successor(record, latest.number, actions), []
+            record, actions = build_successor(record, latest.number, actions), []
             draft.records.commit_record(record)
         draft.records.sync_records()
         state = state.replace(
@@ -221,20 +220,3 @@ def _copy_versions(
         target.chunks.write_chunk(digest, source.read_chunk(digest))
     target.chunks.sync_chunks()
     return tuple(sorted(pinned_numbers))
-
-
-def _build_successor(
-    parent: VersionRecord, restored_number: int, actions: list[Action]
-) -> VersionRecord:
-    """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
-    manifest = parent.manifest
-    blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
-    ledger = Ledger(
-        evaluations=parent.ledger.evaluations.add_reports(manifest.number + 1, ()),
-        last_counted_bases=parent.ledger.last_counted_bases,
-        latest_norms=parent.ledger.latest_norms,
-    )
-    ledger = append_actions(ledger, parent, actions)
-    return VersionRecord.build(
-        parent.id, manifest.schema_digest, blocks, ledger, time.time(), restored_number
-    )

@@ -72,14 +72,23 @@ async def _serve_replica(
             prefix = f"blockfed/{federation.initial_version.digest[:16]}/"
             logger.info("using the external etcd's keys under %s", prefix)
             store = PrefixedStore(store, prefix)
-        replica = Replica(config.name, federation, config.replicas, network, store, data_directory)
         authority = CertificateAuthority(directory / nodes.AUTHORITY_DIRECTORY_NAME)
+        attestation_key = authority.derive_secret("attestation")
+        replica = Replica(
+            config.name,
+            federation,
+            config.replicas,
+            network,
+            store,
+            data_directory,
+            attestation_key,
+            supervisor or None,
+        )
         add_enrollment_routes(replica.router, replica.coordinator, authority)
         monitor_replica(replica, credentials)
         add_dashboard(replica, config.replicas, network)
         if supervisor:
             supervisor.add_routes(replica.router)
-            replica.describe_etcd = supervisor.describe_state
         port = config.listen_port or config.address.port
         await stack.enter_async_context(
             serve_router(replica.router, credentials, config.listen_host, port)

@@ -1,10 +1,15 @@
 """Lets a cluster with an empty etcd continue from a restored backup."""
 
+import time
 from collections.abc import Sequence
 
+from blockfed.coordinator.audit import append_actions
 from blockfed.coordinator.state import STATE_KEY, ClusterState
 from blockfed.metadata.leadership import Leadership
 from blockfed.metadata.store import Transaction
+from blockfed.model.evaluation import EvaluationReport
+from blockfed.model.ledger import Action, Ledger
+from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
 from blockfed.protocol.rpc import Address, Empty, Network
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
@@ -28,3 +33,23 @@ async def load_restore_point(
                 await leadership.write_transaction(Transaction(puts=batch))
             return ClusterState.decode(snapshot.values[STATE_KEY])
     return None
+
+
+def build_successor(
+    parent: VersionRecord,
+    restored_number: int,
+    actions: Sequence[Action],
+    reports: Sequence[EvaluationReport] = (),
+) -> VersionRecord:
+    """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
+    manifest = parent.manifest
+    blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
+    ledger = Ledger(
+        evaluations=parent.ledger.evaluations.add_reports(manifest.number + 1, reports),
+        last_counted_bases=parent.ledger.last_counted_bases,
+        latest_norms=parent.ledger.latest_norms,
+    )
+    ledger = append_actions(ledger, parent, actions)
+    return VersionRecord.build(
+        parent.id, manifest.schema_digest, blocks, ledger, time.time(), restored_number
+    )

@@ -14,7 +14,9 @@ from blockfed.coordinator.recorder import Recorder, encode_votes
 from blockfed.coordinator.restore import load_restore_point
 from blockfed.coordinator.state import STATE_KEY, ClusterState
 from blockfed.coordinator.term import Term
+from blockfed.coordinator.version_loss import LossGuard, VersionLoss
 from blockfed.coordinator.votes import collect_votes
+from blockfed.coordinator.witnesses import WitnessTable
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
@@ -41,6 +43,7 @@ class Coordinator:
         network: Network,
         store: MetadataStore,
         history: VersionHistory,
+        witnesses: WitnessTable,
     ) -> None:
         self.term: Term | None = None
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
@@ -50,11 +53,13 @@ class Coordinator:
         self._network = network
         self._store = store
         self._history = history
+        self._witnesses = witnesses
+        self._loss_guard: LossGuard | None = None  # while this replica leads
         self._term_started = Signal()
 
     def add_routes(self, router: Router) -> None:
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
-        self.add_route(router, sites.GET_VERSION, api.versions.get_version)
+        self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
@@ -86,12 +91,22 @@ class Coordinator:
         """Serve `endpoint` while this replica leads, and name the leader while it does not."""
 
         async def handle_request(peer: Peer, request: Request) -> Reply:
+            if isinstance(request, sites.VersionRequest):  # also without a quorum
+                self._witnesses.record_report(peer, request.attestation)
             try:
                 return await handler(await self._get_term(), peer, request)
             except LeadershipLostError as error:
                 raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
         router.add_call(endpoint, handle_request)
+
+    def find_loss(self) -> VersionLoss | None:
+        """Return the missing version for which this replica, as the leader, suspends service."""
+        return self._loss_guard.find_loss() if self._loss_guard else None
+
+    def accept_loss(self, operator: Peer, highest_number: int) -> None:
+        if self._loss_guard:
+            self._loss_guard.accept_loss(operator, highest_number)
 
     async def run(self) -> NoReturn:
         has_been_leader = False
@@ -103,7 +118,7 @@ class Coordinator:
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
             finally:
-                self.election.leader = None
+                self.election.leader = self._loss_guard = None
                 if term := self.term:
                     self.term = None
                     term.version_signal.notify()
@@ -116,9 +131,15 @@ class Coordinator:
         recorder = await Recorder.load_state(self._store, leadership, self._history, layout, state)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
-        self.term = Term(self._federation, self._replicas, self._network, leadership, recorder)
+        placed_workers = recorder.placement.workers if recorder.placement else ()
+        await self._witnesses.wait_for_workers([worker.address.node for worker in placed_workers])
+        self._loss_guard = guard = LossGuard(self._witnesses, leadership, recorder)
+        await guard.resolve_loss(self._store, self._network, self._replicas)
+        self.term = Term(
+            self._federation, self._replicas, self._network, leadership, recorder, self._witnesses
+        )
         self._term_started.notify()
-        await Driver(self.term).run()
+        await run_until_first(Driver(self.term).run(), guard.detect_loss())
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
         """Commit the initial or a restored version, which one replica holds, by the usual vote."""
@@ -150,6 +171,8 @@ class Coordinator:
     async def _get_term(self) -> Term:
         if self.election.leader == self._name:
             await self._term_started.wait_until(lambda: bool(self.term), TERM_START_TIMEOUT_SECONDS)
+        if loss := self.find_loss():
+            raise RequestError(ErrorCode.UNAVAILABLE, str(loss))
         if self.term:
             return self.term
         leader = self.election.leader
@@ -158,6 +181,13 @@ class Coordinator:
         if leader == self._name:
             raise RequestError(ErrorCode.UNAVAILABLE, f"{self._name} has not started to lead yet")
         raise RequestError(ErrorCode.NOT_LEADER, f"the leader is {leader}", node=leader)
+
+
+async def _get_attested_version(
+    term: Term, peer: Peer, request: sites.VersionRequest
+) -> sites.VersionOffer:
+    offer = await api.versions.get_version(term, peer, request)
+    return offer.replace(attestation=term.witnesses.issue_attestation(term.recorder.state))
 
 
 async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:

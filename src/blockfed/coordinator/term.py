@@ -14,6 +14,7 @@ from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.recorder import Recorder
 from blockfed.coordinator.schedule import Schedule
 from blockfed.coordinator.uploads import UploadTable
+from blockfed.coordinator.witnesses import WitnessTable
 from blockfed.coordinator.workers import WorkerPool
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Leadership
@@ -51,6 +52,7 @@ class Term:
         network: Network,
         leadership: Leadership,
         recorder: Recorder,
+        witnesses: WitnessTable,
     ) -> None:
         self.federation = federation
         self.layout = federation.layout
@@ -58,6 +60,7 @@ class Term:
         self.network = network
         self.leadership = leadership
         self.recorder = recorder
+        self.witnesses = witnesses
         self._sequence = itertools.count(1)
 
         self.driver_signal = Signal()  # the driver may have something to do
@@ -147,6 +150,7 @@ class Term:
             is_needed=placement is not None
             and worker.worker_id in placement.worker_ids
             and self.pool.has_eligible_worker(),
+            attestation=self.witnesses.issue_attestation(self.recorder.state),
         )
 
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.metadata.evidence import DiskEvidence
 from blockfed.metadata.gateway import EtcdGateway, create_session
 from blockfed.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.metadata.maintenance import reclaim_space
@@ -64,6 +65,7 @@ class MemberSupervisor:
             raise ValueError(f"member {names=} must be distinct and include {name=}")
         own_spec = members[names.index(name)]
         self.client_url = format_url("127.0.0.1", own_spec.etcd_client_port)
+        self.disk_evidence = DiskEvidence()
         self._name = name
         self._peer_urls = {member.address.node: member.peer_url for member in members}
         self._peers = PeerGroup(name, members, network)
@@ -118,7 +120,7 @@ class MemberSupervisor:
         cluster = await self._wait_until_startable(identity_file)
         # From here on, the peers recognize every earlier copy of this disk as outdated.
         await identity_file.commit_change(DiskIdentity.advance_generation)
-        await self._peers.exchange_identities()
+        await self._publish_identity(identity_file)
         if self._must_stop(identity_file):
             return
         async with launcher.start_process(cluster) as process:
@@ -162,6 +164,7 @@ class MemberSupervisor:
                 majority_seconds=now - (majority_start_time or now),
                 has_run=self._has_run,
                 is_absence_confirmed=self._peers.is_absence_confirmed,
+                witness=self.disk_evidence.find_witness(identity_file.identity),
             )
             if cluster := await self._perform_startup_action(view, identity_file):
                 return cluster
@@ -173,7 +176,16 @@ class MemberSupervisor:
         """Return the cluster to start with, or None if etcd may not start yet."""
         absent_names = ", ".join(sorted(self._peers.absent_names))
         detail = f": no answer from {absent_names}" if absent_names else ""
-        match choose_startup_action(view):
+        action = choose_startup_action(view)
+        is_waiting = action is StartupAction.WAIT_FOR_PEERS
+        self.disk_evidence.blocking_witness = view.witness if is_waiting else None
+        match action:
+            case StartupAction.WAIT_FOR_PEERS if view.witness:
+                self._set_state(
+                    f"outdated disk: a worker or site has seen it newer; start {absent_names}, or "
+                    "run `blockfed restore` or `blockfed version accept-loss`",
+                    logging.ERROR,
+                )
             case StartupAction.WAIT_FOR_BOOTSTRAP:
                 self._set_state(f"bootstrapping{detail}")
             case StartupAction.WAIT_FOR_PEERS:
@@ -221,8 +233,13 @@ class MemberSupervisor:
             # On a full disk etcd continues in its preallocated files, or exits by itself.
             with contextlib.suppress(OSError):
                 await identity_file.commit_change(DiskIdentity.advance_generation)
-            await self._peers.exchange_identities()
+            await self._publish_identity(identity_file)
         return ExitCause.INVALID_LOG
+
+    async def _publish_identity(self, identity_file: IdentityFile) -> None:
+        await self._peers.exchange_identities()
+        peers = self._peers.latest_identities.values()
+        self.disk_evidence.update_members(identity_file.identity, peers)
 
     async def _maintain_member(self, gateway: EtcdGateway) -> NoReturn:
         while True:

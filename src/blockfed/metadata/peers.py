@@ -78,7 +78,7 @@ class PeerGroup:
         self.gateway: EtcdGateway | None = None  # of the local member, while it runs
         self.absent_names = set(self._addresses)  # no answer to the latest exchange
         self.is_absence_confirmed = False  # each of those is in a reply's `earlier_absent_names`
-        self._latest_identities: dict[str, DiskIdentity] = {}
+        self.latest_identities: dict[str, DiskIdentity] = {}  # by name
         self._earlier_absent_names: dict[str, set[str]] = {name: set() for name in self._addresses}
         self._error_codes: dict[str, ErrorCode] = {}
 
@@ -113,8 +113,8 @@ class PeerGroup:
         return reply
 
     async def _record_contact(self, name: str, peer: DiskIdentity) -> None:
-        previous = self._latest_identities.get(name, peer)
-        self._latest_identities[name] = peer
+        previous = self.latest_identities.get(name, peer)
+        self.latest_identities[name] = peer
         if (peer.disk_id, peer.generation) != (previous.disk_id, previous.generation):
             # After a gap in contact, the peer may have run together with the absent members.
             has_gap = name in self.absent_names or peer.generation != previous.generation + 1

@@ -33,6 +33,7 @@ class StartupView:
     majority_seconds: float = 0.0  # for how long a majority, this member included, has answered
     has_run: bool = False  # this process has already run etcd on this disk
     is_absence_confirmed: bool = False  # peers saw this disk run while the absent peers were down
+    witness: str | None = None  # a worker or site that has seen a newer generation of this disk
 
 
 def compute_majority(member_count: int) -> int:
@@ -76,15 +77,17 @@ def _is_disk_verified(view: StartupView) -> bool:
     if view.has_run or len(view.peers) == view.member_count - 1:
         return True
     # A majority of peers includes another member of every quorum that this disk was part of.
-    witness_count = sum(
+    valid_peer_count = sum(
         peer.has_started
         and not peer.must_rejoin
         and peer.founder_disk_ids == view.identity.founder_disk_ids
         for peer in view.peers.values()
     )
-    if witness_count >= compute_majority(view.member_count):
+    if valid_peer_count >= compute_majority(view.member_count):
         return True
-    if view.is_absence_confirmed and witness_count + 1 >= compute_majority(view.member_count):
+    if view.witness:  # an absent member may be the only one with what this disk has lost
+        return False
+    if view.is_absence_confirmed and valid_peer_count + 1 >= compute_majority(view.member_count):
         return True
     return view.majority_seconds >= GRACE_PERIOD_SECONDS
 

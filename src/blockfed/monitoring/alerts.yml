@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No replica leads, so nothing commits.
+      - alert: BlockfedDataLost
+        expr: blockfed_data_lost == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} lacks data that was committed, and waits for an operator."
       - alert: BlockfedRoundOverdue
         expr: blockfed_round_remaining_seconds < -300 and blockfed_round_paused == 0
         for: 1m

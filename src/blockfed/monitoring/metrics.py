@@ -70,6 +70,9 @@ def _collect_replica(replica: Replica) -> Iterator[Metric]:
     status, term = replica.get_status(), replica.coordinator.term
     yield _build_gauge("leader", "1 if this replica leads.", term is not None)
     yield _build_gauge("quorum", "1 if this replica reaches a majority.", status.leader is not None)
+    yield _build_gauge(
+        "data_lost", "1 if a witness has exposed an outdated disk.", replica.has_lost_data()
+    )
     for name, description, number in (
         ("latest_version", "The latest version that this replica knows.", status.latest_version),
         ("stored_version", "The latest version that is whole on its disk.", status.stored_version),

@@ -11,6 +11,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Digest, PositiveNumber, Record
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
+from blockfed.protocol.witnesses import Attestation
 
 MAX_EXAMPLE_COUNT = 10**12
 MAX_DETAIL_LENGTH = 500
@@ -131,6 +132,7 @@ class VersionRequest(Record):
     after: StrictInt | None = None  # wait for a latest version above this number
     poll_seconds: PollSeconds = POLL_SECONDS
     highest_seen: VersionId | None = None
+    attestation: Attestation | None = None  # the newest that the site has received
     prefetched_digest: Digest | None = None  # the last candidate that the site was offered
 
 
@@ -143,6 +145,7 @@ class VersionOffer(Record):
     routing: Routing | None = None  # None: no worker is available
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
+    attestation: Attestation | None = None  # of the latest version
 
 
 class ChunkRequest(Record):

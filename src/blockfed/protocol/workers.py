@@ -6,6 +6,7 @@ from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, Stamp
+from blockfed.protocol.witnesses import Attestation
 
 # By block: the last recorded batch that contributed to it. A block without one is absent.
 Heads = dict[str, Stamp]
@@ -35,6 +36,7 @@ class Reconcile(Command):
     grant_key: str
     revoked_credentials: tuple[str, ...]
     is_needed: bool  # False: a draining worker may exit
+    attestation: Attestation
 
 
 class WorkerReport(Record):

@@ -42,6 +42,11 @@ class History:
     def highest_number(self) -> int:
         return max(self._digests, default=-1)
 
+    @property
+    def highest_version(self) -> VersionId | None:
+        number = self.highest_number
+        return VersionId(number=number, digest=self._digests[number]) if self._digests else None
+
     def get_digest(self, number: int) -> Digest | None:
         return self._digests.get(number)
 

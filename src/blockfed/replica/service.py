@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import shutil
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -12,7 +12,9 @@ from typing import NoReturn
 from blockfed.concurrency import Signal, cancel_tasks, run_until_first
 from blockfed.coordinator.service import Coordinator
 from blockfed.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
+from blockfed.coordinator.witnesses import WitnessTable
 from blockfed.deployment.federation import Federation
+from blockfed.metadata.member import MemberSupervisor
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -24,6 +26,7 @@ from blockfed.replica.chunk_store import ChunkStore
 from blockfed.replica.history import History
 from blockfed.replica.maintenance_api import add_maintenance_routes
 from blockfed.replica.record_store import RecordStore
+from blockfed.replica.recovery import add_recovery_routes, report_attestation
 from blockfed.replica.relay import add_relay_routes
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
@@ -58,10 +61,14 @@ class Replica:
         network: Network,
         store: MetadataStore,
         data_directory: Path,
+        attestation_key: bytes,
+        supervisor: MemberSupervisor | None = None,
     ) -> None:
         self.name = name
         self.state: ClusterState | None = None  # as last read from etcd
-        self.describe_etcd: Callable[[], str | None] = lambda: None
+        self._supervisor = supervisor  # None with an external etcd
+        self._replicas = replicas
+        self._network = network
         self._layout = federation.layout
         self._store = store
         # A restart may bring an old or empty disk, so it invalidates this replica's open vote.
@@ -81,7 +88,13 @@ class Replica:
             network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
         )
         self._archive = Archive(self._chunks, records, self.history, downloader)
-        self.coordinator = Coordinator(name, federation, replicas, network, store, self.history)
+        self._version_at_start = self.history.highest_version
+        self._witnesses = witnesses = WitnessTable(
+            attestation_key, supervisor.disk_evidence if supervisor else None
+        )
+        self.coordinator = Coordinator(
+            name, federation, replicas, network, store, self.history, witnesses
+        )
 
         self.router = router = Router(self._check_peer)
         router.add_call(endpoints.VOTE, self._handle_vote_request)
@@ -90,6 +103,7 @@ class Replica:
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
         add_relay_routes(router, network, replicas, self.coordinator.election)
+        add_recovery_routes(router, witnesses, self.coordinator)
         add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)
 
     async def run(self) -> NoReturn:
@@ -148,6 +162,7 @@ class Replica:
     async def _synchronize_disk(self, state: ClusterState | None) -> None:
         self._alerts.pop("synchronize", None)
         if state:
+            await self._check_state_not_outdated(state)
             vote_job = self._vote_job
             copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
             incomplete_numbers = await self._archive.synchronize_versions(state, copying_number)
@@ -159,6 +174,15 @@ class Replica:
                 self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
         self._changed.notify()
+
+    async def _check_state_not_outdated(self, state: ClusterState) -> None:
+        """Raise if this disk has versions that etcd has lost, so that they are not deleted."""
+        version = self._version_at_start
+        if version and version.number > state.latest.number:
+            attestation = self._witnesses.issue_attestation(state, version)
+            await report_attestation(self._network, self._replicas, attestation)
+            detail = f"this disk has version {version.number}, etcd only {state.latest.number}"
+            raise RequestError(ErrorCode.FORKED_HISTORY, detail)
 
     async def _scrub_disk(self) -> NoReturn:
         """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
@@ -248,7 +272,13 @@ class Replica:
     async def _get_status(self, _peer: Peer, _request: Empty) -> ReplicaStatus:
         return self.get_status()
 
+    def has_lost_data(self) -> bool:
+        """Return whether a witness has exposed this disk, or the leader's history, as outdated."""
+        evidence = self._witnesses.disk_evidence
+        return bool(self.coordinator.find_loss()) or evidence.blocking_witness is not None
+
     def get_status(self) -> ReplicaStatus:
+        loss = self.coordinator.find_loss()
         disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,
@@ -258,9 +288,9 @@ class Replica:
             total_disk_bytes=disk_usage.total,
             leader=self.coordinator.election.leader,
             latest_version=self.state.latest.number if self.state else None,
-            etcd_state=self.describe_etcd(),
+            etcd_state=self._supervisor.describe_state() if self._supervisor else None,
             corrupt_chunk_count=self._chunks.corrupt_count,
-            alerts=tuple(self._alerts.values()),
+            alerts=(*self._alerts.values(), *([str(loss)] if loss else [])),
         )
 
     def _check_peer(self, peer: Peer) -> None:

@@ -1,5 +1,6 @@
 """The certificate authority that issues every credential of a federation."""
 
+import hmac
 import ipaddress
 import secrets
 from collections.abc import Sequence
@@ -90,6 +91,7 @@ class CertificateAuthority:
         certificate = (
             _start_certificate(subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True)
             .issuer_name(subject)
+            .not_valid_before(_get_backdated_time())
             .sign(key, hashes.SHA256())
         )
         certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
@@ -100,6 +102,11 @@ class CertificateAuthority:
     def copy_to(self, directory: Path) -> None:
         write_file_durably(create_directory(directory) / CA_FILE_NAME, self.certificate_pem)
         write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(self._key))
+
+    def derive_secret(self, purpose: str) -> bytes:
+        """Return a secret for `purpose` that every holder of the authority's key derives alike."""
+        key = self._key.private_numbers().private_value.to_bytes(self._key.key_size // 8 + 1)
+        return hmac.digest(key, purpose.encode(), "sha256")
 
     def sign_public_key(
         self,
@@ -137,6 +144,8 @@ class CertificateAuthority:
         validity: timedelta | None = None,
     ) -> bytes:
         validity = validity or CERTIFICATE_VALIDITY
+        # With the authority's start, a certificate from a clock that jumped ahead stays valid.
+        start = min(self._certificate.not_valid_before_utc, _get_backdated_time())
         builder = _start_certificate(subject, public_key, validity, is_authority=False)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if server_names:
@@ -145,6 +154,7 @@ class CertificateAuthority:
         key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
         certificate = (
             builder.issuer_name(self._certificate.subject)
+            .not_valid_before(start)
             .add_extension(key_id, critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .sign(self._key, hashes.SHA256())
@@ -163,6 +173,10 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
+def _get_backdated_time() -> datetime:
+    return datetime.now(UTC) - CLOCK_SKEW_ALLOWANCE
+
+
 def _start_certificate(
     subject: x509.Name,
     public_key: CertificatePublicKeyTypes,
@@ -170,7 +184,6 @@ def _start_certificate(
     *,
     is_authority: bool,
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     constraints = x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None)
     key_usage = x509.KeyUsage(
         digital_signature=True,
@@ -188,8 +201,7 @@ def _start_certificate(
         .subject_name(subject)
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
-        .not_valid_after(now + validity)
+        .not_valid_after(datetime.now(UTC) + validity)
         .add_extension(constraints, critical=True)
         .add_extension(key_usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)

@@ -26,6 +26,7 @@ from blockfed.protocol.rpc import (
     Router,
 )
 from blockfed.protocol.sites import ChunkIndexes, ChunkRequest, Grant, Stamp
+from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.protocol.workers import Command, Reconcile, ShardCommand, StagedSummary, WorkerInfo
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.grants import is_grant_authentic
@@ -64,6 +65,7 @@ class Worker:
         self._epoch = 0
         self._reconcile: Reconcile | None = None  # the newest one
         self._reconciled_at = -math.inf
+        self._attestation: Attestation | None = None  # of the highest version
         # A grant below this stamp is valid only if it is among the live IDs.
         self._live_stamp = Stamp(0, 0)
         self._live_upload_ids: frozenset[Stamp] = frozenset()
@@ -106,14 +108,17 @@ class Worker:
 
     async def _maintain_registration(self, replica: Address) -> NoReturn:
         while True:
-            if not self.has_leader():
+            is_ahead = self._reconcile and self._reconcile.attestation is not self._attestation
+            if is_ahead or not self.has_leader():
                 await self._send_registration(replica)
             await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
 
     async def _send_registration(self, replica: Address) -> None:
         """Also notes whether `replica` answers, so that a lost leader costs no second timeout."""
         self._downloader.unresponsive_replicas.add(replica)
+        report = WitnessReport(attestation=self._attestation)
         try:
+            await self._network.call(replica, REPORT_ATTESTATION, report, self._timeout)
             await self._network.call(replica, workers.REGISTER_WORKER, self.info, self._timeout)
         except RequestError as error:
             if error.code is ErrorCode.UNREACHABLE:
@@ -223,6 +228,8 @@ class Worker:
         self._fence_command(command)
         if self._reconcile is None or command.stamp > self._reconcile.stamp:
             self._reconcile, self._reconciled_at = command, get_monotonic_time()
+            if command.attestation.supersedes(self._attestation):
+                self._attestation = command.attestation
             self._accumulators.remove_obsolete(command)
             if command.live_upload_ids is not None:
                 self._live_stamp = command.stamp

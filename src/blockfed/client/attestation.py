@@ -1,0 +1,23 @@
+"""The attestation in a site's directory, with which the site exposes outdated replicas."""
+
+from pathlib import Path
+
+from pydantic import ValidationError
+
+from blockfed.deployment.connection import write_record
+from blockfed.protocol.witnesses import Attestation
+
+FILE_NAME = "attestation.json"
+
+
+def read_attestation(directory: Path) -> Attestation | None:
+    """Return None for a missing or corrupt file, which the next version's attestation replaces."""
+    try:
+        return Attestation.decode((directory / FILE_NAME).read_bytes())
+    except (FileNotFoundError, ValidationError):
+        return None
+
+
+def store_attestation(directory: Path, attestation: Attestation | None) -> None:
+    if attestation:
+        write_record(directory / FILE_NAME, attestation)

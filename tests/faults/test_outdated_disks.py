@@ -1,0 +1,144 @@
+"""Replicas that return with a copy of an earlier disk, which only workers and sites can expose."""
+
+import json
+import shutil
+import time
+
+import pytest
+
+from blockfed import Client
+from blockfed.client.audit import list_actions, verify_history
+from tests.control.harness import create_cluster, run_command, submit_increment
+from tests.support import run_blockfed, wait_until
+
+
+def commit_round(cluster, sites):
+    for site in sites:
+        submit_increment(site, {"trunk": 1})
+    return cluster.close_round()
+
+
+def fetch_trunk_value(site, timeout=60):
+    with Client(site) as client:
+        version = client.fetch_version(timeout=timeout)
+        return version.number, float(version.tensors["trunk"][0])
+
+
+def read_health(cluster):
+    return run_blockfed("health", "--json", f"--directory={cluster.federation_directory}").stdout
+
+
+def copy_disk(node):
+    node.pause()
+    shutil.copytree(node.data_directory, node.directory / "disk-copy")
+    node.resume()
+
+
+def restore_disk(node):
+    node.kill()
+    shutil.rmtree(node.data_directory)
+    (node.directory / "disk-copy").rename(node.data_directory)
+
+
+@pytest.mark.parametrize("witness_role", ["worker", "site"])
+def test_outdated_disk_waits_for_the_newer_replica(tmp_path, witness_role):
+    with create_cluster(tmp_path) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        newer = cluster.get_leader()
+        outdated, lagging = (node for node in cluster.replicas if node is not newer)
+        lagging.kill()
+        time.sleep(1)  # the last generation that `lagging` saw is below the copy's
+        copy_disk(outdated)
+        time.sleep(3)  # the attested generations pass the copy's
+        commit_round(cluster, sites)
+        assert fetch_trunk_value(sites[0]) == (1, 1)
+        newer.kill()
+        restore_disk(outdated)
+        if witness_role == "site":
+            cluster.workers[0].kill()
+            cluster.workers[0].start()
+        outdated.start()
+        lagging.start()
+
+        def is_disk_exposed():
+            if witness_role == "site":
+                with pytest.raises(TimeoutError):
+                    fetch_trunk_value(sites[0], timeout=1)
+            return "outdated disk" in outdated.read_log()
+
+        wait_until(is_disk_exposed, 25)
+        newer.start()
+
+        assert fetch_trunk_value(sites[1]) == (1, 1)
+        assert commit_round(cluster, sites) == 2
+
+
+@pytest.mark.parametrize("witness_role", ["worker", "site"])
+def test_lost_versions_suspend_the_service_until_an_operator_accepts(tmp_path, witness_role):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        *sites, reader = [cluster.enroll_site(name) for name in "abc"]
+        (replica,), (worker,) = cluster.replicas, cluster.workers
+        commit_round(cluster, sites)
+        copy_disk(replica)
+        commit_round(cluster, sites)
+        commit_round(cluster, sites)
+        assert fetch_trunk_value(sites[0]) == (3, 3)
+        time.sleep(1.5)  # for the worker's next reconcile
+        restore_disk(replica)
+        if witness_role == "site":
+            worker.kill()
+            worker.start()
+        replica.start()
+        if witness_role == "site":  # the cluster commits another version 2 before the site returns
+            assert cluster.close_round() == 2
+
+        with pytest.raises(TimeoutError, match=f"{witness_role}/.* proves that version 3"):
+            fetch_trunk_value(sites[0] if witness_role == "site" else reader, timeout=10)
+        for node in (worker, replica):  # the suspension needs no witness once it is stored
+            node.kill()
+            node.start()
+        wait_until(lambda: "proves that version 3" in read_health(cluster), 30)
+        with pytest.raises(TimeoutError, match="suspended"):
+            cluster.close_round(timeout=1)
+        command = ("version", "accept-loss", "--highest-version")
+        assert "attested version 3" in run_command(cluster, *command, 2, expected_status=1)
+
+        assert "serves version 5" in run_command(cluster, *command, 3)
+
+        assert fetch_trunk_value(sites[0]) == (5, 1)
+        assert cluster.operator.get_status(60).is_paused
+        assert commit_round(cluster, sites) == 6
+        assert fetch_trunk_value(reader) == (6, 2)
+        assert not any(verify_history(cluster.operator, 60).faults.values())
+        assert "version accept-loss" in [a.command for a in list_actions(cluster.operator, 60)]
+
+
+def test_replica_keeps_the_versions_that_its_etcd_data_lacks(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        (replica,), (worker,) = cluster.replicas, cluster.workers
+        copy_disk(replica)
+        commit_round(cluster, sites)
+        wait_until(lambda: list(replica.data_directory.glob("versions/00000001-*")), 30)
+        digests = cluster.operator.get_record(1).chunk_digests
+        worker.kill()
+        replica.kill()
+        shutil.rmtree(replica.data_directory / "etcd")
+        (replica.directory / "disk-copy" / "etcd").rename(replica.data_directory / "etcd")
+        replica.start()
+
+        wait_until(lambda: "proves that version 1" in read_health(cluster), 30)
+        assert digests <= {path.name for path in (replica.data_directory / "chunks").iterdir()}
+
+
+def test_edited_attestation_has_no_effect(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        site = cluster.enroll_site("a")
+        fetch_trunk_value(site)
+        attestation = json.loads((site / "attestation.json").read_text())
+        attestation["version"]["number"] = 7
+
+        for content in (json.dumps(attestation), "{"):
+            (site / "attestation.json").write_text(content)
+            assert fetch_trunk_value(site, timeout=10) == (0, 0)
+        assert cluster.close_round() == 1
