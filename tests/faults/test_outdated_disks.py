@@ -101,7 +101,7 @@ def test_lost_versions_suspend_the_service_until_an_operator_accepts(tmp_path, w
         with pytest.raises(TimeoutError, match="suspended"):
             cluster.close_round(timeout=1)
         command = ("version", "accept-loss", "--highest-version")
-        assert "attested version 3" in run_command(cluster, *command, 2, expected_status=1)
+        assert "attested version 3" in run_command(cluster, *command, 2, expected_status=2)
 
         assert "serves version 5" in run_command(cluster, *command, 3)
 

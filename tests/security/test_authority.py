@@ -1,5 +1,6 @@
 import ipaddress
 from datetime import UTC, datetime, timedelta
+from unittest import mock
 
 import pytest
 from cryptography import x509
@@ -30,6 +31,15 @@ def test_credentials_carry_the_identity_and_only_nodes_may_serve(tmp_path, autho
     assert credentials.certificate.not_valid_before_utc < datetime.now(UTC) - timedelta(hours=23)
     assert (tmp_path / "peer/ca.pem").read_bytes() == authority.certificate_pem
     assert (tmp_path / "peer/credential.pem").stat().st_mode & 0o777 == 0o600
+
+
+def test_certificate_from_a_clock_that_jumped_ahead_is_valid_now(tmp_path, authority):
+    with mock.patch("blockfed.security.authority.datetime") as clock:
+        clock.now.return_value = datetime.now(UTC) + timedelta(days=900)
+        authority.issue_credentials(Peer(Role.WORKER, "w", "id"), tmp_path / "peer")
+
+    certificate = Credentials(tmp_path / "peer").certificate
+    assert certificate.not_valid_before_utc < datetime.now(UTC) < certificate.not_valid_after_utc
 
 
 def test_etcd_credentials_verify_for_their_hosts_only(tmp_path, authority):

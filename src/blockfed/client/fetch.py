@@ -18,7 +18,6 @@ from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
-from blockfed.protocol.witnesses import Attestation
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.leader import Backoff, LeaderClient
 
@@ -118,7 +117,6 @@ class VersionFetcher:
         highest_seen: VersionId | None = None,
     ) -> None:
         self.highest_seen = highest_seen
-        self.attestation: Attestation | None = None  # of the highest version that was offered
         self.modalities = profile.modalities  # the site's, as of the last offer
         self.last_error: RequestError | None = None
         self._leader = leader
@@ -190,11 +188,11 @@ class VersionFetcher:
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:
         leader = self._leader
-        request = request.replace(poll_seconds=leader.poll_seconds, attestation=self.attestation)
+        request = request.replace(poll_seconds=leader.poll_seconds, attestation=leader.attestation)
         reply = await leader.call(GET_VERSION, request)
         leader.poll_seconds = reply.poll_seconds
-        if reply.attestation and reply.attestation.supersedes(self.attestation):
-            self.attestation = reply.attestation
+        if reply.attestation and reply.attestation.supersedes(leader.attestation):
+            leader.attestation = reply.attestation
         return reply
 
     def _check_history(

@@ -34,7 +34,6 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     select_refusal,
 )
-from blockfed.protocol.witnesses import Attestation
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5
@@ -70,6 +69,7 @@ class Site:
         self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
         self._directory = directory
         self._leader = leader
+        leader.attestation = read_attestation(directory)
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
         self._profile: Profile | None = None
@@ -105,7 +105,6 @@ class Site:
             if site_blocks_only:
                 block_names = layout.get_permitted_blocks(profile.modalities)
             fetcher.highest_seen = self._read_highest_seen()
-            fetcher.attestation = read_attestation(self._directory)
             cache = VersionCache(self._directory / "cache", layout)
             version, manifest = await fetcher.fetch_version(
                 cache, block_names, number=number, after=after, on_progress=on_progress
@@ -114,7 +113,7 @@ class Site:
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
             # A concurrent fetch, even by another process, may have exposed a higher version.
-            if await asyncio.to_thread(self._update_highest_seen, version, fetcher.attestation):
+            if await asyncio.to_thread(self._update_highest_seen, version):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def reopen_version(
@@ -246,14 +245,14 @@ class Site:
         path = self._directory / "highest-version.json"
         return read_record(path, VersionId) if path.exists() else None
 
-    def _update_highest_seen(self, version: VersionId, attestation: Attestation | None) -> bool:
+    def _update_highest_seen(self, version: VersionId) -> bool:
         """Record `version` as seen. Returns False if a higher one was seen."""
         with (self._directory / "highest-version.lock").open("ab") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             seen = self._read_highest_seen()
             if seen is None or version.number > seen.number:
                 write_record(self._directory / "highest-version.json", version)
-                store_attestation(self._directory, attestation)
+                store_attestation(self._directory, self._leader.attestation)
             return seen is None or version.number >= seen.number
 
 

@@ -169,7 +169,7 @@ class Coordinator:
         raise LeadershipLostError("no majority stored the initial version")
 
     async def _get_term(self) -> Term:
-        if self.election.leader == self._name:
+        if self.election.leader == self._name and not self.find_loss():
             await self._term_started.wait_until(lambda: bool(self.term), TERM_START_TIMEOUT_SECONDS)
         if loss := self.find_loss():
             raise RequestError(ErrorCode.UNAVAILABLE, str(loss))

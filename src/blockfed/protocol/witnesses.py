@@ -42,5 +42,7 @@ class RecoveryStatus(Record):
 
 
 # Served by every replica, with or without a quorum.
-REPORT_ATTESTATION = Call("/v1/witness", {Role.WORKER, Role.REPLICA}, WitnessReport, Empty)
+REPORT_ATTESTATION = Call(
+    "/v1/witness", {Role.SITE, Role.WORKER, Role.REPLICA}, WitnessReport, Empty
+)
 ACCEPT_LOSS = Call("/v1/operator/accept-loss", {Role.OPERATOR}, LossAcceptance, RecoveryStatus)

@@ -16,8 +16,7 @@ from blockfed.protocol.witnesses import (
     RecoveryStatus,
     WitnessReport,
 )
-
-REPORT_TIMEOUT_SECONDS = 1
+from blockfed.transport.leader import REPORT_TIMEOUT_SECONDS
 
 
 def add_recovery_routes(

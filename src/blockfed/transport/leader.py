@@ -1,6 +1,7 @@
 """Calls to whichever replica leads, retried through outages."""
 
 import asyncio
+import contextlib
 import math
 import random
 from collections import deque
@@ -11,10 +12,12 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import RELAY, RelayRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role
 from blockfed.protocol.sites import POLL_SECONDS
+from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.transport.framing import decode_message
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
 CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
+REPORT_TIMEOUT_SECONDS = 1
 RELAY_SECONDS = 60  # until the next direct attempt, which can cost one timeout
 RELAYED_ROLES = frozenset({Role.SITE, Role.OPERATOR})  # a worker needs a direct link anyway
 CONNECTION_ERROR_CODES = (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED)
@@ -37,6 +40,7 @@ class LeaderClient:
         self.network = network
         self.replicas = tuple(replicas)
         self.poll_seconds: float = POLL_SECONDS  # as last recommended by the leader
+        self.attestation: Attestation | None = None  # of the highest version that a site has seen
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
         self._relayed_until: dict[str, float] = {}  # by replica that led but was unreachable
@@ -65,6 +69,8 @@ class LeaderClient:
                     self._record_error(address, error)
                     if self.presumed_leader is address:  # else a concurrent call has moved on
                         self._select_next_replica(error)
+                    if error.code is ErrorCode.NO_QUORUM and self.attestation:
+                        await self._report_attestation(address)
                 else:
                     self._errors.clear()
                     return reply
@@ -93,6 +99,12 @@ class LeaderClient:
         relay_request = RelayRequest(path=endpoint.path, message_json=request.model_dump_json())
         reply = await self.network.call(address, RELAY, relay_request, timeout)
         return decode_message(endpoint.reply_type, reply.message_json.encode())
+
+    async def _report_attestation(self, address: Address) -> None:
+        """A replica without a quorum may be about to start from an outdated disk."""
+        report = WitnessReport(attestation=self.attestation)
+        with contextlib.suppress(RequestError):
+            await self.network.call(address, REPORT_ATTESTATION, report, REPORT_TIMEOUT_SECONDS)
 
     def _record_error(self, address: Address, error: RequestError) -> None:
         named_leaders = {e.node for e in self._errors.values() if e.code is ErrorCode.NOT_LEADER}
