@@ -19,6 +19,7 @@ EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number: Evalua
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
 SECONDS_PER_DAY = 86_400
+RENEWAL_COMMAND = "certificate renew"  # in the audit log
 
 
 class BatchRecord(Record):
@@ -48,7 +49,9 @@ class ClusterState(Record):
     min_base_version: int = 0  # the last rollback's version
     lost_versions: tuple[tuple[int, int], ...] = ()  # each restore's first and last lost number
     voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
-    revoked_credentials: tuple[str, ...] = ()
+    revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
+    # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
+    key_replacements: dict[str, tuple[str, int]] = {}
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
@@ -64,6 +67,20 @@ class ClusterState(Record):
             problem = "does not exist" if number > self.latest.number else "is no longer retained"
             detail = f"version {number} {problem}; the latest is {self.latest.number}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
+
+    def add_key_replacement(
+        self, key_id: str, new_key_id: str, expires_at: int, now: float
+    ) -> Self:
+        """Return the state that refuses `key_id`, without the keys that expired a day ago."""
+        replacements = self.key_replacements | {key_id: (new_key_id, expires_at)}
+        expired_ids = {i for i, (_, end) in replacements.items() if end + SECONDS_PER_DAY < now}
+        revoked_ids = dict.fromkeys([*self.revoked_credentials, key_id])
+        return self.replace(
+            revoked_credentials=tuple(i for i in revoked_ids if i not in expired_ids),
+            key_replacements={
+                i: entry for i, entry in replacements.items() if i not in expired_ids
+            },
+        )
 
     def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""

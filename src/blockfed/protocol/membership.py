@@ -93,6 +93,7 @@ RENEW_CERTIFICATE = Call(
     SigningRequest,
     Certificate,
     max_request_bytes=2000,
+    accepts_replaced_key=True,  # only to repeat the renewal that replaced it
 )
 GET_REQUIREMENTS = Call("/v1/check/requirements", _SITES, Empty, RoundRequirements)
 # Served by every replica.

@@ -20,7 +20,8 @@ class RelayReply(Record):
 _CALLERS = {Role.SITE, Role.OPERATOR, Role.REPLICA, Role.WORKER}
 
 # Served by every replica.
-RELAY = Call("/v1/relay", _CALLERS, RelayRequest, RelayReply)
+# The leader checks the caller's key against the relayed endpoint.
+RELAY = Call("/v1/relay", _CALLERS, RelayRequest, RelayReply, accepts_replaced_key=True)
 FORWARD = Call(
     "/v1/replica/forward", {Role.REPLICA}, ForwardedRequest, RelayReply, max_request_bytes=2 << 20
 )

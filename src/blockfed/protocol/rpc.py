@@ -45,11 +45,18 @@ class Peer:
     role: Role
     name: str
     credential_id: str  # constant across renewals; the unit of revocation
+    # Set by the server that verified the certificate:
+    key_id: str = ""  # changes with each renewal
+    expires_at: int = 0  # Unix time
 
     @property
     def is_external(self) -> bool:
         """Whether a hospital holds this identity, which makes it subject to limits."""
         return self.role in (Role.SITE, Role.INVITEE)
+
+
+class ReplacedKeyError(RequestError):
+    """A renewal has replaced the caller's key."""
 
 
 class Address(Record):
@@ -91,6 +98,7 @@ class Endpoint(Generic[Request]):
     roles: Collection[Role]
     request_type: type[Request]
     max_request_bytes: int = field(default=1 << 20, kw_only=True)  # of the JSON message
+    accepts_replaced_key: bool = field(default=False, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -171,7 +179,11 @@ class Router:
         if peer.role not in endpoint.roles:
             detail = f"role {peer.role} may not call {endpoint.path}"
             raise RequestError(ErrorCode.FORBIDDEN, detail)
-        self.check_peer(peer)
+        try:
+            self.check_peer(peer)
+        except ReplacedKeyError:
+            if not endpoint.accepts_replaced_key:
+                raise
         if peer.is_external:
             self._limiter.acquire_units(peer)
 

@@ -1,27 +1,37 @@
 """Replaces a key and its certificate long before the certificate expires."""
 
 import asyncio
+import fcntl
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NoReturn
 
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from blockfed.errors import BlockfedError
+from blockfed.files import write_file_durably
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE, SigningRequest
 from blockfed.security.authority import (
     CERTIFICATE_VALIDITY,
+    encode_private_key,
     encode_public_key,
     generate_private_key,
     write_certificate,
 )
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.tls import CREDENTIAL_FILE_NAME, Credentials
+from blockfed.transport.tls import CREDENTIAL_FILE_NAME, RENEWAL_KEY_FILE_NAME, Credentials
 
 RENEWAL_MARGIN = CERTIFICATE_VALIDITY / 2
 CHECK_INTERVAL_SECONDS = 3600
+RESUME_INTERVAL_SECONDS = 10  # of an incomplete renewal, whose old key may be refused already
+LOCK_POLL_SECONDS = 0.05
+LOCK_FILE_NAME = "renewal.lock"
 
 logger = logging.getLogger(__name__)
 
@@ -37,16 +47,55 @@ def get_seconds_to_renewal(directory: Path) -> float:
 
 
 async def request_certificate(leader: LeaderClient, directory: Path) -> None:
-    """Write a new key, and the coordinator's certificate for it. The old pair stays valid."""
-    if (expiry_time := read_certificate(directory).not_valid_after_utc) < datetime.now(UTC):
+    """Write a new key, and the coordinator's certificate for it.
+
+    The coordinator refuses the old key from then on, except to repeat this request. So the new key
+    is saved before it is sent, and running this again completes an interrupted renewal.
+    """
+    old_certificate, key_path = read_certificate(directory), directory / RENEWAL_KEY_FILE_NAME
+    if (expiry_time := old_certificate.not_valid_after_utc) < datetime.now(UTC):
         raise BlockfedError(
             f"it expired on {expiry_time:%F}, or this machine's clock is wrong; after expiry, "
             "only the operator can replace it"
         )
+    async with _lock_directory(directory):
+        if read_certificate(directory) != old_certificate:  # another process has renewed it
+            return
+        key = _prepare_key(key_path, old_certificate)  # a thread could outlive the lock
+        request = SigningRequest(public_key_pem=encode_public_key(key))
+        try:
+            certificate = await leader.call(RENEW_CERTIFICATE, request)
+        except RequestError:  # a permanent refusal
+            key_path.unlink()
+            raise
+        write_certificate(directory, key, certificate.pem.encode())
+        key_path.unlink()
+
+
+def _prepare_key(path: Path, old_certificate: x509.Certificate) -> ec.EllipticCurvePrivateKey:
+    """Return the key of an incomplete renewal, or else save a new one to `path`."""
+    with suppress(FileNotFoundError):
+        key = load_pem_private_key(path.read_bytes(), password=None)
+        is_in_use = key.public_key() == old_certificate.public_key()  # its renewal is complete
+        if isinstance(key, ec.EllipticCurvePrivateKey) and not is_in_use:
+            return key
     key = generate_private_key()
-    request = SigningRequest(public_key_pem=encode_public_key(key))
-    certificate = await leader.call(RENEW_CERTIFICATE, request)
-    await asyncio.to_thread(write_certificate, directory, key, certificate.pem.encode())
+    write_file_durably(path, encode_private_key(key))
+    return key
+
+
+@asynccontextmanager
+async def _lock_directory(directory: Path) -> AsyncIterator[None]:
+    with (directory / LOCK_FILE_NAME).open("a") as file:
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            await asyncio.sleep(LOCK_POLL_SECONDS)
+        try:
+            yield
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
 
 
 class Renewer:
@@ -73,13 +122,17 @@ class Renewer:
         """Return the seconds until the next renewal or attempt. A failure is only logged."""
         try:
             async with self.lock:
+                self._reload_credentials()
                 if (seconds := get_seconds_to_renewal(self._directory)) <= 0:
                     await self._write_credential()
                     logger.info("renewed the certificate in %s", self._directory)
-                credentials = self._credentials
-                if credentials and credentials.certificate != read_certificate(self._directory):
-                    credentials.reload_files()
+                self._reload_credentials()
         except (BlockfedError, OSError, ValueError) as error:
             logger.warning("cannot renew the certificate in %s: %s", self._directory, error)
-            return CHECK_INTERVAL_SECONDS
+            is_incomplete = (self._directory / RENEWAL_KEY_FILE_NAME).exists()
+            return RESUME_INTERVAL_SECONDS if is_incomplete else CHECK_INTERVAL_SECONDS
         return seconds if seconds > 0 else CHECK_INTERVAL_SECONDS
+
+    def _reload_credentials(self) -> None:
+        if self._credentials:
+            self._credentials.reload_if_changed()

@@ -8,6 +8,8 @@ from typing import Self
 import h11
 
 from blockfed.concurrency import run_until_first
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import RENEW_CERTIFICATE
 from blockfed.protocol.rpc import (
     Address,
     Call,
@@ -116,7 +118,11 @@ class HttpNetwork:
             body = BodyReader(stream, head, on_end=lambda: None)
             if not (isinstance(head, h11.Response) and head.status_code == 200):
                 content = await framing.read_whole_body(body, "an error", framing.MAX_ERROR_BYTES)
-                raise framing.decode_error(content)
+                error = framing.decode_error(content)
+                is_forbidden = error.code is ErrorCode.FORBIDDEN and endpoint != RENEW_CERTIFICATE
+                if is_forbidden and self.credentials.is_being_replaced(stream.context):
+                    raise RequestError(ErrorCode.UNAVAILABLE, f"during a renewal: {error.detail}")
+                raise error
             yield body
         finally:
             is_finished = body is not None and body.is_finished and is_sent
@@ -130,7 +136,10 @@ class HttpNetwork:
 
         A pooled connection may have died while idle. Then the request goes to a new one.
         """
-        if idle_streams := self._idle_streams.get(address):
+        idle_streams = self._idle_streams.get(address)
+        while idle_streams and idle_streams[-1].context is not self.credentials.context:
+            idle_streams.pop().close()  # a renewal has replaced its key
+        if idle_streams:
             stream = idle_streams.pop()
             stream.stop_watching()
             stream.timeout, stream.is_low_priority = timeout, False

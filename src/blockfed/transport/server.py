@@ -18,7 +18,7 @@ from blockfed.transport.session import TlsSession
 from blockfed.transport.site_connections import SiteConnections
 from blockfed.transport.sockets import close_in_forked_children, select_congestion_control
 from blockfed.transport.stream import TlsStream
-from blockfed.transport.tls import Credentials, parse_subject
+from blockfed.transport.tls import Credentials, identify_caller
 
 logger = logging.getLogger(__name__)
 
@@ -116,8 +116,7 @@ class _Server:
         step_seconds: list[float] = []
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             await measure_steps(stream.accept_handshake(), step_seconds.append)
-        certificate = session.get_peer_certificate()
-        peer = parse_subject(certificate.subject)
+        peer = identify_caller(session.get_peer_certificate())
         if peer.is_external:  # this also delays a site that reconnects after each refusal
             stream.cpu_budget = self._site_connections.cpu_budgets[peer]
             stream.cpu_budget.charge_seconds(sum(step_seconds))
@@ -127,21 +126,20 @@ class _Server:
             await refuse_connection(stream, error)
             return
         with self._site_connections.register_connection(peer, task, stream):
-            expires_at = certificate.not_valid_after_utc.timestamp()
             serving, budget = (
-                self._answer_requests(stream, peer, expires_at, task),
+                self._answer_requests(stream, peer, task),
                 stream.cpu_budget,
             )
             await (measure_steps(serving, budget.charge_seconds) if budget else serving)
 
     async def _answer_requests(
-        self, stream: TlsStream, peer: Peer, expires_at: float, task: asyncio.Task[None]
+        self, stream: TlsStream, peer: Peer, task: asyncio.Task[None]
     ) -> None:
         while True:
             async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
                 await stream.wait_for_data()
             stream.idle_since = None
-            if time.time() > expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
+            if time.time() > peer.expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
                 return  # the caller reconnects, with its renewed certificate and a new key
             exchange = Exchange(self._router, peer, stream, task.cancel)
             is_reusable = await exchange.answer_request()

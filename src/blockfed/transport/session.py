@@ -61,6 +61,7 @@ class TlsSession:
     """The client end if `server_name` is given, and otherwise the server end."""
 
     def __init__(self, context: SSL.Context, server_name: str | None) -> None:
+        self.context = context
         self.unsent_ciphertext = b""
         self._connection: Any = SSL.Connection(context)
         self._handle = self._connection._ssl

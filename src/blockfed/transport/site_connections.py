@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import HALF_OPEN_SECONDS, MAX_CONNECTIONS
-from blockfed.protocol.rpc import Peer, Router
+from blockfed.protocol.rpc import Peer, ReplacedKeyError, Router
 from blockfed.transport.cpu_budget import CpuBudget
 from blockfed.transport.stream import TlsStream
 
@@ -71,6 +71,8 @@ class SiteConnections:
     def _find_revocation(self, peer: Peer) -> RequestError | None:
         try:
             self._router.check_peer(peer)
+        except ReplacedKeyError:  # its transfers may finish, and it may repeat its renewal
+            pass
         except RequestError as error:
             return error if error.code is ErrorCode.FORBIDDEN else None
         return None

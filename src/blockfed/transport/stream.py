@@ -49,6 +49,7 @@ class TlsStream:
         self, connection: socket.socket, session: TlsSession, label: str, timeout: float
     ) -> None:
         self.label = label
+        self.context = session.context
         self.timeout = timeout  # in seconds, for each wait on the socket
         self.is_low_priority = False  # whether to queue behind other bulk transfers
         self.is_broken = False

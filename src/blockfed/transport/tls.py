@@ -1,23 +1,33 @@
 """Credentials on disk, the identity in a certificate, and the TLS context built from them."""
 
+import contextlib
 import ssl
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 from cryptography import x509
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    PublicFormat,
+    load_pem_private_key,
+)
 from cryptography.x509.oid import NameOID
 from OpenSSL import SSL
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.record import compute_digest
 from blockfed.protocol.rpc import Address, Peer, Role
 
 Parsed = TypeVar("Parsed")
 
 CA_FILE_NAME = "ca.pem"
 CREDENTIAL_FILE_NAME = "credential.pem"  # key and certificate, so renewal is one atomic replace
+RENEWAL_KEY_FILE_NAME = "renewal-key.pem"  # exists while a renewal is incomplete
+KEY_ID_LENGTH = 24
 SERVER_DOMAIN = "blockfed.internal"
 CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384"  # the faster one first
 
@@ -48,6 +58,18 @@ def parse_subject(subject: x509.Name) -> Peer:
         raise ValueError(f"subject {subject.rfc4514_string()} is not a role, a name and an ID")
     role, name, credential_id = (str(attribute.value) for attribute in subject)
     return Peer(Role(role), name, credential_id)
+
+
+def compute_key_id(credential_id: str, public_key: CertificatePublicKeyTypes) -> str:
+    content = public_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    return compute_digest(credential_id.encode() + content)[:KEY_ID_LENGTH]
+
+
+def identify_caller(certificate: x509.Certificate) -> Peer:
+    """Return the identity in the verified `certificate`, with its key's ID and its expiry."""
+    peer = parse_subject(certificate.subject)
+    key_id = compute_key_id(peer.credential_id, certificate.public_key())
+    return replace(peer, key_id=key_id, expires_at=int(certificate.not_valid_after_utc.timestamp()))
 
 
 def parse_peer_certificate(certificate: Mapping[str, Any]) -> Peer:
@@ -90,6 +112,19 @@ class Credentials:
             raise ConfigurationError(f"{path} is not a blockfed credential: {error}") from error
         self.certificate = certificate
         self.context = _create_context(ca_path, certificate, key)
+
+    def reload_if_changed(self) -> None:
+        path = self.directory / CREDENTIAL_FILE_NAME
+        if _load_pem_file(path, "certificate", x509.load_pem_x509_certificate) != self.certificate:
+            self.reload_files()
+
+    def is_being_replaced(self, context: SSL.Context) -> bool:
+        """Return whether any process is renewing the key of `context`, or has. Loads a new key."""
+        is_renewing = (self.directory / RENEWAL_KEY_FILE_NAME).exists()  # deleted last
+        with contextlib.suppress(ConfigurationError):
+            if Credentials(self.directory).peer == self.peer:  # else the site has joined again
+                self.reload_if_changed()
+        return is_renewing or context is not self.context
 
     @cached_property
     def client_context(self) -> ssl.SSLContext:
