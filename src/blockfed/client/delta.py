@@ -13,7 +13,6 @@ from blockfed.aggregation.kernels import (
     Values,
     compute_payload_squared_norm,
     encode_values,
-    view_bytes,
 )
 from blockfed.client.rounding import round_base
 from blockfed.client.threads import THREAD_COUNT, map_chunks
@@ -49,6 +48,9 @@ class DeltaEncoder:
         self._base = base
         self._tensors = tensors
         self._block_names = [name for name in self.example_counts if self._check_block(name)]
+        # The coordinator receives the counts, and an unknown key may be text from the site's data.
+        for name in self.example_counts.keys() - {block.name for block in layout.schema.blocks}:
+            del self.example_counts[name]
         if unknown_names := {str(name) for name in tensors} - layout.schema.tensors.keys():
             detail = f"the model has no tensor {format_names(unknown_names)}"
             self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
@@ -79,9 +81,7 @@ class DeltaEncoder:
     @np.errstate(all="ignore")
     def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
         """Return parameters' deltas or buffers' values, without the rounding of the base."""
-        assert self._base.file is not None
-        values = np.empty(chunk.size // 4, np.float32)
-        self._base.file.read_into(chunk, view_bytes(values))
+        values = self._base.read_values(chunk)
         fetched = values.astype(get_dtype(chunk.dtype), copy=False).astype(np.float32, copy=False)
         for piece, part in zip(chunk.slices, parts, strict=True):
             window = values[piece.chunk_range]

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import mmap
 import os
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -14,15 +15,21 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.aggregation.kernels import Values, view_bytes
 from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.chunk_file import ChunkFile
 from blockfed.client.threads import map_chunks
 from blockfed.files import create_directory
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorKind
+
+
+class CorruptBaseError(OSError):
+    """A version's cache file has changed since the version was opened."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,8 +40,9 @@ class Version:
     digest: str
     block_revisions: dict[str, int]
     tensors: dict[str, NDArray[Any]] = field(repr=False)
-    # The stored values. They are read by chunk, because a second mapping doubles resident memory.
+    # The stored values. They are read by chunk, because a second copy doubles resident memory.
     file: ChunkFile | None = field(repr=False)  # None in a copy
+    checksums: dict[int, int] = field(default_factory=dict, repr=False)  # of `file`, by chunk index
 
     def __getstate__(self) -> dict[str, Any]:
         """A copied descriptor number could later refer to another version's file."""
@@ -43,6 +51,18 @@ class Version:
     @property
     def id(self) -> VersionId:
         return VersionId(number=self.number, digest=self.digest)
+
+    def read_values(self, chunk: Chunk) -> Values:
+        """Return the stored float32 values of a trainable chunk, or raise `CorruptBaseError`."""
+        assert self.file is not None
+        values = np.empty(chunk.size // 4, np.float32)
+        with contextlib.suppress(OSError):  # the file is truncated or unreadable
+            self.file.read_into(chunk, view_bytes(values))
+            checksum = compute_chunk_checksum(chunk.index, view_bytes(values))
+            if checksum == self.checksums.get(chunk.index, checksum):
+                return values
+        detail = f"chunk {chunk.index} of version {self.number} is corrupt in the site's cache"
+        raise CorruptBaseError(errno.EIO, detail)
 
 
 class VersionCache:
@@ -53,6 +73,7 @@ class VersionCache:
         self._layout = layout
         self._version: VersionId | None = None
         self._missing: dict[int, Chunk] = {}
+        self._eviction_lock = threading.Lock()
 
     async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
@@ -63,7 +84,7 @@ class VersionCache:
         return self._missing.values()
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        self._file.write_chunk(chunk, payload)
+        self._write_chunk(chunk, payload)
         del self._missing[chunk.index]
 
     def has_step_base(self, chunk: Chunk) -> bool:
@@ -71,9 +92,9 @@ class VersionCache:
 
     async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
         digest = self._expected[chunk.index].digest
-        for base_file in self._step_bases.pop(chunk.index):
+        for base_file in self._step_bases.pop(chunk.index, ()):
             if payload := rebuild_chunk(base_file.read_chunk(chunk), step, digest):
-                self._file.write_chunk(chunk, payload)
+                self._write_chunk(chunk, payload)
                 del self._missing[chunk.index]
                 return True
         return False
@@ -81,18 +102,14 @@ class VersionCache:
     def open_version(
         self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
     ) -> Version:
-        """Map the fetched version, and remove the files of the others."""
+        """Read the fetched version, and remove the files of the others."""
         for path in self._directory.iterdir():
             if path.stem != version.digest:
                 _delete_in_background(path)
-        mapping = mmap.mmap(self._file.descriptor, 0, access=mmap.ACCESS_COPY)
-        content = np.frombuffer(mapping, np.uint8)
         blocks = [self._layout.blocks[name] for name in block_names]
-        names = (name for block in blocks for name in block.tensor_names)
-        tensors = {name: self._layout.view_tensor(content, name) for name in names}
-        tensors |= self._read_16_bit_tensors(blocks)
+        tensors, checksums = self._read_tensors(blocks)
         revisions = {name: manifest.blocks[name].revision for name in block_names}
-        return Version(version.number, version.digest, revisions, tensors, self._file)
+        return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
 
     def find_manifest(self, version: VersionId) -> Manifest | None:
         """Return the manifest of `version` if this cache holds an intact copy."""
@@ -102,32 +119,39 @@ class VersionCache:
                 return Manifest.decode(content)
         return None
 
-    def _read_16_bit_tensors(self, blocks: Sequence[Block]) -> dict[str, NDArray[Any]]:
-        """Round the float32 master values, without making them all resident."""
-        headers = {
-            name: tensor
-            for block in blocks
-            for name in block.tensor_names
-            if (tensor := self._layout.schema.tensors[name]).kind is not TensorKind.CONSTANT
-            and tensor.dtype != "F32"
-        }
-        # A mapping is returned to the system whole. malloc would keep a copy for each thread.
-        size = sum(2 * header.element_count for header in headers.values())
-        mapping, tensors, offset = mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE), {}, 0
-        for name, header in headers.items():
-            values = np.frombuffer(mapping, get_dtype(header.dtype), header.element_count, offset)
-            tensors[name] = values.reshape(header.shape)
-            offset += values.nbytes
+    def _read_tensors(
+        self, blocks: Sequence[Block]
+    ) -> tuple[dict[str, NDArray[Any]], dict[int, int]]:
+        """Return the tensors of `blocks` and the checksums of their chunks.
 
-        def convert_chunk(chunk: Chunk) -> None:
-            master = np.frombuffer(self._file.read_chunk(chunk), np.float32)
-            for piece in chunk.slices:
-                values = tensors[piece.name].reshape(-1)
-                values[piece.start : piece.stop] = master[piece.chunk_range]
+        The tensors are copies: reading a mapped file that is truncated or unreachable ends the
+        process with SIGBUS. The float32 master values of 16-bit tensors never become resident.
+        """
+        content = _allocate_bytes(self._layout.size)
+        rounded_content, offset = _allocate_bytes(self._layout.size // 2), 0
+        tensors = {}
+        for name in (name for block in blocks for name in block.tensor_names):
+            tensor = self._layout.schema.tensors[name]
+            if tensor.kind is TensorKind.CONSTANT or tensor.dtype == "F32":
+                tensors[name] = self._layout.view_tensor(content, name)
+            else:
+                values = rounded_content[offset : offset + 2 * tensor.element_count]
+                tensors[name] = values.view(get_dtype(tensor.dtype)).reshape(tensor.shape)
+                offset += values.nbytes
 
-        chunks = (c for block in blocks for c in block.trainable_chunks if c.dtype != "F32")
-        map_chunks(convert_chunk, chunks)
-        return tensors
+        def read_chunk(chunk: Chunk) -> tuple[int, int]:
+            if chunk.kind is TensorKind.CONSTANT or chunk.dtype == "F32":
+                payload = content[chunk.offset : chunk.offset + chunk.size].data
+                self._file.read_into(chunk, payload)
+            else:
+                master = np.empty(chunk.size // 4, np.float32)
+                self._file.read_into(chunk, payload := view_bytes(master))
+                for piece in chunk.slices:
+                    values = tensors[piece.name].reshape(-1)
+                    values[piece.start : piece.stop] = master[piece.chunk_range]
+            return chunk.index, compute_chunk_checksum(chunk.index, payload)
+
+        return tensors, dict(map_chunks(read_chunk, (c for block in blocks for c in block.chunks)))
 
     def _open_file(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
@@ -136,18 +160,56 @@ class VersionCache:
         self._expected = manifest.index_chunks(self._layout)
         self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
         missing = list(chunks)
-        path = self._directory / f"{version.digest}.chunks"
+        self._path = path = self._directory / f"{version.digest}.chunks"
         is_new = not path.exists()
+        self._required_bytes = sum(chunk.size for chunk in chunks)
+        manifest_path = path.with_suffix(".manifest")
+        self._write_with_eviction(lambda: manifest_path.write_bytes(manifest.encode()))
         self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
         if not is_new:
             missing = self._list_corrupt_chunks(missing)
-        for other_path in self._directory.glob("*.manifest"):
-            if missing and other_path.stem != version.digest:
-                with contextlib.suppress(FileNotFoundError, ValueError, KeyError):
+        # A complete fetch deletes all other versions, so only the oldest one can be complete.
+        other_paths = self._list_other_manifests()
+        for other_path in reversed(other_paths):
+            if missing:
+                with contextlib.suppress(OSError, ValueError, KeyError):  # the rest is downloaded
                     missing = self._reuse_chunks(other_path, missing)
-        path.with_suffix(".manifest").write_bytes(manifest.encode())
+            if other_path != other_paths[0]:
+                other_path.with_suffix(".chunks").unlink(missing_ok=True)
+                other_path.unlink(missing_ok=True)
         return missing
+
+    def _list_other_manifests(self) -> list[Path]:
+        """Return the manifests of the other versions, in the order in which they were written."""
+        write_times = {}
+        for path in self._directory.glob("*.manifest"):
+            if path.stem != self._path.stem:
+                with contextlib.suppress(FileNotFoundError):
+                    write_times[path] = path.stat().st_mtime_ns
+        return sorted(write_times, key=write_times.__getitem__)
+
+    def _write_chunk(self, chunk: Chunk, payload: memoryview) -> None:
+        self._write_with_eviction(lambda: self._file.write_chunk(chunk, payload))
+
+    def _write_with_eviction(self, write: Callable[[], object]) -> None:
+        """If the disk is full, delete the other versions, which only save downloads, and retry."""
+        for is_retry in (False, True):
+            try:
+                write()
+                return
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                if is_retry:
+                    requirement = f"{self._required_bytes / 1e6:,.1f} MB in {self._directory}"
+                    detail = f"{error.strerror}: a version needs {requirement}"
+                    raise OSError(error.errno, detail) from None
+            with self._eviction_lock:  # another thread's retry waits until the space is free
+                self._step_bases.clear()
+                for path in self._directory.iterdir():
+                    if path.stem != self._path.stem:
+                        path.unlink(missing_ok=True)
 
     def _reuse_chunks(self, manifest_path: Path, chunks: list[Chunk]) -> list[Chunk]:
         """Copy another version's equal chunks, note its bases of steps, and return the rest."""
@@ -179,6 +241,11 @@ class VersionCache:
     def _read_verified_chunk(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
         payload = file.read_chunk(chunk)
         return payload if compute_digest(payload) == self._expected[chunk.index].digest else None
+
+
+def _allocate_bytes(size: int) -> NDArray[np.uint8]:
+    """Only written pages become resident. Unlike malloc, a mapping is returned to the system."""
+    return np.frombuffer(mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE), np.uint8)
 
 
 def _delete_in_background(path: Path) -> None:
