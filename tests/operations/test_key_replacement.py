@@ -9,7 +9,10 @@ from datetime import timedelta
 import pytest
 
 from blockfed import BlockfedError, Client
+from blockfed.cluster.backup import restore_backup
 from blockfed.coordinator.state import SECONDS_PER_DAY, ClusterState
+from blockfed.deployment.connection import read_record
+from blockfed.deployment.federation import Federation
 from blockfed.protocol.errors import RequestError
 from blockfed.security import renewal
 from blockfed.transport.client import HttpNetwork
@@ -111,6 +114,25 @@ def test_early_renewals_are_limited(cluster, site):
     with pytest.raises(RequestError, match="not due"):
         renew_certificate(cluster, site)
     assert get_status_code(cluster.get_leader(), site, "/v1/profile", b"{}") == 200
+
+
+def test_restore_repeats_a_replacement_that_a_survivor_recorded(tmp_path):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        site, replica = cluster.enroll_site("a", ["report"]), cluster.replicas[0]
+        copy = shutil.copytree(site, tmp_path / "copy")
+        run_command(cluster, "backup", tmp_path / "backup")
+        renew_certificate(cluster, site)
+        number = cluster.close_round()
+        run_command(cluster, "version", "verify")  # waits until the replica stores that version
+        replica.stop()
+        survivor = replica.data_directory.rename(tmp_path / "survivor")
+        federation = read_record(replica.directory / "federation.json", Federation)
+        restore_backup(tmp_path / "backup", federation, replica.data_directory, number, survivor)
+        replica.start()
+
+        with Client(site) as client:
+            client.fetch_version(timeout=60)
+        assert get_status_code(replica, copy, "/v1/profile") == 403
 
 
 def test_expired_keys_leave_the_state():

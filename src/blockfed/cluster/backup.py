@@ -7,12 +7,13 @@ import asyncio
 import getpass
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
 from blockfed.coordinator.audit import build_action, list_new_actions
 from blockfed.coordinator.restore import build_successor
-from blockfed.coordinator.state import SITE_PREFIX, STATE_KEY, ClusterState
+from blockfed.coordinator.state import RENEWAL_COMMAND, SITE_PREFIX, STATE_KEY, ClusterState
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
@@ -187,6 +188,10 @@ def _repeat_revocations(
                 continue
             if action.command == "node revoke":
                 credential_ids.add(str(action.arguments["credential_id"]))
+            elif action.command == RENEWAL_COMMAND:
+                arguments: dict[str, Any] = action.arguments
+                state = state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
+                credential_ids.add(arguments["key_id"])
             elif action.command == "site revoke" and key in values:
                 site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
                 values[key] = site.model_dump_json()
