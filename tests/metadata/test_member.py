@@ -8,7 +8,7 @@ import shutil
 
 import pytest
 
-from blockfed.metadata import identity, process, startup
+from blockfed.metadata import identity, maintenance, startup
 from blockfed.metadata.member import GENERATION_INTERVAL_SECONDS
 from tests.metadata.harness import (
     OTHER_HOST,
@@ -301,7 +301,7 @@ def test_member_with_full_disk_retries_and_keeps_its_data(tmp_path, monkeypatch)
 
 
 def test_member_recovers_from_quota_alarm(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(process, "QUOTA_BYTES", 8 << 20)
+    monkeypatch.setattr(maintenance, "QUOTA_BYTES", 8 << 20)
 
     async def scenario(cluster):
         for index in range(12):

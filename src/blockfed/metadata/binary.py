@@ -6,6 +6,7 @@ import hashlib
 import logging
 import os
 import platform
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -20,9 +21,17 @@ PINNED_VERSION = "3.4.16"
 PINNED_SHA256 = "2f41d4e180d766213eba231a2e86e3d9f6c04a37df7af0a3da6941fec8d09677"
 _REMEDY = f"install etcd 3.4 or later, then add it to PATH or set {ENVIRONMENT_VARIABLE}"
 
+EtcdVersion = tuple[int, ...]
+
 
 class EtcdBinaryError(BlockfedError):
     """No usable etcd executable exists, and none could be installed."""
+
+
+def parse_version(text: str) -> EtcdVersion:
+    """Return the major, minor and patch numbers with which `text` starts, or an empty tuple."""
+    match = re.match(r"(\d+)\.(\d+)\.(\d+)", text)
+    return tuple(map(int, match.groups())) if match else ()
 
 
 def find_etcd_binary(configured_path: Path | None = None) -> Path:

@@ -1,4 +1,8 @@
-"""Keeps the database file of a running etcd member small."""
+"""Keeps the database file of a running etcd member within its quota.
+
+Before 3.4.38 and 3.5.23, a defragmentation can corrupt the database, so those releases never run
+one. They reuse the file's free pages, and their quota is on top of the file's size at the start.
+"""
 
 import contextlib
 import logging
@@ -6,14 +10,37 @@ import shutil
 import time
 from pathlib import Path
 
+from blockfed.metadata.binary import EtcdVersion, parse_version
 from blockfed.metadata.gateway import EtcdGateway
 from blockfed.metadata.messages import StatusReply
 from blockfed.metadata.store import StoreUnavailableError
 
 logger = logging.getLogger(__name__)
 
+QUOTA_BYTES = 2 << 30
 MIN_RECLAIMABLE_BYTES = 64 << 20
 TURN_SECONDS = 60
+_FIRST_SAFE_VERSIONS: list[EtcdVersion] = [(3, 4, 38), (3, 5, 23), (3, 6, 5)]
+
+
+def is_defragmentation_safe(version: EtcdVersion) -> bool:
+    return version >= _FIRST_SAFE_VERSIONS[-1] or any(
+        version[:2] == first[:2] and version >= first for first in _FIRST_SAFE_VERSIONS
+    )
+
+
+def compute_quota_bytes(version: EtcdVersion, database_bytes: int) -> int:
+    return QUOTA_BYTES + (0 if is_defragmentation_safe(version) else database_bytes)
+
+
+def is_higher_quota_due(status: StatusReply, quota_bytes: int) -> bool:
+    """Return whether free pages exhaust the quota, so that a restart must raise it."""
+    new_quota_bytes = compute_quota_bytes(parse_version(status.version), status.database_bytes)
+    return (
+        status.has_alarm("NOSPACE")
+        and status.used_bytes < QUOTA_BYTES // 2
+        and new_quota_bytes - quota_bytes > QUOTA_BYTES // 2
+    )
 
 
 def is_defragmentation_due(
@@ -43,6 +70,8 @@ async def reclaim_space(
 
 
 async def _defragment_database(gateway: EtcdGateway, status: StatusReply, directory: Path) -> None:
+    if not is_defragmentation_safe(parse_version(status.version)):
+        return
     if (free_bytes := shutil.disk_usage(directory).free) < 2 * status.used_bytes:
         logger.warning("cannot defragment etcd: %s has only %d free bytes", directory, free_bytes)
         return

@@ -9,11 +9,13 @@ from pathlib import Path
 from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.metadata.binary import EtcdVersion
 from blockfed.metadata.evidence import DiskEvidence
 from blockfed.metadata.gateway import EtcdGateway, create_session
 from blockfed.metadata.identity import DiskIdentity, IdentityFile
-from blockfed.metadata.maintenance import reclaim_space
+from blockfed.metadata.maintenance import is_higher_quota_due, reclaim_space
 from blockfed.metadata.messages import StatusReply
+from blockfed.metadata.output import ExitCause
 from blockfed.metadata.peers import (
     ADMIT_LEARNER,
     PROBE_QUORUM,
@@ -23,7 +25,7 @@ from blockfed.metadata.peers import (
     PeerGroup,
     PromotionRequest,
 )
-from blockfed.metadata.process import EtcdLauncher, ExitCause, InitialCluster, format_url
+from blockfed.metadata.process import EtcdLauncher, InitialCluster, format_url
 from blockfed.metadata.startup import (
     StartupAction,
     StartupView,
@@ -129,12 +131,15 @@ class MemberSupervisor:
                 cause = await run_until_first(
                     process.wait_for_exit(),
                     self._publish_generations(identity_file),
-                    self._maintain_member(gateway),
+                    self._maintain_member(gateway, process.quota_bytes),
                 )
             finally:
                 self._peers.gateway = None
-        self._set_state("restarting")
         self._unexplained_crash_count += cause is ExitCause.UNKNOWN
+        self._set_state("restarting")
+        if self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT:
+            detail = f"{launcher.binary} exits repeatedly; check its release and its log"
+            self._set_state(f"restarting: {detail}", logging.ERROR)
         if cause is ExitCause.INVALID_LOG:
             await identity_file.record_observation(lambda own: own.replace(is_invalid=True))
 
@@ -142,11 +147,9 @@ class MemberSupervisor:
         return identity_file.identity.must_rejoin and len(self._peer_urls) > 1
 
     async def _wait_until_startable(self, identity_file: IdentityFile) -> InitialCluster:
-        if self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT:
-            # The data is probably corrupt. Without a quorum elsewhere, it is tried again as is.
-            await self._peers.exchange_identities()
-            if cluster := await self._rejoin_cluster(identity_file):
-                return cluster
+        is_crashing = self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT
+        if is_crashing and (cluster := await self._replace_corrupt_data(identity_file)):
+            return cluster
         member_count = len(self._peer_urls)
         start_time = get_monotonic_time()
         majority_start_time: float | None = None
@@ -169,6 +172,16 @@ class MemberSupervisor:
             if cluster := await self._perform_startup_action(view, identity_file):
                 return cluster
             await asyncio.sleep(min(POLL_INTERVAL_SECONDS + (now - start_time) / 50, 0.5))
+
+    async def _replace_corrupt_data(self, identity_file: IdentityFile) -> InitialCluster | None:
+        """Rejoin if only the data can explain the crashes. None: start from it again.
+
+        That needs a binary that runs without the data, and a quorum that runs its minor release.
+        """
+        if not await self._launcher.check_binary():
+            return None
+        await self._peers.exchange_identities()
+        return await self._rejoin_cluster(identity_file, await self._launcher.read_version())
 
     async def _perform_startup_action(
         self, view: StartupView, identity_file: IdentityFile
@@ -208,14 +221,19 @@ class MemberSupervisor:
                 )
         return None
 
-    async def _rejoin_cluster(self, identity_file: IdentityFile) -> InitialCluster | None:
+    async def _rejoin_cluster(
+        self, identity_file: IdentityFile, required_version: EtcdVersion | None = None
+    ) -> InitialCluster | None:
         """Become an empty learner. The local data stays until a peer has proven a quorum."""
-        request = AdmissionRequest(peer_url=self._launcher.peer_url)
+        request = AdmissionRequest(
+            peer_url=self._launcher.peer_url, required_version=required_version
+        )
         try:
             admission = await self._peers.call_any_peer(ADMIT_LEARNER, request)
         except RequestError as error:
             logger.debug("etcd member %s was not admitted: %s", self._name, error.detail)
-            self._set_state("rejoining: waiting for a quorum of other members", logging.WARNING)
+            if not required_version:
+                self._set_state("rejoining: waiting for a quorum of other members", logging.WARNING)
             return None
         self._set_state("rejoining: copying the data as a learner", logging.WARNING)
         await asyncio.to_thread(self._launcher.discard_data)
@@ -241,13 +259,17 @@ class MemberSupervisor:
         peers = self._peers.latest_identities.values()
         self.disk_evidence.update_members(identity_file.identity, peers)
 
-    async def _maintain_member(self, gateway: EtcdGateway) -> NoReturn:
+    async def _maintain_member(self, gateway: EtcdGateway, quota_bytes: int) -> ExitCause:
+        """Return only if etcd must restart."""
         while True:
             try:
                 status = await gateway.get_status()
                 if status.is_learner:
                     await self._promote_member(gateway, status.header.member_id)
                     continue
+                if is_higher_quota_due(status, quota_bytes):
+                    logger.warning("etcd member %s restarts with a higher quota", self._name)
+                    return ExitCause.HOST_FAULT
                 await self._maintain_voter(gateway, status)
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             except (StoreUnavailableError, RequestError) as error:

@@ -162,6 +162,7 @@ class TransactionReply(GatewayReply):
 
 class StatusReply(GatewayReply):
     header: Header
+    version: str = ""
     leader_id: int = Field(default=0, alias="leader")
     is_learner: bool = Field(default=False, alias="isLearner")
     database_bytes: int = Field(default=0, alias="dbSize")

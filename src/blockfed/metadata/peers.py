@@ -9,6 +9,7 @@ from typing import Annotated
 from pydantic import Field
 
 from blockfed.concurrency import run_all
+from blockfed.metadata.binary import EtcdVersion, parse_version
 from blockfed.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 from blockfed.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.metadata.messages import Member, build_transaction_request
@@ -45,6 +46,8 @@ class ExchangeReply(Record):
 
 class AdmissionRequest(Record):
     peer_url: str
+    # Only a member of this minor release admits the caller. None: any member does.
+    required_version: EtcdVersion | None = None
 
 
 class Admission(Record):
@@ -148,6 +151,8 @@ class PeerGroup:
         async with self._admission_lock:
             with self._use_gateway(caller) as gateway:
                 await _probe_quorum(gateway)
+                if request.required_version:
+                    await _check_minor_release(gateway, request.required_version)
                 for member in await gateway.list_members():
                     if self._is_obsolete(member, caller.name, request.peer_url):
                         await gateway.remove_member(member.member_id)
@@ -196,6 +201,13 @@ class PeerGroup:
         if self.identity_file is None:
             raise RequestError(ErrorCode.UNAVAILABLE, "the identity file is not loaded yet")
         return self.identity_file
+
+
+async def _check_minor_release(gateway: EtcdGateway, expected: EtcdVersion) -> None:
+    actual = (await gateway.get_status()).version
+    if parse_version(actual)[:2] != expected[:2]:
+        detail = f"it runs etcd {actual}, and the caller {'.'.join(map(str, expected))}"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
 async def _probe_quorum(gateway: EtcdGateway) -> int:

@@ -3,32 +3,36 @@
 import asyncio
 import contextlib
 import ctypes
-import json
 import logging
-import math
 import os
-import re
 import shutil
 import signal
 import sys
 from collections.abc import AsyncIterator, Callable, Mapping
-from dataclasses import dataclass
-from enum import Enum, auto
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from yarl import URL
 
-from blockfed.concurrency import get_monotonic_time
+from blockfed.concurrency import run_all
 from blockfed.files import sync_directory
-from blockfed.metadata.binary import EtcdBinaryError
+from blockfed.metadata.binary import EtcdBinaryError, EtcdVersion, parse_version
+from blockfed.metadata.maintenance import compute_quota_bytes
+from blockfed.metadata.output import (
+    ExitCause,
+    LogEntry,
+    OutputMonitor,
+    parse_plain_line,
+    parse_structured_line,
+)
 from blockfed.metadata.wal import is_initial_segment
 from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 logger = logging.getLogger(__name__)
 
-QUOTA_BYTES = 2 << 30
 STOP_TIMEOUT_SECONDS = 1.0
-REPEATED_MESSAGE_INTERVAL_SECONDS = 300.0
+TRIAL_RUN_SECONDS = 2.0
+MAX_DISCARDED_COUNT = 4
 _PR_SET_PDEATHSIG = 1
 
 _ELECTION_FLAGS = {"heartbeat-interval": 100, "election-timeout": 1500}
@@ -43,6 +47,7 @@ _FIXED_FLAGS = {
     "auto-compaction-retention": "1m",
     "logger": "zap",
     "log-level": "warn",
+    "log-outputs": "stdout",
 }
 # These have the prefix `experimental-` before etcd 3.6.
 _RENAMED_FLAGS = {
@@ -50,24 +55,6 @@ _RENAMED_FLAGS = {
     # Behind a relay or NAT, a peer's source address is not in its certificate.
     "peer-skip-client-san-verification": "true",
 }
-# Warnings that every healthy cluster produces.
-_ROUTINE_MESSAGE_PATTERN = re.compile(
-    r"TCP streaming connection|simple token is not|ignoring common name|failed to write status"
-)
-_INVALID_LOG_PATTERN = re.compile(
-    r"tocommit\(\d+\) is out of range|conflict with committed entry"
-    r"|has already been bootstrapped|has been permanently removed"
-)
-_HOST_FAULT_PATTERN = re.compile(
-    r"no space left|quota exceeded|file too large|read-only file system|permission denied"
-    r"|too many open files|allocate memory|out of memory|bind: |flag provided but not defined"
-)
-
-
-class ExitCause(Enum):
-    INVALID_LOG = auto()  # the member lost log entries or was removed, so it must rejoin
-    HOST_FAULT = auto()  # a full disk, a port in use, a signal: the data is not at fault
-    UNKNOWN = auto()
 
 
 @dataclass(frozen=True)
@@ -103,35 +90,64 @@ class EtcdLauncher:
         return not all(map(is_initial_segment, self.etcd_directory.glob("member/wal/*.wal")))
 
     def discard_data(self) -> None:
-        """Remove the data directory. The latest one with a Raft log is kept for inspection."""
+        """Remove the data directory. One with a Raft log is kept for inspection."""
         if self.has_log():
             discarded_directory = self.directory / "discarded"
-            shutil.rmtree(discarded_directory, ignore_errors=True)
+            if discarded_directory.exists():
+                self._rotate_discarded_directory(discarded_directory)
             self.etcd_directory.rename(discarded_directory)
             sync_directory(self.directory)
         elif self.etcd_directory.exists():
             shutil.rmtree(self.etcd_directory)
 
+    def _rotate_discarded_directory(self, directory: Path) -> None:
+        """Renumber `directory`. At the limit it is deleted, so that the disk cannot fill."""
+        paths = (directory.with_name(f"discarded-{n}") for n in range(1, MAX_DISCARDED_COUNT))
+        if unused_path := next((path for path in paths if not path.exists()), None):
+            directory.rename(unused_path)
+        else:
+            shutil.rmtree(directory)
+
     @contextlib.asynccontextmanager
     async def start_process(self, cluster: InitialCluster) -> AsyncIterator["EtcdProcess"]:
         """Run etcd until the context exits."""
-        flags = await self._build_flags(cluster)
+        version = await self.read_version()
+        database_path = self.etcd_directory / "member" / "snap" / "db"
+        database_bytes = database_path.stat().st_size if database_path.exists() else 0
+        quota_bytes = compute_quota_bytes(version, database_bytes)
+        flags = await self._build_flags(cluster, version) | {"quota-backend-bytes": quota_bytes}
         process = await asyncio.create_subprocess_exec(
             self.binary,
             *(f"--{name}={value}" for name, value in flags.items()),
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.STDOUT,
+            stderr=asyncio.subprocess.PIPE,
             limit=16 << 20,
             env=_build_environment(),
             preexec_fn=_build_parent_death_hook(),
         )
         try:
-            yield EtcdProcess(self.name, process)
+            yield EtcdProcess(self.name, process, quota_bytes)
         finally:
             await _stop_process(process)
 
-    async def _build_flags(self, cluster: InitialCluster) -> dict[str, object]:
+    async def check_binary(self) -> bool:
+        """Return whether etcd runs from an empty directory, alone and on other ports."""
+        url, directory = format_url("127.0.0.1", 0), self.directory / "trial"
+        trial = replace(self, directory=directory, client_url=url, peer_url=url, peer_listen_port=0)
+        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+        try:
+            async with trial.start_process(InitialCluster({self.name: url}, "trial")) as process:
+                await asyncio.wait_for(process.wait_for_exit(), TRIAL_RUN_SECONDS)
+            return False
+        except TimeoutError:
+            return trial.has_log()
+        finally:
+            await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+
+    async def _build_flags(
+        self, cluster: InitialCluster, version: EtcdVersion
+    ) -> dict[str, object]:
         # etcd listens on IP addresses only.
         addresses = await asyncio.get_running_loop().getaddrinfo(self.listen_host, None)
         listen_address = str(min(addresses)[4][0])  # IPv4 sorts first
@@ -142,7 +158,7 @@ class EtcdLauncher:
             "trusted-ca-file": self.credentials_directory / CA_FILE_NAME,
             "client-cert-auth": "true",
         }
-        prefix = "experimental-" if await self._read_version() < (3, 6) else ""
+        prefix = "experimental-" if version < (3, 6) else ""
         return {
             "name": self.name,
             "data-dir": self.etcd_directory,
@@ -153,7 +169,6 @@ class EtcdLauncher:
             "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.peer_urls.items()),
             "initial-cluster-state": "new" if cluster.founding_token else "existing",
             "initial-cluster-token": cluster.founding_token or "unused",
-            "quota-backend-bytes": QUOTA_BYTES,
             **(_ELECTION_FLAGS if len(cluster.peer_urls) > 1 else _SINGLE_MEMBER_ELECTION_FLAGS),
             **_FIXED_FLAGS,
             **{prefix + name: value for name, value in _RENAMED_FLAGS.items()},
@@ -161,7 +176,7 @@ class EtcdLauncher:
             **{f"peer-{name}": value for name, value in tls_flags.items()},
         }
 
-    async def _read_version(self) -> tuple[int, ...]:
+    async def read_version(self) -> EtcdVersion:
         process = await asyncio.create_subprocess_exec(
             self.binary, "--version", stdout=asyncio.subprocess.PIPE, env=_build_environment()
         )
@@ -169,8 +184,8 @@ class EtcdLauncher:
             output, _ = await process.communicate()
         finally:
             await _stop_process(process)
-        match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
-        if not match or (version := tuple(map(int, match.groups()))) < (3, 4):
+        _, _, version_text = output.decode(errors="replace").partition("etcd Version: ")
+        if (version := parse_version(version_text)) < (3, 4):
             detail = f"{self.binary} is not etcd 3.4 or later: --version printed {output[:100]!r}"
             raise EtcdBinaryError(detail)
         if (3, 5) <= version < (3, 5, 6):
@@ -182,45 +197,33 @@ class EtcdLauncher:
 
 
 class EtcdProcess:
-    def __init__(self, name: str, process: asyncio.subprocess.Process) -> None:
+    def __init__(self, name: str, process: asyncio.subprocess.Process, quota_bytes: int) -> None:
+        self.quota_bytes = quota_bytes
         self._name = name
         self._process = process
-        self._log_times: dict[str, float] = {}
 
     async def wait_for_exit(self) -> ExitCause:
         """Forward etcd's output to the log until the process exits."""
-        assert self._process.stdout is not None
-        cause, last_line = ExitCause.UNKNOWN, ""
-        async for content in self._process.stdout:
-            last_line = content.decode(errors="replace").strip()
-            self._log_line(last_line)
-            if _INVALID_LOG_PATTERN.search(last_line):
-                cause = ExitCause.INVALID_LOG
-            elif cause is ExitCause.UNKNOWN and _HOST_FAULT_PATTERN.search(last_line):
-                cause = ExitCause.HOST_FAULT
-        exit_status = await self._process.wait()
-        logger.warning("etcd member %s exited with status %d", self._name, exit_status)
-        return ExitCause.HOST_FAULT if cause is ExitCause.UNKNOWN and exit_status < 0 else cause
+        process, monitor = self._process, OutputMonitor(self._name)
 
-    def _log_line(self, line: str) -> None:
-        """Log each kind of message once per interval: etcd repeats them while a peer is down."""
-        try:
-            fields = dict(json.loads(line))
-        except (ValueError, TypeError):
-            # These share one `msg` per level, so a Go stack trace is not logged line by line.
-            if line.startswith(("panic", "fatal")):
-                fields = {"level": "error", "msg": "crashed", "text": line}
-            else:
-                fields = {"level": "warn", "msg": "unstructured output", "text": line}
-        level, message = fields.pop("level", "warn"), str(fields.pop("msg", ""))
-        kind, now = re.sub(r"\w*\d\w*", "", message), get_monotonic_time()
-        is_repeated = now - self._log_times.get(kind, -math.inf) < REPEATED_MESSAGE_INTERVAL_SECONDS
-        if is_repeated or level in ("debug", "info") or _ROUTINE_MESSAGE_PATTERN.search(line):
-            return
-        self._log_times[kind] = now
-        details = {key: fields[key] for key in fields if key not in ("ts", "caller", "stacktrace")}
-        severity = logging.WARNING if level == "warn" else logging.ERROR
-        logger.log(severity, "etcd member %s: %s %.500s", self._name, message, details)
+        async def read_lines(
+            stream: asyncio.StreamReader | None, parse_line: Callable[[str], LogEntry]
+        ) -> None:
+            assert stream is not None
+            async for content in stream:
+                monitor.record_entry(parse_line(content.decode(errors="replace").strip()))
+
+        # Libraries print unescaped text to stderr, so no line from there counts as a log entry.
+        await run_all(
+            [
+                read_lines(process.stdout, parse_structured_line),
+                read_lines(process.stderr, parse_plain_line),
+            ]
+        )
+        exit_status = await process.wait()
+        logger.warning("etcd member %s exited with status %d", self._name, exit_status)
+        is_killed = monitor.exit_cause is ExitCause.UNKNOWN and exit_status < 0
+        return ExitCause.HOST_FAULT if is_killed else monitor.exit_cause
 
 
 def _build_environment() -> dict[str, str]:

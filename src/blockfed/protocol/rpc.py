@@ -98,6 +98,8 @@ class Endpoint(Generic[Request]):
     roles: Collection[Role]
     request_type: type[Request]
     max_request_bytes: int = field(default=1 << 20, kw_only=True)  # of the JSON message
+    # True: a node that does not know the revoked credentials yet serves it to sites too.
+    is_served_without_quorum: bool = field(default=False, kw_only=True)
     accepts_replaced_key: bool = field(default=False, kw_only=True)
 
 
@@ -183,6 +185,9 @@ class Router:
             self.check_peer(peer)
         except ReplacedKeyError:
             if not endpoint.accepts_replaced_key:
+                raise
+        except RequestError as error:
+            if not (endpoint.is_served_without_quorum and error.code is ErrorCode.NO_QUORUM):
                 raise
         if peer.is_external:
             self._limiter.acquire_units(peer)

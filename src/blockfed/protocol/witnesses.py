@@ -43,6 +43,10 @@ class RecoveryStatus(Record):
 
 # Served by every replica, with or without a quorum.
 REPORT_ATTESTATION = Call(
-    "/v1/witness", {Role.SITE, Role.WORKER, Role.REPLICA}, WitnessReport, Empty
+    "/v1/witness",
+    {Role.SITE, Role.WORKER, Role.REPLICA},
+    WitnessReport,
+    Empty,
+    is_served_without_quorum=True,
 )
 ACCEPT_LOSS = Call("/v1/operator/accept-loss", {Role.OPERATOR}, LossAcceptance, RecoveryStatus)
