@@ -45,7 +45,11 @@ def list_contributions(record: VersionRecord) -> list[Contribution]:
     contributions = []
     for block, health in record.ledger.blocks.items():
         updates = [update for update in record.ledger.updates if block in update.example_counts]
-        total_weight = sum(update.weights[block] for update in updates)
+        # The share is that in the block's parameters or, if they did not advance, in its buffers.
+        trainers = [update for update in updates if block not in update.buffer_only_blocks]
+        counted = updates if health.hold_reason or not trainers else trainers
+        weights = {update.site: update.weights[block] for update in counted}
+        total_weight = sum(weights.values())
         contributions += [
             Contribution(
                 version=record.manifest.number,
@@ -54,7 +58,7 @@ def list_contributions(record: VersionRecord) -> list[Contribution]:
                 update_id=update.update_id,
                 base_version=update.base_version,
                 example_count=update.example_counts[block],
-                share=0 if health.hold_reason else update.weights[block] / total_weight,
+                share=0 if health.is_held_for(True) else weights.get(update.site, 0) / total_weight,
                 hold_reason=health.hold_reason,
             )
             for update in sorted(updates, key=lambda update: update.site)

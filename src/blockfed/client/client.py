@@ -2,7 +2,7 @@
 
 import operator
 import os
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from pydantic import ValidationError
@@ -123,10 +123,13 @@ class Client(Session):
         example_counts: Mapping[str, int],
         *,
         metrics: Mapping[str, float] | None = None,
+        buffer_only_blocks: Collection[str] = (),
         timeout: float | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Submission:
         """Send the trained `tensors` of the blocks in `example_counts`, and return once accepted.
+
+        Of `buffer_only_blocks`, such as a frozen encoder with batch norm, only the buffers count.
 
         Raises `UpdateRefusedError`. After a timeout an update that is already encoded is still
         sent; submitting the same content from the same base again is a retry.
@@ -134,7 +137,7 @@ class Client(Session):
 
         async def submit_and_wait() -> PendingUpdate:
             update = await self._site.submit_update(
-                base, tensors, example_counts, metrics, on_progress
+                base, tensors, example_counts, metrics, on_progress, buffer_only_blocks
             )
             await update.wait_until_accepted()
             return update

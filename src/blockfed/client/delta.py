@@ -3,7 +3,7 @@
 import functools
 import math
 import operator
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -38,12 +38,14 @@ class DeltaEncoder:
         base: Version,
         tensors: Mapping[str, Any],
         example_counts: Mapping[str, Any],
+        buffer_only_blocks: Collection[str] = (),
     ) -> None:
         self.faults: list[Refusal] = []
         self.example_counts = {
             str(name)[:100] or "?": self._convert_count(name, count)
             for name, count in example_counts.items()
         }
+        self.buffer_only_blocks = tuple(sorted(set(buffer_only_blocks)))
         self._layout = layout
         self._base = base
         self._tensors = tensors
@@ -67,7 +69,7 @@ class DeltaEncoder:
 
         # Each tensor is read once, on this thread: the mapping may convert it on access.
         read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
-        chunks = self._layout.get_trainable_chunks(self._block_names)
+        chunks = self._layout.get_trainable_chunks(self._block_names, self.buffer_only_blocks)
         inputs = (
             (chunk, [read_tensor(piece.name)[piece.start : piece.stop] for piece in chunk.slices])
             for chunk in chunks

@@ -99,6 +99,7 @@ class Outbox:
             base=base,
             example_counts=encoder.example_counts,
             metrics=dict(metrics),
+            buffer_only_blocks=encoder.buffer_only_blocks,
         )
         record = OutboxRecord(declaration=declaration, checksums=dict(sorted(checksums.items())))
         if not encoder.faults:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -152,11 +152,13 @@ class Site:
         example_counts: Mapping[str, int],
         metrics: Mapping[str, float] | None = None,
         on_progress: ProgressCallback | None = None,
+        buffer_only_blocks: Collection[str] = (),
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         if base.file is None:
             base = await self.reopen_version(base.id)
-        encoder = DeltaEncoder((await self.get_profile()).layout, base, tensors, example_counts)
+        layout = (await self.get_profile()).layout
+        encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
         entry, temporary_path = await asyncio.to_thread(
             self._outbox.encode_update, base.id, encoder, validate_metrics(metrics or {})
         )

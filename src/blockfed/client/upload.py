@@ -65,7 +65,9 @@ class UpdateSender:
         self._leader = leader
         self._source = source
         self._before_completion = before_completion
-        self._chunks = layout.get_trainable_chunks(source.declaration.example_counts)
+        self._chunks = layout.get_trainable_chunks(
+            source.declaration.example_counts, source.declaration.buffer_only_blocks
+        )
         self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
         self._progress = Progress(self._total_bytes, on_progress)
         self._checksums = dict(checksums or {})

@@ -38,7 +38,11 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     validation = _validate_uploads(term, staged_uploads)
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = [
-        FoldMember(upload_id=completions[upload].upload_id, weights=update.weights)
+        FoldMember(
+            upload_id=completions[upload].upload_id,
+            weights=update.weights,
+            buffer_only_blocks=update.buffer_only_blocks,
+        )
         for upload in staged_uploads
         if (update := validation.accepted.get(upload.site))
     ]
@@ -111,7 +115,9 @@ async def _check_upload(
 ) -> bool:
     """Return whether the upload is fully staged and undecided. Otherwise, notify its site."""
     recorder, blocks = term.recorder, upload.declaration.example_counts
-    chunk_count = sum(len(term.layout.blocks[name].trainable_chunks) for name in blocks)
+    chunk_count = len(
+        term.layout.get_trainable_chunks(blocks, upload.declaration.buffer_only_blocks)
+    )
     if (
         await recorder.look_up_update(upload.site, upload.declaration)
         or upload.site in recorder.round.updates
@@ -143,6 +149,7 @@ def _validate_uploads(
             validation.norms[site.name] = {
                 block: math.sqrt(sum(part.squared_norms.get(block, 0) for part in parts))
                 for block in upload.declaration.example_counts
+                if block not in upload.declaration.buffer_only_blocks
             }
     max_ratio = recorder.state.settings.rounds.max_norm_ratio
     counts = {upload.site: upload.declaration.example_counts for upload in uploads}

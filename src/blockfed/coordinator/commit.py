@@ -13,6 +13,7 @@ from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
+from blockfed.model.schema import TensorKind
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
@@ -26,7 +27,9 @@ logger = logging.getLogger(__name__)
 async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
     """Have the workers compute the new chunks, and return the candidate version."""
     open_round, placement = term.recorder.round, assignment.placement
-    total_weights = open_round.compute_total_weights(term.recorder.state.settings)
+    settings = term.recorder.state.settings
+    total_weights = open_round.compute_total_weights(settings)
+    parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
     old_chunks = open_round.parent.manifest.index_chunks(term.layout)
     stamp = term.issue_stamp()
     replies = await term.send_commands(
@@ -39,14 +42,18 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
             owned_chunks={index: old_chunks[index] for index in placement.shards[worker_index]},
             heads=open_round.heads,
             total_weights=total_weights,
+            parameter_weights=parameter_weights,
         ),
         bytes_per_worker=term.layout.size,  # they may all have to read it from one replica
     )
-    return _build_candidate(term, list(total_weights), replies)
+    return _build_candidate(term, list(total_weights), list(parameter_weights), replies)
 
 
 def _build_candidate(
-    term: Term, quorate_blocks: Sequence[str], replies: Sequence[FinalizeReply]
+    term: Term,
+    quorate_blocks: Sequence[str],
+    parameter_blocks: Sequence[str],
+    replies: Sequence[FinalizeReply],
 ) -> VersionRecord:
     open_round = term.recorder.round
     chunks = open_round.parent.manifest.index_chunks(term.layout)
@@ -70,7 +77,8 @@ def _build_candidate(
         )
     for name in sorted(non_finite_blocks):
         logger.error("block %s is held: its result is not finite", name)
-    return _build_record(term, entries, open_round.build_ledger(step_norms, non_finite_blocks))
+    ledger = open_round.build_ledger(step_norms, non_finite_blocks, parameter_blocks)
+    return _build_record(term, entries, ledger)
 
 
 async def build_rollback(term: Term, number: int) -> VersionRecord:

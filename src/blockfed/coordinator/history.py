@@ -48,9 +48,13 @@ async def find_outcome(
     update = record.ledger.updates_by_site.get(site)
     if update is None or (update.update_id, update.base_version) != (declaration.update_id, base):
         return None
-    health = record.ledger.blocks
+    held_blocks = [
+        name
+        for name in update.example_counts
+        if record.ledger.blocks[name].is_held_for(name in update.buffer_only_blocks)
+    ]
     return Outcome(
         version_number=record.manifest.number,
-        counted_blocks=[name for name in update.example_counts if not health[name].hold_reason],
-        held_blocks=[name for name in update.example_counts if health[name].hold_reason],
+        counted_blocks=[name for name in update.example_counts if name not in held_blocks],
+        held_blocks=held_blocks,
     )

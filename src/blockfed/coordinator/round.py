@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from blockfed.aggregation.norm_guard import (
     MIN_NORM_COUNT,
@@ -15,7 +15,7 @@ from blockfed.model.config import Settings
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
 from blockfed.model.record import Digest
-from blockfed.model.schema import format_names
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
@@ -60,8 +60,10 @@ class OpenRound:
         base_digest: Digest | None,
     ) -> Refusal | None:
         """Return the first fault, in order of precedence, that needs no tensor to be found."""
-        return self._check_base(state, site, declaration, base_digest) or self._check_blocks(
-            site, declaration.example_counts
+        return (
+            self._check_base(state, site, declaration, base_digest)
+            or self._check_blocks(site, declaration.example_counts)
+            or self._check_buffer_only_blocks(declaration)
         )
 
     def build_accepted_update(
@@ -76,6 +78,7 @@ class OpenRound:
             weight_factor=compute_weight_factor(site.weight_multiplier, staleness),
             norms=dict(norms),
             metrics=declaration.metrics,
+            buffer_only_blocks=declaration.buffer_only_blocks,
         )
 
     def find_outliers(
@@ -125,26 +128,44 @@ class OpenRound:
         ]
         return compute_size_allowance(counts[site][block], block_counts)
 
-    def compute_total_weights(self, settings: Settings) -> dict[str, float]:
-        """Return the denominator of each block that has at least K contributors."""
+    def compute_total_weights(
+        self, settings: Settings, kind: TensorKind = TensorKind.BUFFER
+    ) -> dict[str, float]:
+        """Return the denominator of each block whose tensors of `kind` have K contributors.
+
+        Every contributor to a block contributes to its buffers.
+        """
         weights: dict[str, list[float]] = defaultdict(list)
         for update in self.updates.values():
             for block, weight in update.weights.items():
-                weights[block].append(weight)
+                if kind is TensorKind.BUFFER or block not in update.buffer_only_blocks:
+                    weights[block].append(weight)
         return {
             block: math.fsum(block_weights)
             for block, block_weights in weights.items()
             if len(block_weights) >= settings.get_min_contributors(self.layout.blocks[block].config)
         }
 
-    def build_ledger(self, step_norms: Norms, non_finite_blocks: Iterable[str]) -> Ledger:
-        """Return the round's ledger. Exactly the blocks in `step_norms` advance."""
+    def build_ledger(
+        self,
+        step_norms: Norms,
+        non_finite_blocks: Iterable[str],
+        parameter_blocks: Collection[str],
+    ) -> Ledger:
+        """Return the round's ledger.
+
+        Exactly the blocks in `step_norms` advance: in their buffers only, unless they are also in
+        `parameter_blocks`.
+        """
         updates = tuple(self.updates.values())
         hold_reasons = dict.fromkeys(non_finite_blocks, HoldReason.NON_FINITE_RESULT)
+        trained_blocks = {block for update in updates for block in update.norms}
+        for block in (step_norms.keys() & trained_blocks).difference(parameter_blocks):
+            hold_reasons[block] = HoldReason.TOO_FEW_PARAMETER_CONTRIBUTORS
         health = {}
         for block in self.layout.blocks:
             count = self.contributor_counts[block]
-            if block in step_norms:
+            if block in step_norms and block not in hold_reasons:
                 health[block] = BlockHealth(contributor_count=count, step_norm=step_norms[block])
             else:
                 previous = self.parent.ledger.blocks.get(block, BlockHealth())
@@ -189,6 +210,14 @@ class OpenRound:
         else:
             return None
         return build_refusal(reason, f"{detail}; train on a newer version")
+
+    def _check_buffer_only_blocks(self, declaration: Declaration) -> Refusal | None:
+        for name in set(declaration.buffer_only_blocks):
+            chunks = self.layout.blocks[name].chunks if name in declaration.example_counts else ()
+            if not any(chunk.kind is TensorKind.BUFFER for chunk in chunks):
+                detail = f"{name!r} of buffer_only_blocks is not a declared block with buffers"
+                return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        return None
 
     def _check_blocks(self, site: SiteRecord, example_counts: Mapping[str, int]) -> Refusal | None:
         known_names = {block.name for block in self.layout.schema.blocks}

@@ -6,7 +6,7 @@ Parameters and buffers are stored as float32 whatever their dtype; constants kee
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -60,6 +60,9 @@ class Chunk:
     def byte_range(self) -> slice:
         return slice(self.offset, self.offset + self.size)
 
+    def is_parameter_of(self, block_names: Collection[str]) -> bool:
+        return self.kind is TensorKind.PARAMETER and self.block in block_names
+
 
 @dataclass(frozen=True, slots=True)
 class Block:
@@ -93,9 +96,13 @@ class Layout:
             if not config.private:
                 self._add_block(config, names_by_block[config.name])
 
-    def get_trainable_chunks(self, block_names: Iterable[str]) -> list[Chunk]:
+    def get_trainable_chunks(
+        self, block_names: Iterable[str], buffer_only_blocks: Collection[str] = ()
+    ) -> list[Chunk]:
         """Return the chunks that an update of `block_names` consists of, in index order."""
         chunks = [chunk for name in block_names for chunk in self.blocks[name].trainable_chunks]
+        if excluded_blocks := set(buffer_only_blocks):
+            chunks = [chunk for chunk in chunks if not chunk.is_parameter_of(excluded_blocks)]
         return sorted(chunks, key=lambda chunk: chunk.index)
 
     def get_permitted_blocks(self, site_modalities: Sequence[str]) -> list[str]:

@@ -15,8 +15,9 @@ class AcceptedUpdate(Record):
     base_version: int
     example_counts: dict[str, int]  # by declared block
     weight_factor: float  # site multiplier / sqrt(1 + staleness)
-    norms: dict[str, float]  # of the parameter delta, by declared block
+    norms: dict[str, float]  # of the parameter delta, by block that has one
     metrics: dict[str, float]
+    buffer_only_blocks: tuple[str, ...] = ()  # without weight in the blocks' parameters
 
     @property
     def weights(self) -> dict[str, float]:
@@ -25,6 +26,9 @@ class AcceptedUpdate(Record):
 
 class HoldReason(StrEnum):
     TOO_FEW_CONTRIBUTORS = "too_few_contributors"
+    TOO_FEW_EXAMPLES = "too_few_examples"
+    # Fewer than K of the contributors trained the parameters, so only the buffers advanced.
+    TOO_FEW_PARAMETER_CONTRIBUTORS = "too_few_parameter_contributors"
     NON_FINITE_RESULT = "non_finite_result"
 
 
@@ -33,6 +37,12 @@ class BlockHealth(Record):
     hold_reason: HoldReason | None = None
     consecutive_holds: int = 0
     step_norm: float = 0
+
+    def is_held_for(self, is_buffer_only: bool) -> bool:
+        """Return whether the block discarded a contribution, or that contribution's delta."""
+        if self.hold_reason is HoldReason.TOO_FEW_PARAMETER_CONTRIBUTORS:
+            return not is_buffer_only
+        return self.hold_reason is not None
 
 
 class Action(Record):

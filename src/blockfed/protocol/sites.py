@@ -36,6 +36,8 @@ class Declaration(Record):
     base: VersionId
     example_counts: Annotated[dict[Label, StrictInt], Field(max_length=MAX_BLOCK_COUNT)]  # by block
     metrics: Metrics = {}
+    # The declared blocks whose parameters did not train. They are neither sent nor weighted.
+    buffer_only_blocks: Annotated[tuple[Label, ...], Field(max_length=MAX_BLOCK_COUNT)] = ()
 
 
 class Grant(Record):

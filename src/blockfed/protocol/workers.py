@@ -96,6 +96,7 @@ class PrepareReply(Record):
 class FoldMember(Record):
     upload_id: Stamp
     weights: dict[str, float]  # by block
+    buffer_only_blocks: tuple[str, ...] = ()
 
 
 class Fold(ShardCommand):
@@ -109,6 +110,7 @@ class Finalize(ShardCommand):
     owned_chunks: dict[int, StoredChunk]
     heads: Heads
     total_weights: dict[str, float]  # by block; only the blocks that advance
+    parameter_weights: dict[str, float]  # likewise, for the blocks whose parameters advance
 
 
 class FinalizeReply(Record):

@@ -179,6 +179,8 @@ class Worker:
         chunk = self._layout.chunks[header.index]
         if chunk.block not in grant.declaration.example_counts:
             detail = f"chunk {chunk.index} belongs to the undeclared block {chunk.block!r}"
+        elif chunk.is_parameter_of(grant.declaration.buffer_only_blocks):
+            detail = f"chunk {chunk.index} holds parameters of a block declared with buffers only"
         elif chunk.kind is TensorKind.CONSTANT:
             detail = f"chunk {chunk.index} holds constants, which are never uploaded"
         elif header.size != chunk.upload_size:

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
 
+import numpy as np
+
 from blockfed.aggregation.kernels import fold_chunks, view_bytes, view_values
 from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
 from blockfed.concurrency import run_all
@@ -71,7 +73,11 @@ class Shard:
     async def finalize_chunks(self, command: Finalize, cache: ChunkCache) -> FinalizeReply:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
         cache.pin_chunks(list_digests(command.owned_chunks))
-        chunks = [chunk for chunk in self.chunks.values() if chunk.block in command.total_weights]
+        total_weights = {
+            TensorKind.PARAMETER: command.parameter_weights,
+            TensorKind.BUFFER: command.total_weights,
+        }
+        chunks = [c for c in self.chunks.values() if c.block in total_weights[c.kind]]
         digests = [d for chunk in chunks for d in command.owned_chunks[chunk.index].state_digests]
         payloads = await cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
@@ -87,7 +93,7 @@ class Shard:
                 view_values(payloads[old.digest]),
                 [view_values(payloads[digest]) for digest in old.optimizer_digests],
                 self._accumulators.get_values(chunk, command.heads[chunk.block]),
-                command.total_weights[chunk.block],
+                total_weights[chunk.kind][chunk.block],
             )
             if step is None:
                 non_finite_blocks.add(chunk.block)
@@ -107,12 +113,16 @@ class Shard:
             if not members:
                 continue
             parent_id = command.parents.get(chunk.block)
-            values = fold_chunks(
-                self._accumulators.get_values(chunk, parent_id) if parent_id else None,
-                [await staging.read_payload(member.upload_id, chunk) for member in members],
-                [member.weights[chunk.block] for member in members],
-                chunk.upload_encoding,
-            )
+            values = self._accumulators.get_values(chunk, parent_id) if parent_id else None
+            if members := [m for m in members if not chunk.is_parameter_of(m.buffer_only_blocks)]:
+                values = fold_chunks(
+                    values,
+                    [await staging.read_payload(member.upload_id, chunk) for member in members],
+                    [member.weights[chunk.block] for member in members],
+                    chunk.upload_encoding,
+                )
+            elif values is None:  # every chunk of a block has an accumulator at the block's head
+                values = np.zeros(chunk.size // 4, np.float32)
             self._accumulators.store_values(chunk.index, command.stamp, values)
             yield Frame(chunk.index, view_bytes(values))
             await asyncio.sleep(0)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from blockfed.protocol.errors import RefusalReason
+from blockfed.testing.history.events import Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
 from blockfed.testing.history.probe import Probe, SlotContent
 
@@ -18,7 +19,17 @@ class Contributions:
     advanced_blocks: dict[int, set[str]] = field(default_factory=dict)  # by decoded version
     # The blocks that contain an update, by update and then by version.
     counted_blocks: dict[UpdateKey, dict[int, set[str]]] = field(default_factory=dict)
+    # The version and name of each advanced block whose parameters did not change.
+    held_parameters: set[tuple[int, str]] = field(default_factory=set)
     violations: list[Violation] = field(default_factory=list)
+
+    def get_advanced_blocks(self, number: int, update: Submit) -> set[str]:
+        """Return the blocks of version `number` in which `update` counts if it declared them."""
+        return {
+            block
+            for block in self.advanced_blocks[number]
+            if block in update.buffer_only_blocks or (number, block) not in self.held_parameters
+        }
 
 
 def decode_contributions(probe: Probe, history: History) -> Contributions:
@@ -52,13 +63,26 @@ def _decode_block(
         for site, sequence, _ in slots:
             if sequence is not None and UpdateKey(site, sequence) in history.updates:
                 chunk_indexes[UpdateKey(site, sequence)].append(index)
+    buffer_keys = {key for key in chunk_indexes if block in history.updates[key].buffer_only_blocks}
+    # Without a buffer-only contributor, unchanged parameters mean that updates are partial.
+    are_parameters_held = bool(buffer_keys) and not any(chunks[:-1])
+    if are_parameters_held:
+        contributions.held_parameters.add((number, block))
     for key, indexes in chunk_indexes.items():
-        contributions.counted_blocks.setdefault(key, {}).setdefault(number, set()).add(block)
-        if len(indexes) < len(chunks):
+        if key in buffer_keys or not are_parameters_held:
+            contributions.counted_blocks.setdefault(key, {}).setdefault(number, set()).add(block)
+        if key in buffer_keys:
+            if indexes != [len(chunks) - 1]:
+                yield Violation("P3", f"{location}: {key} is in parameters that it did not declare")
+        elif len(indexes) < len(chunks) and not are_parameters_held:
             yield Violation("P6", f"{location}: {key} is only in chunks {indexes} of {len(chunks)}")
+    minimum = history.rules.get_min_contributors(block)
     site_count = len({key.site for key in chunk_indexes})
-    if site_count < (minimum := history.rules.get_min_contributors(block)):
-        yield Violation("P4", f"{location}: advanced with {site_count} contributors, K={minimum}")
+    trainer_count = len({key.site for key in chunk_indexes.keys() - buffer_keys})
+    if (count := site_count if are_parameters_held else trainer_count) < minimum:
+        yield Violation("P4", f"{location}: advanced with {count} contributors, K={minimum}")
+    if are_parameters_held and trainer_count >= minimum:
+        yield Violation("P4", f"{location}: holds parameters with {trainer_count} contributors")
 
 
 def _check_chunk(
@@ -103,7 +127,8 @@ def check_counted_updates(history: History, contributions: Contributions) -> Ite
             promise = "P9" if update.defect is RefusalReason.NON_FINITE_VALUE else "P3"
             yield Violation(promise, f"{key} is counted despite its defect {update.defect}")
         for number, blocks in blocks_by_version.items():
-            expected_blocks = contributions.advanced_blocks[number] & update.example_counts.keys()
+            advanced_blocks = contributions.get_advanced_blocks(number, update)
+            expected_blocks = advanced_blocks & update.example_counts.keys()
             if missing_blocks := sorted(expected_blocks - blocks):
                 detail = f"{key} is in {sorted(blocks)} but not in the advanced {missing_blocks}"
                 yield Violation("P6", f"version {number}: {detail}")

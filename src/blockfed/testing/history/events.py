@@ -36,6 +36,7 @@ class Submit(BaseEvent):
     sequence: int  # unique per site, below 65,536
     base_version: int
     example_counts: dict[str, int]
+    buffer_only_blocks: frozenset[str] = frozenset()
     defect: RefusalReason | None = None  # the reason for which the content must be refused
 
 

@@ -34,7 +34,9 @@ def _compare_with_values(
         yield Violation("P7", f"{key} was {outcome.describe()} despite its defect {update.defect}")
     if number in contributions.advanced_blocks:
         counted_blocks = blocks_by_version.get(number, set())
-        held_blocks = update.example_counts.keys() - contributions.advanced_blocks[number]
+        held_blocks = update.example_counts.keys() - contributions.get_advanced_blocks(
+            number, update
+        )
         is_accurate = (
             outcome.counted_blocks == counted_blocks and outcome.held_blocks == held_blocks
         )
