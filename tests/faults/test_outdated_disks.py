@@ -1,6 +1,7 @@
 """Replicas that return with a copy of an earlier disk, which only workers and sites can expose."""
 
 import json
+import re
 import shutil
 import time
 
@@ -40,20 +41,44 @@ def restore_disk(node):
     (node.directory / "disk-copy").rename(node.data_directory)
 
 
+def lose_first_version(cluster, sites):
+    """Stop every replica. Returns them by their disks: only the first has version 1."""
+    newer = cluster.get_leader()
+    outdated, lagging = (node for node in cluster.replicas if node is not newer)
+    lagging.kill()
+    time.sleep(1)  # the last generation that `lagging` saw is below the copy's
+    copy_disk(outdated)
+    time.sleep(3)  # the attested generations pass the copy's
+    commit_round(cluster, sites)
+    assert fetch_trunk_value(sites[0]) == (1, 1)
+    newer.kill()
+    restore_disk(outdated)
+    return newer, outdated, lagging
+
+
+def test_operator_continues_without_the_newer_replica(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        newer, outdated, lagging = lose_first_version(cluster, sites)
+        outdated.start()
+        lagging.start()
+        wait_until(lambda: "outdated disk" in outdated.read_log(), 25)
+
+        output = run_command(cluster, "version", "accept-loss", "--highest-version=1")
+
+        assert "serves version 3" in output
+        assert fetch_trunk_value(sites[0]) == (3, 0)
+        shutil.rmtree(newer.data_directory)
+        newer.start()
+        assert commit_round(cluster, sites) == 4
+        run_command(cluster, "health", "--wait=60")
+
+
 @pytest.mark.parametrize("witness_role", ["worker", "site"])
 def test_outdated_disk_waits_for_the_newer_replica(tmp_path, witness_role):
     with create_cluster(tmp_path) as cluster:
         sites = [cluster.enroll_site(name) for name in "ab"]
-        newer = cluster.get_leader()
-        outdated, lagging = (node for node in cluster.replicas if node is not newer)
-        lagging.kill()
-        time.sleep(1)  # the last generation that `lagging` saw is below the copy's
-        copy_disk(outdated)
-        time.sleep(3)  # the attested generations pass the copy's
-        commit_round(cluster, sites)
-        assert fetch_trunk_value(sites[0]) == (1, 1)
-        newer.kill()
-        restore_disk(outdated)
+        newer, outdated, lagging = lose_first_version(cluster, sites)
         if witness_role == "site":
             cluster.workers[0].kill()
             cluster.workers[0].start()
@@ -107,6 +132,7 @@ def test_lost_versions_suspend_the_service_until_an_operator_accepts(tmp_path, w
 
         assert fetch_trunk_value(sites[0]) == (5, 1)
         assert cluster.operator.get_status(60).is_paused
+        assert re.search(r"leading epoch \d{7}", replica.read_log())  # above any lost epoch
         assert commit_round(cluster, sites) == 6
         assert fetch_trunk_value(reader) == (6, 2)
         assert not any(verify_history(cluster.operator, 60).faults.values())

@@ -21,6 +21,8 @@ from blockfed.protocol.sites import Stamp
 
 VERSION_LOSS_KEY = "version-loss"  # VersionLoss
 MAX_EXTRA_VERSION_COUNT = 10_000
+# Workers refuse the epochs of the lost history, and sites hold grants with their stamps.
+SKIPPED_EPOCH_COUNT = 1_000_000
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +79,7 @@ class LossGuard:
     async def resolve_loss(
         self, store: MetadataStore, network: Network, replicas: Sequence[Address]
     ) -> None:
-        """Return once no version is missing, apart from those that an operator has given up."""
+        """Return if no version is missing. Otherwise, end the term once an operator accepts it."""
         if value := await store.get(VERSION_LOSS_KEY):
             self.loss = VersionLoss.decode(value)
         while loss := self.find_loss():
@@ -85,8 +87,8 @@ class LossGuard:
                 await self._store_loss()
             elif self._is_accepted(loss):
                 await self._skip_lost_numbers(network, replicas)
-                await self._leadership.write_transaction(Transaction(deletes=[VERSION_LOSS_KEY]))
-                self.loss = None
+                transaction = Transaction(deletes=[VERSION_LOSS_KEY])
+                await self._leadership.end_term(transaction, SKIPPED_EPOCH_COUNT)
             elif self._acceptance:
                 await self._store_acceptance(*self._acceptance)
                 self._acceptance = None

@@ -70,6 +70,17 @@ class Leadership:
             finally:
                 self._changed.notify()
 
+    async def end_term(self, transaction: Transaction, skipped_epoch_count: int) -> NoReturn:
+        """Resign with `transaction`, so that the next epoch is `skipped_epoch_count` higher."""
+        async with self._lock:
+            if not self.is_lost:
+                self.is_lost = True
+                record = self._record.replace(
+                    epoch=self.epoch + skipped_epoch_count, is_resigned=True
+                )
+                await self._store.transact(_add_fence(transaction, self._record, record))
+        raise LeadershipLostError(f"epoch {self.epoch} has ended")
+
     async def confirm_leadership(self, timeout: float) -> bool:
         """Return whether a write that started after this call succeeded within `timeout`."""
         sequence = self._required_sequence = self._started_sequence + 1
@@ -95,11 +106,7 @@ class Leadership:
         self._started_sequence += 1
         new_record = self._record.replace(sequence=self._started_sequence)
         old_value, new_value = self._record.encode(), new_record.encode()
-        transaction = replace(
-            transaction,
-            expected={**transaction.expected, LEADER_KEY: old_value},
-            puts={**transaction.puts, LEADER_KEY: new_value},
-        )
+        transaction = _add_fence(transaction, self._record, new_record)
         deadline = get_monotonic_time() + 2 * self._timeout
         while True:
             try:
@@ -115,6 +122,14 @@ class Leadership:
         if result.actual[LEADER_KEY] == old_value:
             return False
         raise LeadershipLostError(f"another replica took over from epoch {self.epoch}")
+
+
+def _add_fence(transaction: Transaction, old: LeaderRecord, new: LeaderRecord) -> Transaction:
+    return replace(
+        transaction,
+        expected={**transaction.expected, LEADER_KEY: old.encode()},
+        puts={**transaction.puts, LEADER_KEY: new.encode()},
+    )
 
 
 class Election:
