@@ -136,6 +136,18 @@ def test_sharded_bfloat16_checkpoint_declares_only_its_trained_blocks(cluster, s
     assert outcome["counted_blocks"] == ["fusion"]
 
 
+def test_base_file_that_a_newer_fetch_replaced_is_refused(cluster, site):
+    trained_path, base_path = fetch_and_train(site, keep_metadata=False), site / "base.safetensors"
+    arguments = ("submit", site, trained_path, *COUNT, "--base", base_path)
+
+    run_command("fetch", site, "-o", base_path)  # the same version
+    outcome = run_command(*arguments, cluster=cluster)
+    run_command("fetch", site, "-o", base_path)
+
+    assert outcome["counted_blocks"] == ["encoder.xray", "fusion"]
+    assert "was written after" in run_failing_command(*arguments)
+
+
 def test_stale_base_is_refused_with_its_reason(cluster, site):
     trained_path = fetch_and_train(site)
     for _ in range(5):

@@ -55,6 +55,16 @@ def cluster(tmp_path, start_simulation):
         yield cluster
 
 
+@pytest.mark.parametrize("name", ["federation.toml", "model.safetensors"])
+def test_inputs_of_another_federation_are_not_replaced(tmp_path, start_simulation, name):
+    (tmp_path / name).write_text("original")
+
+    _, errors = start_simulation(*SMALL_TUVARA, "--write-federation", tmp_path).communicate()
+
+    assert "is not a simulation's" in errors
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["original"]
+
+
 def read_output(process):
     output, errors = process.communicate()
     assert process.returncode == 0, errors

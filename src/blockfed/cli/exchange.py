@@ -19,7 +19,9 @@ from blockfed.cli.output import (
 from blockfed.client.client import Client
 from blockfed.client.counts import compute_block_counts
 from blockfed.client.exchange import TrainedFile, read_base_version, write_base_file
+from blockfed.client.file_changes import BlockChange, classify_blocks
 from blockfed.errors import BlockfedError
+from blockfed.model.config import list_modalities
 
 Number = TypeVar("Number", int, float)
 
@@ -84,21 +86,31 @@ def submit_update(
         tensors = TrainedFile(trained_file, schema)
         block_counts = compute_block_counts(schema, example_counts)
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
+        explicit_blocks = example_counts.keys() - set(list_modalities(schema.blocks))
+        changes = classify_blocks(schema, tensors, version.tensors, explicit_blocks)
         declared_counts = {
             block: example_count
             for block, example_count in block_counts.items()
-            if example_count > 0 and not tensors.is_unchanged(block, version)
+            if example_count > 0 and changes[block] in (BlockChange.TRAINED, BlockChange.BUFFERS)
         }
+        for block in sorted(version.block_revisions.keys() - declared_counts.keys()):
+            if changes[block] is BlockChange.DECAY and block_counts[block]:
+                typer.echo(
+                    f"Block {block!r} is not sent: only weight decay changed it. "
+                    f"--count {block}=N would send it.",
+                    err=True,
+                )
         if not declared_counts:
             raise BlockfedError(
                 f"no block with a positive count differs between {trained_file} "
-                f"and version {version.number}"
+                f"and version {version.number} by more than rounding or weight decay"
             )
         outcome = client.submit_update(
             version,
             tensors,
             declared_counts,
             metrics=metrics,
+            buffer_only_blocks=[b for b in declared_counts if changes[b] is BlockChange.BUFFERS],
             timeout=timeout,
             on_progress=on_progress,
         ).wait(timeout)

@@ -1,32 +1,35 @@
 """Versions and updates as safetensors files, for trainers that do not run the client."""
 
-from collections import defaultdict
+import contextlib
+import os
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 from pydantic import ValidationError
 
-from blockfed.client.rounding import round_base
 from blockfed.client.version_cache import Version
 from blockfed.deployment.checkpoint import Checkpoint
 from blockfed.deployment.model_file import write_safetensors
 from blockfed.errors import ConfigurationError
-from blockfed.model.dtypes import is_bfloat16
 from blockfed.model.manifest import VersionId
-from blockfed.model.schema import Schema, TensorKind
+from blockfed.model.schema import Schema
 
 BASE_VERSION_KEY = "blockfed.base_version"
-COMPARED_ELEMENTS = 1 << 18
 
 
 def write_base_file(path: Path, schema: Schema, version: Version) -> None:
     """Write the tensors of `version`, with its identity in the file's metadata."""
     headers = {name: schema.tensors[name] for name in version.tensors}
     metadata = {**schema.file_metadata, BASE_VERSION_KEY: version.id.model_dump_json()}
+    previous_status = None
+    with contextlib.suppress(ConfigurationError):  # there may be no such file
+        if _read_version_id(path) == version.id:
+            previous_status = path.stat()
     write_safetensors(path, headers, version.tensors.__getitem__, metadata)
+    if previous_status:  # `read_base_version` takes this as the time of the version's first fetch
+        os.utime(path, ns=(previous_status.st_atime_ns, previous_status.st_mtime_ns))
 
 
 def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
@@ -40,6 +43,16 @@ def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
         )
     if trained_id not in (None, base_id):
         raise ConfigurationError(f"{trained_path} records another base version than {base_path}")
+    if (
+        base_path
+        and not trained_id
+        and _read_write_time(base_path) > _read_write_time(trained_path)
+    ):
+        raise ConfigurationError(
+            f"{base_path} was written after {trained_path}, so a later fetch may have replaced the "
+            "base, and the update would revert the versions in between; pass the file that "
+            f"training started from, or if this is that file, run `touch {trained_path}`"
+        )
     return base_id
 
 
@@ -48,24 +61,11 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
 
     def __init__(self, path: Path, schema: Schema) -> None:
         self._file = Checkpoint(path)
-        self._kinds_by_block: dict[str, dict[str, TensorKind]] = defaultdict(dict)
         self._names = [
             name
             for name in self._file
             if name in schema.tensors or schema.file_metadata.get(name) not in schema.tensors
         ]
-        for name, expected in schema.tensors.items():
-            self._kinds_by_block[expected.block][name] = expected.kind
-
-    def is_unchanged(self, block: str, base: Version) -> bool:
-        """Return whether the parameters of `block`, or else its buffers, equal those of `base`."""
-        kinds = self._kinds_by_block[block]
-        kind = TensorKind.PARAMETER if TensorKind.PARAMETER in kinds.values() else TensorKind.BUFFER
-        return block in base.block_revisions and all(
-            name in self._file and _is_untrained(self._file[name], base.tensors[name])
-            for name in kinds
-            if kinds[name] is kind
-        )
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         return self._file[name]
@@ -77,16 +77,10 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
         return len(self._names)
 
 
-def _is_untrained(trained: NDArray[Any], base: NDArray[Any]) -> bool:
-    """Stop at the first difference, so that little of a trained tensor's base becomes resident."""
-    if trained.shape != base.shape or not (trained.dtype.kind == "f" or is_bfloat16(trained.dtype)):
-        return False  # the encoder names the fault
-    trained, base = trained.ravel(), base.ravel()
-    windows = (slice(i, i + COMPARED_ELEMENTS) for i in range(0, base.size, COMPARED_ELEMENTS))
-    return all(
-        np.array_equal(trained[window], round_base(base[window].astype("f4"), trained[window]))
-        for window in windows
-    )
+def _read_write_time(path: Path) -> int:
+    """Overwriting a file does not change the modification time of its directory."""
+    paths = [path, *path.iterdir()] if path.is_dir() else [path]
+    return max(path.stat().st_mtime_ns for path in paths)
 
 
 def _read_version_id(path: Path) -> VersionId | None:

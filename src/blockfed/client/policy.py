@@ -8,10 +8,11 @@ from typing import Any
 import numpy as np
 from pydantic import ValidationError
 
+from blockfed.client.rounding import round_base
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import write_file_durably
-from blockfed.model.dtypes import get_dtype
+from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Layout
 from blockfed.model.record import Record, describe_validation_error
 from blockfed.model.schema import Schema, TensorKind, format_names
@@ -104,14 +105,13 @@ def _has_changed(layout: Layout, base: Version, name: str, tensors: Mapping[str,
     expected = layout.schema.tensors[name]
     if name not in tensors or (tensor := np.asarray(tensors[name])).shape != expected.shape:
         return False
-    assert base.file is not None
+    if tensor.dtype.kind != "f" and not is_bfloat16(tensor.dtype):
+        return False
     trained_values = tensor.reshape(-1)
     for chunk in layout.blocks[expected.block].trainable_chunks:
         for piece in (piece for piece in chunk.slices if piece.name == name):
-            stored_values = np.frombuffer(base.file.read_chunk(chunk), np.float32)
-            loaded_values = stored_values[piece.chunk_range].astype(get_dtype(expected.dtype))
-            if not np.array_equal(
-                loaded_values.astype(tensor.dtype), trained_values[piece.start : piece.stop]
-            ):
+            fetched = base.read_values(chunk)[piece.chunk_range].astype(get_dtype(expected.dtype))
+            values = trained_values[piece.start : piece.stop]
+            if not np.array_equal(round_base(fetched.astype("f4"), values), values.astype("f4")):
                 return True
     return False

@@ -17,7 +17,7 @@ from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableErr
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.upload import UpdateSender
-from blockfed.client.version_cache import Version, VersionCache
+from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
 from blockfed.concurrency import cancel_tasks
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.errors import BlockfedError
@@ -155,13 +155,21 @@ class Site:
         buffer_only_blocks: Collection[str] = (),
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
+        layout = (await self.get_profile()).layout
+        valid_metrics = validate_metrics(metrics or {})
+
+        def encode_update(base: Version) -> tuple[DeltaEncoder, OutboxEntry, Path]:
+            encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
+            return encoder, *self._outbox.encode_update(base.id, encoder, valid_metrics)
+
         if base.file is None:
             base = await self.reopen_version(base.id)
-        layout = (await self.get_profile()).layout
-        encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
-        entry, temporary_path = await asyncio.to_thread(
-            self._outbox.encode_update, base.id, encoder, validate_metrics(metrics or {})
-        )
+        try:
+            encoder, entry, temporary_path = await asyncio.to_thread(encode_update, base)
+        except CorruptBaseError as error:
+            logger.warning("%s; downloading it again", error.strerror)
+            base = await self.reopen_version(base.id)
+            encoder, entry, temporary_path = await asyncio.to_thread(encode_update, base)
         if fault := select_refusal(encoder.faults):
             refusal = await self._report_fault(entry.declaration, fault)
             raise UpdateRefusedError(refusal.reason, refusal.detail)
@@ -237,10 +245,15 @@ class Site:
 
     async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:
         """Let the coordinator record the refusal, and name a fault of higher precedence."""
-        request = SubmitRequest(declaration=declaration, fault=fault)
+        report = fault
+        if fault.reason is RefusalReason.SCHEMA_MISMATCH:  # an unknown key may be the site's data
+            report = fault.replace(detail="a name, shape or dtype differs; see the site's error")
+        request = SubmitRequest(declaration=declaration, fault=report)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FAULT_REPORT_TIMEOUT_SECONDS):
-                return (await self._leader.call(SUBMIT_UPDATE, request)).refusal or fault
+                refusal = (await self._leader.call(SUBMIT_UPDATE, request)).refusal
+                if refusal and refusal != report:
+                    return refusal
         return fault
 
     def _read_highest_seen(self) -> VersionId | None:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from blockfed.deployment.model_file import write_safetensors
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import FederationConfig, parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
@@ -13,15 +14,20 @@ from blockfed.simulation.workload import BlockSpec, Workload
 
 # A workload that closes on completion must never meet a deadline.
 UNREACHED_DEADLINE_SECONDS = 365 * 86400
+NAME_LINE = 'name = "simulation"\n'
 
 
 def write_federation(workload: Workload, output_directory: Path) -> tuple[Path, Path]:
     """Write the inputs of `blockfed init`, and return the configuration's and the model's path."""
     output_directory.mkdir(parents=True, exist_ok=True)
     config_path = output_directory / "federation.toml"
+    model_path = output_directory / "model.safetensors"
+    is_simulation = config_path.exists() and config_path.read_bytes().startswith(NAME_LINE.encode())
+    for path in (config_path, model_path):
+        if path.exists() and not is_simulation:
+            raise ConfigurationError(f"{path} exists and is not a simulation's; it is not replaced")
     config_path.write_text(_format_config(workload))
     headers, table = _build_headers(workload), ValueTable(workload)
-    model_path = output_directory / "model.safetensors"
     write_safetensors(
         model_path,
         headers,
@@ -56,7 +62,7 @@ def _format_config(workload: Workload) -> str:
     rounds = workload.rounds
     duration = rounds.duration_seconds if workload.has_deadline else UNREACHED_DEADLINE_SECONDS
     tables = [
-        'name = "simulation"\n',
+        NAME_LINE,
         _format_table(
             "[rounds]",
             duration_seconds=duration,
