@@ -188,7 +188,7 @@ class VersionFetcher:
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:
         leader = self._leader
-        request = request.replace(poll_seconds=leader.poll_seconds, attestation=leader.attestation)
+        request = request.replace(poll_seconds=leader.poll_seconds)
         reply = await leader.call(GET_VERSION, request)
         leader.poll_seconds = reply.poll_seconds
         if reply.attestation and reply.attestation.supersedes(leader.attestation):

@@ -25,6 +25,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
 from blockfed.protocol.sites import Stamp
+from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.transport.leader import Backoff
 
@@ -91,7 +92,7 @@ class Coordinator:
         """Serve `endpoint` while this replica leads, and name the leader while it does not."""
 
         async def handle_request(peer: Peer, request: Request) -> Reply:
-            if isinstance(request, sites.VersionRequest):  # also without a quorum
+            if isinstance(request, WitnessReport):  # whether or not this replica leads
                 self._witnesses.record_report(peer, request.attestation)
             try:
                 return await handler(await self._get_term(), peer, request)
@@ -132,7 +133,7 @@ class Coordinator:
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
         placed_workers = recorder.placement.workers if recorder.placement else ()
-        await self._witnesses.wait_for_workers([worker.address.node for worker in placed_workers])
+        await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
         self._loss_guard = guard = LossGuard(self._witnesses, leadership, recorder)
         await guard.resolve_loss(self._store, self._network, self._replicas)
         self.term = Term(

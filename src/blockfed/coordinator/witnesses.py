@@ -12,8 +12,8 @@ from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.witnesses import Attestation
 
-# A worker reports 2 s after its last contact with a leader, and then five times a second.
-WORKER_REPORT_TIMEOUT_SECONDS = 3
+# A worker reports 2 s after its last contact with a leader, and a waiting site every second.
+REPORT_TIMEOUT_SECONDS = 3
 
 
 class WitnessTable:
@@ -25,7 +25,7 @@ class WitnessTable:
         self.disk_evidence = disk_evidence or DiskEvidence()  # empty with an external etcd
         self._key = key
         self._attestations: dict[str, Attestation] = {}  # by witness
-        self._worker_names: set[str] = set()  # those that have reported
+        self._attesting_workers: set[str] = set()
         self._created_at = get_monotonic_time()
 
     def issue_attestation(
@@ -42,22 +42,24 @@ class WitnessTable:
 
     def record_report(self, peer: Peer, attestation: Attestation | None) -> None:
         """Record what `peer` has seen. An attestation with an invalid signature has no effect."""
-        if peer.role is Role.WORKER:
-            self._worker_names.add(peer.name)
         if attestation and hmac.compare_digest(
             attestation.signature, self._compute_signature(attestation)
         ):
+            if peer.role is Role.WORKER:
+                self._attesting_workers.add(peer.name)
             witness = f"{peer.role}/{peer.name}"
             if attestation.supersedes(self._attestations.get(witness)):
                 self._attestations[witness] = attestation
             self.disk_evidence.record_generations(attestation.disk_generations, witness)
-        self.changed.notify()
+            self.changed.notify()
 
-    async def wait_for_workers(self, names: Collection[str]) -> None:
-        """Let the workers `names` report to a process that has just started."""
-        timeout = self._created_at + WORKER_REPORT_TIMEOUT_SECONDS - get_monotonic_time()
+    async def wait_for_witnesses(self, worker_names: Collection[str]) -> None:
+        """Let witnesses report to a new process, until each of these workers has attested."""
+        timeout = self._created_at + REPORT_TIMEOUT_SECONDS - get_monotonic_time()
         if timeout > 0:
-            await self.changed.wait_until(lambda: self._worker_names.issuperset(names), timeout)
+            await self.changed.wait_until(
+                lambda: self._attesting_workers.issuperset(worker_names), timeout
+            )
 
     def find_missing_versions(self, state: ClusterState, history: VersionHistory) -> dict[str, int]:
         """Return, by witness, an attested number that the chain up to `state.latest` lacks.

@@ -11,7 +11,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Digest, PositiveNumber, Record
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
-from blockfed.protocol.witnesses import Attestation
+from blockfed.protocol.witnesses import Attestation, WitnessReport
 
 MAX_EXAMPLE_COUNT = 10**12
 MAX_DETAIL_LENGTH = 500
@@ -95,7 +95,7 @@ class Completion(Record):
     checksum: int
 
 
-class SubmitRequest(Record):
+class SubmitRequest(WitnessReport):
     """Declares an update, reports its completion or asks for its state. Idempotent."""
 
     declaration: Declaration
@@ -129,12 +129,11 @@ class SiteProfile(Record):
     modalities: tuple[str, ...]
 
 
-class VersionRequest(Record):
+class VersionRequest(WitnessReport):
     number: Count | None = None  # None: the latest
     after: StrictInt | None = None  # wait for a latest version above this number
     poll_seconds: PollSeconds = POLL_SECONDS
     highest_seen: VersionId | None = None
-    attestation: Attestation | None = None  # the newest that the site has received
     prefetched_digest: Digest | None = None  # the last candidate that the site was offered
 
 

@@ -30,6 +30,8 @@ class Attestation(Record):
 
 
 class WitnessReport(Record):
+    """Also the base class of the requests that a site repeats while it waits."""
+
     attestation: Attestation | None = None  # None: the witness has received none yet
 
 

@@ -56,6 +56,8 @@ class LeaderClient:
 
         `timeout` is for each attempt. The default allows for a request that waits.
         """
+        if isinstance(request, WitnessReport):
+            request = request.replace(attestation=self.attestation)
         backoff = Backoff(max_seconds=1)
         timeout = timeout or self.poll_seconds * CALL_TIMEOUT_FACTOR
         while True:
