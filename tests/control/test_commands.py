@@ -99,7 +99,7 @@ def test_a_paused_round_stays_open_past_a_shortened_deadline(cluster):
 
 
 def test_a_pinned_version_outlives_retention(cluster, tmp_path):
-    change_settings(cluster, {"rounds.min_contributors": 1})
+    change_settings(cluster, {"rounds.min_contributors": 1, "retention.initial_version": False})
     site = cluster.enroll_site("only")
     run_command(cluster, "version", "pin", 0)
     for _ in range(3):

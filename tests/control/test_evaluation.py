@@ -5,13 +5,8 @@ import numpy as np
 import pytest
 
 from blockfed import BlockfedError, Client, UpdateRefusedError
-from blockfed.model.evaluation import (
-    MAX_METRICS_PER_VERSION,
-    MAX_REPORT_DELAY_ROUNDS,
-    EvaluationReport,
-    Evaluations,
-)
-from tests.control.harness import TIMEOUT_SECONDS, create_cluster, run_command
+from blockfed.model.evaluation import MAX_METRICS_PER_SITE, MAX_REPORT_DELAY_ROUNDS
+from tests.control.harness import TIMEOUT_SECONDS, create_cluster, run_command, submit_increment
 
 
 def show_evaluation(cluster, number):
@@ -31,9 +26,11 @@ def test_reports_count_once_across_a_leader_crash_a_commit_and_a_rollback(tmp_pa
         version = first.fetch_version(timeout=TIMEOUT_SECONDS)
         first.report_evaluation(version, {"auc": np.float32(0.5)}, np.int64(10))
         cluster.get_leader().kill()
-        first.report_evaluation(version, {"auc": 0}, 10)
+        first.report_evaluation(version, {"auc": 0.5}, 10)
+        second.report_evaluation(version, {"auc": 1}, 30)
         cluster.close_round()
-        first.report_evaluation(version, {"auc": 0}, 10)
+        with pytest.raises(UpdateRefusedError, match="another value or example count of 'auc'"):
+            first.report_evaluation(version, {"auc": 0}, 10)
         second.report_evaluation(version, {"auc": 1, "dice": 0.25}, 30)
 
         assert show_evaluation(cluster, 0) == expected
@@ -44,7 +41,7 @@ def test_reports_count_once_across_a_leader_crash_a_commit_and_a_rollback(tmp_pa
         ledgers = [cluster.operator.get_record(number).ledger for number in (1, 2)]
 
     recorded_sites = [[report.site for report in ledger.evaluations.reports] for ledger in ledgers]
-    assert recorded_sites == [["first"], ["second"]]
+    assert recorded_sites == [["first", "second"], ["second"]]
 
 
 def test_limits_and_final_means(tmp_path):
@@ -57,38 +54,97 @@ def test_limits_and_final_means(tmp_path):
         for _ in range(MAX_REPORT_DELAY_ROUNDS + 1):
             cluster.close_round()
             versions.append(client.fetch_version())
-        for version in versions[-5:-1]:
-            client.report_evaluation(version, {"auc": 1}, 1)
+        counts = {f"metric-{index}": index + 1 for index in range(MAX_METRICS_PER_SITE)}
+        metrics = dict.fromkeys(counts, 1)
+        for version in (versions[-2], versions[3]):
+            client.report_evaluation(version, metrics, counts)
 
         with pytest.raises(TimeoutError, match="rate_limited"):
-            client.report_evaluation(versions[-1], {"auc": 1}, 1, timeout=2)
+            client.report_evaluation(versions[-1], metrics, 1, timeout=2)
+        with pytest.raises(BlockfedError, match="121 metric names from site 'site'"):
+            client.report_evaluation(versions[3], {"auc": 1}, 1)
         refused_versions = {
             "stale_base_version": versions[2],
-            "duplicate_update": versions[3],
             "unknown_base_version": dataclasses.replace(versions[-1], digest="0" * 64),
         }
         for expected_reason, version in refused_versions.items():
             with pytest.raises(UpdateRefusedError, match=expected_reason):
                 client.report_evaluation(version, {"auc": 1}, 1)
-        for metrics, example_count in [({}, 1), ({"auc": np.nan}, 1), ({"auc": 1}, 0)]:
+        for metrics, example_count in [
+            ({}, 1),
+            ({"auc": np.nan}, 1),
+            ({"auc": 1}, 0),
+            ({"auc": 1, "dice": 1}, {"auc": 1}),
+        ]:
             with pytest.raises(BlockfedError, match="invalid evaluation"):
                 client.report_evaluation(versions[-1], metrics, example_count)
         assert cluster.operator.get_record(versions[-1].number).ledger.evaluations.summaries == {}
         assert show_evaluation(cluster, 0)["auc"]["mean"] == 0.5
 
 
-def test_summary_has_a_bounded_number_of_metrics():
-    reports = [
-        EvaluationReport(
-            site=f"site-{index:03}",
-            version_number=0,
-            example_count=1,
-            metrics={"common": 1, f"own-{index}": 1},
-        )
-        for index in range(400)
-    ]
+def list_counts(cluster, number):
+    summaries = show_evaluation(cluster, number)
+    return {name: (s["example_count"], s["site_count"]) for name, s in summaries.items()}
 
-    summary = Evaluations().add_reports(1, reports).summaries[0]
 
-    assert len(summary) == MAX_METRICS_PER_VERSION
-    assert summary["common"].site_count == 400
+def test_late_and_repeated_reports_by_task_count_once_across_restarts(tmp_path):
+    def restart_leader():
+        cluster.replicas[0].kill()
+        cluster.replicas[0].start()
+
+    with (
+        create_cluster(tmp_path, replica_count=1, leader_timeout_seconds=2) as cluster,
+        Client(cluster.enroll_site("site")) as client,
+    ):
+        old_version = client.fetch_version()
+        cluster.close_round()
+        client.report_evaluation(client.fetch_version(), {"auc": 0.5}, 3)
+        cluster.close_round()
+        for index in range(6):
+            client.report_evaluation(old_version, {f"task-{index}": 0.5}, index + 1, timeout=60)
+        cluster.close_round()
+        restart_leader()  # etcd still holds the reports that the latest ledger has
+        metrics = {"task-0": 0.5, "xray": 0.75, "pathology": 0.25, "mri": 0}
+        counts = {"task-0": 1, "xray": 800, "pathology": 40, "mri": 0}
+        for _ in range(2):
+            client.report_evaluation(old_version, metrics, counts, timeout=60)
+            cluster.close_round()
+            cluster.close_round()
+        with pytest.raises(UpdateRefusedError, match="'task-1'"):
+            client.report_evaluation(old_version, {"task-1": 0.5, "ecg": 1}, 7)
+
+        assert list_counts(cluster, 0) == {
+            **{f"task-{index}": (index + 1, 1) for index in range(6)},
+            "xray": (800, 1),
+            "pathology": (40, 1),
+            "ecg": (7, 1),
+        }
+        assert list_counts(cluster, 1) == {"auc": (3, 1)}
+
+
+def test_report_that_exceeds_the_metric_names_of_a_version_is_refused(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+
+        def report_own_metrics(name):
+            with Client(cluster.enroll_site(name)) as client:
+                metrics = {f"{name}-{index}": 1 for index in range(100)}
+                client.report_evaluation(client.fetch_version(), metrics, 1)
+
+        report_own_metrics("first")
+        cluster.close_round()
+        report_own_metrics("second")
+        report_own_metrics("third")
+        with pytest.raises(BlockfedError, match="300 metric names from all sites"):
+            report_own_metrics("fourth")
+
+
+def test_training_metric_that_names_a_modality_has_the_weight_of_its_examples(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        for name, xray_count, value in [("first", 10, 0), ("second", 30, 1)]:
+            counts = {"trunk": 100, "encoder.xray": xray_count}
+            metrics = dict.fromkeys(["loss", "xray_loss", "train/XRay", "xrays"], value)
+            submit_increment(cluster.enroll_site(name, ["xray"]), counts, metrics)
+
+        metrics = cluster.operator.get_record(cluster.close_round()).ledger.metrics
+
+    assert metrics == {"loss": 0.5, "xray_loss": 0.75, "train/XRay": 0.75, "xrays": 0.5}

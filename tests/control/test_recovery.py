@@ -88,7 +88,7 @@ def test_sites_that_saw_lost_versions_continue_after_a_restore(tmp_path, uses_su
         assert run_round(cluster, sites) == 7
         assert fetch_trunk_value(sites[1]) == (7, restored_number + 1)
         status = cluster.operator.get_status(60)
-        assert (status.is_paused, status.retained_versions) == (True, (1, 6, 7))
+        assert (status.is_paused, status.retained_versions) == (True, (0, 1, 6, 7))
         assert not any(verify_history(cluster.operator, 60).faults.values())
         actions = list_actions(cluster.operator, 60)
         assert [action.sequence for action in actions] == list(range(len(actions)))

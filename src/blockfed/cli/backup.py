@@ -28,7 +28,7 @@ def create_backup(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy the history, the sites, and the latest and pinned tensors while rounds run."""
+    """Copy the history, the sites, and the latest, daily, initial, best and pinned tensors."""
     with Operator(directory) as operator:
         version = write_backup(operator, backup_directory, timeout)
     print_result(

@@ -33,17 +33,22 @@ NumberArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the 
 def list_versions(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     limit: Annotated[int, typer.Option(min=1, help="How many of the newest versions.")] = 20,
+    best_only: Annotated[
+        bool, typer.Option("--best", help="List the versions with the best evaluations instead.")
+    ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
     """List the newest versions."""
     with Operator(directory) as operator:
         status = operator.get_status(timeout)
+        numbers = status.best_versions if best_only else range(status.latest.number + 1)[-limit:]
         summaries: list[dict[str, Any]] = [
             _summarize_version(operator.get_record(number, timeout))
             | {"is_retained": number in status.retained_versions}
             | {"is_pinned": number in status.pinned_versions}
-            for number in range(status.latest.number + 1)[-limit:]
+            | {"is_best": number in status.best_versions}
+            for number in numbers
         ]
     if as_json:
         print_json(summaries)
@@ -179,4 +184,6 @@ def _summarize_version(record: VersionRecord) -> dict[str, Any]:
 def _describe_retention(summary: dict[str, Any]) -> str:
     if summary["is_pinned"]:
         return "pinned"
+    if summary["is_best"]:
+        return "best"
     return "retained" if summary["is_retained"] else "deleted"

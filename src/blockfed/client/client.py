@@ -5,22 +5,18 @@ import os
 from collections.abc import Collection, Mapping
 from typing import Any
 
-from pydantic import ValidationError
-
-from blockfed.client.counts import validate_count
+from blockfed.client.evaluation import build_evaluation_request
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
 from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.threads import THREAD_COUNT
 from blockfed.client.version_cache import Version
-from blockfed.errors import BlockfedError
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import Schema
 from blockfed.protocol.errors import UpdateRefusedError
-from blockfed.protocol.evaluation import REPORT_EVALUATION, EvaluationRequest
+from blockfed.protocol.evaluation import REPORT_EVALUATION
 from blockfed.protocol.sites import Outcome
 
 # Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.
@@ -146,25 +142,19 @@ class Client(Session):
 
     def report_evaluation(
         self,
-        version: Version,
+        version: Version | VersionId,
         metrics: Mapping[str, float],
-        example_count: int,
+        example_count: int | Mapping[str, int],
         *,
         timeout: float | None = None,
     ) -> None:
         """Record the `metrics` of `version` on `example_count` of the site's examples, durably.
 
-        Only the site's first report of a version counts. Raises `UpdateRefusedError` if the
-        version is too old, or below one that the site has evaluated.
+        `example_count` may give a count for each metric name. A further call adds metrics. Raises
+        `UpdateRefusedError` if the version is too old, or a metric already has another value.
         """
-        try:
-            request = EvaluationRequest(
-                version=version.id,
-                example_count=validate_count("example_count", example_count),
-                metrics=dict(metrics),
-            )
-        except ValidationError as error:
-            raise BlockfedError(f"invalid evaluation: {describe_validation_error(error)}") from None
+        version_id = version if isinstance(version, VersionId) else version.id
+        request = build_evaluation_request(version_id, metrics, example_count)
         if refusal := self.run_coroutine(
             self._leader.call(REPORT_EVALUATION, request), timeout
         ).refusal:

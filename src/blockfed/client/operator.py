@@ -1,16 +1,20 @@
 """The operator's client."""
 
+import contextlib
+import math
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from pydantic import ValidationError
 
 from blockfed.client.fetch import VersionFetcher, fetch_profile
+from blockfed.client.leases import lease_versions
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.client.version_cache import VersionCache
+from blockfed.concurrency import get_monotonic_time
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
 from blockfed.deployment.model_file import write_safetensors
 from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
@@ -18,6 +22,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import Digest, describe_validation_error
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import operators
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.protocol.operators import (
     ClusterStatus,
@@ -28,7 +33,7 @@ from blockfed.protocol.operators import (
 from blockfed.protocol.rpc import Address, Call, Empty, Peer, Reply, Request, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
 from blockfed.transport.download import ChunkDownloader, StoreChunk
-from blockfed.transport.leader import LeaderClient
+from blockfed.transport.leader import Backoff, LeaderClient
 
 
 class Operator(Session):
@@ -53,11 +58,44 @@ class Operator(Session):
         except TimeoutError:
             raise TimeoutError(client.describe_errors() or f"{address} does not answer") from None
 
-    def download_chunks(self, digests: Sequence[Digest], store: StoreChunk) -> None:
-        """Pass each chunk, verified, from any replica to `store`."""
+    @contextlib.contextmanager
+    def lease_versions(
+        self, numbers: Iterable[int], timeout: float | None = None
+    ) -> Iterator[set[int]]:
+        """Yield those of `numbers` that are retained, and keep them until the block ends."""
+        stack = contextlib.AsyncExitStack()
+        lease = lease_versions(self._leader, numbers)
+        try:
+            yield self.run_coroutine(stack.enter_async_context(lease), timeout)
+        finally:
+            self.run_coroutine(stack.aclose(), None)
+
+    def download_chunks(
+        self, digests: Sequence[Digest], store: StoreChunk, timeout: float | None = None
+    ) -> None:
+        """Pass each chunk, verified, to `store`. Retries for `timeout` seconds without progress."""
         replicas = self.connection.replicas
         downloader = ChunkDownloader(self._network, replicas, TRANSFER_TIMEOUT_SECONDS)
-        self.run_coroutine(downloader.download_chunks(dict.fromkeys(digests), store), None)
+        remaining_digests = dict.fromkeys(digests)
+
+        async def store_chunk(digest: Digest, payload: memoryview) -> None:
+            await store(digest, payload)
+            remaining_digests.pop(digest, None)
+
+        async def download_remaining_chunks() -> None:
+            backoff, deadline = Backoff(), None
+            while count := len(remaining_digests):
+                try:
+                    await downloader.download_chunks(dict(remaining_digests), store_chunk)
+                except RequestError as error:
+                    now = get_monotonic_time()
+                    if deadline is None or len(remaining_digests) < count:
+                        deadline = now + (math.inf if timeout is None else timeout)
+                    if error.is_permanent or now > deadline:
+                        raise
+                    await backoff.sleep()
+
+        self.run_coroutine(download_remaining_chunks(), None)
 
     def get_status(self, timeout: float | None = None) -> ClusterStatus:
         return self.call(operators.GET_STATUS, Empty(), timeout)
@@ -99,7 +137,12 @@ class Operator(Session):
         path = Path(path)
         profile = self.run_coroutine(fetch_profile(self._leader), timeout)
         schema, block_names = profile.layout.schema, list(profile.layout.blocks)
-        with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+        with contextlib.ExitStack() as stack:
+            directory = stack.enter_context(tempfile.TemporaryDirectory(dir=path.parent))
+            while number is None:  # a slow export that followed the latest version might never end
+                latest = self.call(operators.GET_LATEST, Empty(), timeout).number
+                if stack.enter_context(self.lease_versions([latest], timeout)):
+                    number = latest
             cache = VersionCache(Path(directory), profile.layout)
             fetch = VersionFetcher(self._leader, profile).fetch_version(
                 cache, block_names, number=number, on_progress=on_progress

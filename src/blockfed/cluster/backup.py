@@ -6,6 +6,7 @@ A backup has the layout of a replica's data directory, plus a snapshot of etcd.
 import asyncio
 import getpass
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,11 +14,19 @@ from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
 from blockfed.coordinator.audit import build_action, list_new_actions
 from blockfed.coordinator.restore import build_successor
-from blockfed.coordinator.state import RENEWAL_COMMAND, SITE_PREFIX, STATE_KEY, ClusterState
+from blockfed.coordinator.state import (
+    RENEWAL_COMMAND,
+    SECONDS_PER_DAY,
+    SITE_PREFIX,
+    STATE_KEY,
+    ClusterState,
+)
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
+from blockfed.model.best_versions import select_best_versions
+from blockfed.model.evaluation import EvaluationReport, Summaries
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
@@ -63,7 +72,25 @@ def write_backup(operator: Operator, directory: Path, timeout: float | None = No
     if any(directory.iterdir()) and not marker_path.exists():
         raise ConfigurationError(f"{directory} is not empty and is not a backup")
     marker_path.touch()
-    snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
+    while True:
+        snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
+        state = ClusterState.decode(snapshot.values[STATE_KEY])
+        numbers = {state.latest.number, *state.archived_versions}
+        numbers.update({0}.intersection(state.retained_versions))  # before the first commit
+        with operator.lease_versions(numbers, timeout) as leased_numbers:
+            if leased_numbers == numbers:  # otherwise retention has advanced since the snapshot
+                _copy_cluster(operator, directory, snapshot, numbers, timeout)
+                return state.latest
+
+
+def _copy_cluster(
+    operator: Operator,
+    directory: Path,
+    snapshot: Snapshot,
+    numbers: set[int],
+    timeout: float | None,
+) -> None:
+    """Store `snapshot`, every record up to its latest version, and the chunks of `numbers`."""
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
     if newest := backup.versions.get(max(backup.versions, default=0)):
         is_ancestor = newest.number <= state.latest.number and (
@@ -73,15 +100,13 @@ def write_backup(operator: Operator, directory: Path, timeout: float | None = No
             detail = f"its version {newest.number} is not in this cluster's history"
             raise ConfigurationError(f"{directory} holds another backup: {detail}")
 
-    # The chunks come first, because retention deletes them.
-    numbers = {state.latest.number, *state.pinned_versions}
     digests = {d for number in numbers for d in operator.get_record(number, timeout).chunk_digests}
 
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
         await asyncio.to_thread(backup.chunks.write_chunk, digest, payload)
 
     operator.download_chunks(
-        [d for d in digests if backup.chunks.read_chunk(d) is None], store_chunk
+        [d for d in digests if backup.chunks.read_chunk(d) is None], store_chunk, timeout
     )
     backup.chunks.sync_chunks()
     saved_numbers = {
@@ -95,7 +120,6 @@ def write_backup(operator: Operator, directory: Path, timeout: float | None = No
     backup.records.sync_records()
     write_record(directory / SNAPSHOT_FILE_NAME, snapshot)
     backup.chunks.remove_except(digests)
-    return state.latest
 
 
 def restore_backup(
@@ -128,12 +152,14 @@ def restore_backup(
 
     with tempfile.TemporaryDirectory(dir=create_directory(data_directory.parent)) as temporary:
         draft = VersionDirectory(Path(temporary, "data"))
-        pinned_versions = _copy_versions(source, draft, latest, state, federation)
-        values, state = _repeat_revocations(source, latest, snapshot, state)
+        values, state = _repeat_actions(source, latest, snapshot, state)
+        reports = _list_pending_reports(source, latest, snapshot, state)
+        state = _copy_versions(source, draft, latest, state, reports, federation)
         # A site compares a new version's parent with the highest version that it has seen.
         record = restored
         while record.manifest.number < highest_number + 2:
-            record, actions = build_successor(record, latest.number, actions), []
+            record = build_successor(record, latest.number, actions, reports)
+            actions, reports = [], []
             draft.records.commit_record(record)
         draft.records.sync_records()
         state = state.replace(
@@ -144,8 +170,7 @@ def restore_backup(
             voided_sites=(),
             lost_versions=(*state.lost_versions, (latest.number + 1, highest_number)),
             oldest_recent_version=record.manifest.number,
-            daily_versions={},
-            pinned_versions=pinned_versions,
+            leases={},
         )
         values[STATE_KEY] = state.model_dump_json()
         write_record(draft.path / RESTORE_POINT_FILE_NAME, Snapshot(values=values))
@@ -173,14 +198,15 @@ def _open_source(
     raise ConfigurationError(f"{survivor_directory} {detail}; restore without it")
 
 
-def _repeat_revocations(
+def _repeat_actions(
     source: VersionDirectory, latest: VersionId, snapshot: Snapshot, state: ClusterState
 ) -> tuple[dict[str, str], ClusterState]:
-    """Return the snapshot's values and state, with the revocations in the ledgers up to `latest`.
+    """Return the snapshot's values and state, with the revocations and pins up to `latest`.
 
     Otherwise a site could fetch a version that was committed after its revocation.
     """
     values, credential_ids = dict(snapshot.values), set(state.revoked_credentials)
+    pinned_numbers = set(state.pinned_versions)
     for number in range(state.latest.number + 1, latest.number + 1):
         for action in source.read_record(source.versions[number]).ledger.actions:
             key = f"{SITE_PREFIX}{action.arguments.get('name')}"
@@ -192,11 +218,29 @@ def _repeat_revocations(
                 arguments: dict[str, Any] = action.arguments
                 state = state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
                 credential_ids.add(arguments["key_id"])
+            elif action.command == "version pin":
+                pinned_numbers.add(int(str(action.arguments["number"])))
+            elif action.command == "version unpin":
+                pinned_numbers.discard(int(str(action.arguments["number"])))
             elif action.command == "site revoke" and key in values:
                 site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
                 values[key] = site.model_dump_json()
                 credential_ids.add(site.credential_id)
-    return values, state.replace(revoked_credentials=tuple(sorted(credential_ids)))
+    return values, state.replace(
+        revoked_credentials=tuple(sorted(credential_ids)),
+        pinned_versions=tuple(sorted(pinned_numbers)),
+    )
+
+
+def _list_pending_reports(
+    source: VersionDirectory, latest: VersionId, snapshot: Snapshot, state: ClusterState
+) -> list[EvaluationReport]:
+    """Return the snapshot's evaluation reports that no ledger up to `latest` holds."""
+    reports = list(snapshot.evaluations)
+    for number in range(state.latest.number + 1, latest.number + 1)[:2]:  # the longest delay
+        evaluations = source.read_record(source.versions[number]).ledger.evaluations
+        reports = evaluations.list_new_reports(reports)
+    return reports
 
 
 def _copy_versions(
@@ -204,24 +248,44 @@ def _copy_versions(
     target: VersionDirectory,
     latest: VersionId,
     state: ClusterState,
+    reports: Sequence[EvaluationReport],
     federation: Federation,
-) -> tuple[int, ...]:
-    """Copy the verified chain, and the chunks to retain. Returns the pins that have chunks."""
-    version, digests, pinned_numbers = latest, set[Digest](), []
+) -> ClusterState:
+    """Copy the verified chain, and the chunks to retain. Returns `state` with what has chunks."""
+    version, stored_digests = latest, set(source.chunks.list_digests())
+    complete_versions: dict[int, VersionId] = {}
+    daily_versions: dict[int, int] = {}
+    evaluations = source.read_record(latest).ledger.evaluations
+    summaries = evaluations.add_reports(latest.number, reports).summaries
+    metric_names = {name for value in summaries.values() for name in value}
+    candidates: dict[int, Summaries] = {}  # of the complete versions
     while True:
         record = source.read_record(version)
         target.records.commit_record(record)
-        is_pinned = version.number in state.pinned_versions
-        if is_pinned and not source.chunks.list_missing_digests(record.chunk_digests):
-            pinned_numbers.append(version.number)
-        if version == latest or version.number in pinned_numbers:
-            digests |= record.chunk_digests
+        summaries = record.ledger.evaluations.summaries | summaries  # later ledgers have more
+        version_summaries = summaries.pop(version.number, {})
+        if record.chunk_digests <= stored_digests:
+            complete_versions[version.number] = version
+            candidates[version.number] = version_summaries
+            daily_versions[int(record.manifest.created_at // SECONDS_PER_DAY)] = version.number
         if record.manifest.parent_id is None:
             break
         version = record.manifest.parent_id
     if version != federation.initial_version:
         raise ConfigurationError(f"{source.path} does not belong to this node's federation")
-    for digest in digests:
+    retention = state.settings.retention
+    best_numbers = select_best_versions(candidates, metric_names, retention.best_versions)
+    best_numbers.update(complete_versions.keys() & state.best_versions)
+    daily_versions |= {d: n for d, n in state.daily_versions.items() if n in complete_versions}
+    kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
+    state = state.replace(
+        daily_versions={day: daily_versions[day] for day in kept_days},
+        pinned_versions=tuple(n for n in state.pinned_versions if n in complete_versions),
+        best_versions=tuple(sorted(best_numbers)),
+        has_initial_version=retention.initial_version and 0 in complete_versions,
+    )
+    versions = [latest, *(complete_versions[number] for number in state.archived_versions)]
+    for digest in {d for version in versions for d in source.read_record(version).chunk_digests}:
         target.chunks.write_chunk(digest, source.read_chunk(digest))
     target.chunks.sync_chunks()
-    return tuple(sorted(pinned_numbers))
+    return state

@@ -11,6 +11,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from blockfed.concurrency import run_to_completion
 from blockfed.coordinator import state as keys
 from blockfed.coordinator.audit import list_new_actions
+from blockfed.coordinator.evaluations import EvaluationHistory
 from blockfed.coordinator.history import VersionHistory, find_outcome
 from blockfed.coordinator.placement import Placement
 from blockfed.coordinator.refusals import RefusalTable
@@ -63,6 +64,7 @@ class Recorder:
     ) -> None:
         self.lock = asyncio.Lock()
         self.history = history
+        self.evaluation_history = EvaluationHistory(history)
         self.state = state
         self.round = open_round
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
@@ -193,7 +195,8 @@ class Recorder:
         if not is_still_valid():
             return False
         await self._prune_refusals()
-        state = self.state.apply_commit(record.id, record.manifest, time.time())
+        state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
+        state = state.apply_commit(record.id, record.manifest, time.time())
         transaction = Transaction(
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
@@ -236,11 +239,15 @@ class Recorder:
 
     @serialize_calls
     async def change_state(
-        self, change: Callable[[ClusterState], ClusterState], action: Action
+        self, change: Callable[[ClusterState], ClusterState], action: Action | None
     ) -> None:
         """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
         if (state := change(self.state)) != self.state:
-            await self.write_with_action(Transaction(puts={keys.STATE_KEY: state.encode()}), action)
+            transaction = Transaction(puts={keys.STATE_KEY: state.encode()})
+            if action:
+                await self.write_with_action(transaction, action)
+            else:
+                await self._leadership.write_transaction(transaction)
             self.state = state
 
     @serialize_calls
@@ -260,11 +267,15 @@ class Recorder:
         if await self._leadership.write_transaction(replace(transaction, puts=puts)):
             self.actions.append(action)
 
-    async def write_evaluation(self, report: EvaluationReport) -> None:
-        """Store `report` until a ledger holds it. The caller holds the lock."""
-        key = f"{keys.EVALUATION_PREFIX}{self.round.number}/{report.site}/{report.version_number}"
-        await self._leadership.write_transaction(Transaction(puts={key: report.encode()}))
-        self.evaluations.append(report)
+    async def write_evaluations(self, reports: Sequence[EvaluationReport]) -> None:
+        """Store `reports` until a ledger holds them. The caller holds the lock."""
+        prefix = f"{keys.EVALUATION_PREFIX}{self.round.number}"
+        puts = {
+            f"{prefix}/{report.site}/{report.version_number}/{index}": report.encode()
+            for index, report in enumerate(reports, start=len(self.evaluations))
+        }
+        await self._leadership.write_transaction(Transaction(puts=puts))
+        self.evaluations += reports
 
     async def _prune_refusals(self) -> None:
         for part in _split_refusals(self.refusals.list_expired_records(self.state.latest.number)):

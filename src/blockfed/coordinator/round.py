@@ -9,7 +9,8 @@ from blockfed.aggregation.norm_guard import (
     compute_norm_limit,
     compute_size_allowance,
 )
-from blockfed.aggregation.weights import average_metrics, compute_weight_factor
+from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.coordinator.metrics import average_training_metrics
 from blockfed.coordinator.state import BatchRecord, ClusterState
 from blockfed.model.config import Settings
 from blockfed.model.layout import Layout
@@ -177,9 +178,7 @@ class OpenRound:
         return Ledger(
             updates=updates,
             blocks=health,
-            metrics=average_metrics(
-                (update.metrics, max(update.example_counts.values())) for update in updates
-            ),
+            metrics=average_training_metrics(self.layout, updates),
             last_counted_bases=self.parent.ledger.last_counted_bases
             | {update.site: update.base_version for update in updates},
             latest_norms=self._norms,

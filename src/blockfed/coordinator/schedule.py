@@ -2,6 +2,7 @@
 
 from collections.abc import Container, Iterable
 
+MIN_ROUND_FRACTION = 0.5  # of the duration: a round skips a scheduled deadline that is nearer
 MIN_EXTENSION_SECONDS = 10
 MAX_EXTENSION_SECONDS = 120
 
@@ -11,7 +12,7 @@ class Schedule:
 
     def __init__(self, now: float, seconds_to_deadline: float, duration_seconds: float) -> None:
         # The clamp bounds the effect of an earlier leader's wrong clock.
-        self.deadline = now + min(seconds_to_deadline, duration_seconds)
+        self.deadline = now + min(seconds_to_deadline, duration_seconds * (1 + MIN_ROUND_FRACTION))
         self.is_close_requested = False
         self._extension_seconds = min(
             max(duration_seconds / 5, MIN_EXTENSION_SECONDS), MAX_EXTENSION_SECONDS

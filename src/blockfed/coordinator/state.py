@@ -2,7 +2,9 @@
 
 from typing import Literal, Self
 
+from blockfed.coordinator.schedule import MIN_ROUND_FRACTION
 from blockfed.model.config import Settings
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import Record
@@ -15,7 +17,7 @@ BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
 SITE_PREFIX = "sites/"  # + name: SiteRecord
 REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
 ACTION_PREFIX = "actions/"  # + round number/sequence: Action
-EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number: EvaluationReport
+EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: EvaluationReport
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
 SECONDS_PER_DAY = 86_400
@@ -39,6 +41,12 @@ class RefusalRecord(Record):
         return f"{REFUSAL_PREFIX}{self.site}/{self.update_id}"
 
 
+class Lease(Record):
+    numbers: tuple[int, ...]
+    expires_at: float  # Unix time
+    site: str | None  # None: an operator
+
+
 class ClusterState(Record):
     format_version: Literal[1] = 1
     latest: VersionId
@@ -56,11 +64,23 @@ class ClusterState(Record):
     oldest_recent_version: int = 0
     daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
     pinned_versions: tuple[int, ...] = ()
+    best_versions: tuple[int, ...] = ()
+    has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
+    has_recent_evaluations: bool = False
+    leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
+
+    @property
+    def archived_versions(self) -> set[int]:
+        """The versions that are retained beyond the recent ones, and in backups."""
+        initial_versions = [0] if self.has_initial_version else []
+        daily_versions = self.daily_versions.values()
+        return {*initial_versions, *daily_versions, *self.best_versions, *self.pinned_versions}
 
     @property
     def retained_versions(self) -> list[int]:
         recent_versions = range(self.oldest_recent_version, self.latest.number + 1)
-        return sorted({*recent_versions, *self.daily_versions.values(), *self.pinned_versions})
+        leased_versions = (lease.numbers for lease in self.leases.values())
+        return sorted(self.archived_versions.union(recent_versions, *leased_versions))
 
     def check_retained(self, number: int) -> None:
         if number not in self.retained_versions:
@@ -87,7 +107,11 @@ class ClusterState(Record):
         rounds, retention = self.settings.rounds, self.settings.retention
         # A round that reached its deadline keeps the schedule; an early close restarts it.
         overdue_seconds = max(0, now - self.deadline) % rounds.duration_seconds
-        recent_count = retention.recent_versions or rounds.max_staleness + 1
+        if overdue_seconds > (1 - MIN_ROUND_FRACTION) * rounds.duration_seconds:
+            overdue_seconds -= rounds.duration_seconds
+        # A version can become the best one for as long as it accepts reports.
+        evaluated_count = MAX_REPORT_DELAY_ROUNDS if self.has_recent_evaluations else 0
+        recent_count = retention.recent_versions or max(rounds.max_staleness + 1, evaluated_count)
         daily_versions = {int(now // SECONDS_PER_DAY): version.number} | self.daily_versions
         kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
         is_rollback = manifest.rollback_of is not None
@@ -100,4 +124,6 @@ class ClusterState(Record):
                 self.oldest_recent_version, version.number - recent_count + 1
             ),
             daily_versions={day: daily_versions[day] for day in kept_days},
+            has_initial_version=retention.initial_version and 0 in self.retained_versions,
+            leases={key: lease for key, lease in self.leases.items() if lease.expires_at > now},
         )

@@ -30,6 +30,8 @@ CONFIRMATION_TIMEOUT_SECONDS = 2
 COMMAND_TIMEOUT_SECONDS = 20
 MIN_COMMAND_BYTES_PER_SECOND = 20e6
 # Each completion costs a command to every worker. An acceptance restores the site's burst.
+LEASE_BURST = 100
+LEASES_PER_SECOND = 2
 COMPLETION_BURST = 16
 COMPLETIONS_PER_SECOND = 0.5
 
@@ -72,6 +74,7 @@ class Term:
         self.completion_limiter = RateLimiter(
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
         )
+        self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
         self.contact_times: dict[str, float] = {}  # by site: its last request
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None

@@ -39,8 +39,10 @@ class ModalityConfig(Record):
 
 
 class RetentionConfig(Record):
-    recent_versions: PositiveCount | None = None  # None: max_staleness + 1
+    recent_versions: PositiveCount | None = None  # None: those that accept updates or reports
     daily_versions: Count = 30
+    best_versions: Count = 16
+    initial_version: bool = True
 
 
 class Settings(Record):

@@ -9,13 +9,20 @@ EVALUATION_WINDOW = 32  # only this many of the latest versions accept reports
 # A report can arrive after the next ledger was built, and then waits for the one after it.
 MAX_REPORT_DELAY_ROUNDS = EVALUATION_WINDOW + 1
 MAX_METRICS_PER_VERSION = 256
+MAX_METRICS_PER_SITE = 120  # of one version; each may take one of an etcd transaction's 128 puts
 
 
 class EvaluationReport(Record):
+    """Metrics of one example count. A site's reports on one version share no metric name."""
+
     site: str
     version_number: int
     example_count: int
     metrics: dict[str, float]
+
+    @property
+    def id(self) -> tuple[int, str, str]:
+        return self.version_number, self.site, min(self.metrics)
 
 
 class MetricSummary(Record):
@@ -30,18 +37,19 @@ class MetricSummary(Record):
         return self.replace(mean=mean, example_count=total_count, site_count=self.site_count + 1)
 
 
-class Evaluations(Record):
-    """A site's evaluated versions strictly increase, so it counts once for each version."""
+Summaries = dict[str, MetricSummary]  # by metric name
 
+
+class Evaluations(Record):
     reports: tuple[EvaluationReport, ...] = ()  # received since those of the parent ledger
     # Cumulative, so the ledger of version v + MAX_REPORT_DELAY_ROUNDS has the final means of v.
-    summaries: dict[int, dict[str, MetricSummary]] = {}  # by evaluated version, then by metric
-    last_versions: dict[str, int] = {}  # by site
+    summaries: dict[int, Summaries] = {}  # by evaluated version
+    last_versions: dict[str, int] = {}  # by site: its highest evaluated version
 
     def list_new_reports(self, reports: Iterable[EvaluationReport]) -> list[EvaluationReport]:
-        """Return the `reports` that neither this ledger nor an earlier one holds, oldest first."""
-        new_reports = (r for r in reports if r.version_number > self.last_versions.get(r.site, -1))
-        return sorted(new_reports, key=lambda report: (report.version_number, report.site))
+        """Return the `reports` that this ledger lacks, sorted. No earlier one may hold any."""
+        recorded_ids = {report.id for report in self.reports}
+        return sorted((r for r in reports if r.id not in recorded_ids), key=lambda r: r.id)
 
     def add_reports(self, number: int, reports: Iterable[EvaluationReport]) -> Self:
         """Return the evaluations of the ledger of version `number`, which includes `reports`."""
@@ -54,10 +62,11 @@ class Evaluations(Record):
         for report in new_reports:
             summary = summaries.setdefault(report.version_number, {})
             for name, value in report.metrics.items():
-                if name in summary or len(summary) < MAX_METRICS_PER_VERSION:
-                    previous = summary.get(name, MetricSummary())
-                    summary[name] = previous.add_value(value, report.example_count)
-        last_versions = self.last_versions | {r.site: r.version_number for r in new_reports}
+                previous = summary.get(name, MetricSummary())
+                summary[name] = previous.add_value(value, report.example_count)
+        last_versions = self.last_versions | {
+            r.site: max(r.version_number, self.last_versions.get(r.site, 0)) for r in new_reports
+        }
         return self.replace(
             reports=tuple(new_reports), summaries=summaries, last_versions=last_versions
         )

@@ -18,8 +18,9 @@ def collect_scalars(records: Iterable[VersionRecord]) -> dict[int, tuple[float, 
             scalars[f"step_norm/{name}"] = health.step_norm
         steps[record.manifest.number] = record.manifest.created_at, scalars
         for number, summaries in ledger.evaluations.summaries.items():
-            if number in steps:
-                steps[number][1].update({f"evaluation/{n}": s.mean for n, s in summaries.items()})
+            for name, summary in summaries.items() if number in steps else ():
+                steps[number][1][f"evaluation/{name}"] = summary.mean
+                steps[number][1][f"evaluation_examples/{name}"] = summary.example_count
     return steps
 
 

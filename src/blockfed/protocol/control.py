@@ -5,6 +5,7 @@ from typing import Annotated
 from pydantic import Field, JsonValue
 
 from blockfed.model.config import Settings
+from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Digest, Record
@@ -59,6 +60,7 @@ class Snapshot(Record):
 
     values: dict[str, str] = {}  # by key
     actions: tuple[Action, ...] = ()  # those that no committed ledger holds yet
+    evaluations: tuple[EvaluationReport, ...] = ()  # likewise
 
 
 class DashboardView(Record):

@@ -1,23 +1,33 @@
 """The evaluation of a version at the sites. Served by the coordinator."""
 
-from typing import Annotated
+from typing import Annotated, Self
 
-from pydantic import Field
+from pydantic import Field, FiniteFloat, model_validator
 
-from blockfed.model.evaluation import MetricSummary
+from blockfed.model.evaluation import MAX_METRICS_PER_SITE, MetricSummary
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import PositiveCount, Record
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Call, Role
-from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Metrics, Refusal
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Label, Refusal
+
+ExampleCount = Annotated[PositiveCount, Field(le=MAX_EXAMPLE_COUNT)]
 
 
 class EvaluationRequest(Record):
-    """Idempotent: only a site's first report of a version counts."""
+    """Idempotent: each metric of a site and a version counts once."""
 
     version: VersionId
-    example_count: Annotated[PositiveCount, Field(le=MAX_EXAMPLE_COUNT)]
-    metrics: Annotated[Metrics, Field(min_length=1)]
+    metrics: Annotated[
+        dict[Label, FiniteFloat], Field(min_length=1, max_length=MAX_METRICS_PER_SITE)
+    ]
+    example_counts: Annotated[dict[Label, ExampleCount], Field(max_length=MAX_METRICS_PER_SITE)]
+
+    @model_validator(mode="after")
+    def validate_names(self) -> Self:
+        if names := sorted(self.metrics.keys() - self.example_counts.keys()):
+            raise ValueError(f"the metrics {names} have no example count")
+        return self
 
 
 class EvaluationReceipt(Record):

@@ -31,6 +31,7 @@ class ClusterStatus(Record):
     latest: VersionId
     retained_versions: tuple[int, ...]
     pinned_versions: tuple[int, ...] = ()
+    best_versions: tuple[int, ...] = ()
     seconds_to_deadline: float
     is_paused: bool
     settings: Settings

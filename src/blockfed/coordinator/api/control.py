@@ -113,6 +113,7 @@ async def get_snapshot(store: MetadataStore, term: Term, _peer: Peer, _request: 
         except StoreUnavailableError as error:
             raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
         state, actions = term.recorder.state, tuple(term.recorder.actions)
+        evaluations = tuple(term.recorder.evaluations)
     await term.confirm_leadership()
     values[keys.STATE_KEY] = state.replace(grant_key="").encode()
     return Snapshot(
@@ -122,4 +123,5 @@ async def get_snapshot(store: MetadataStore, term: Term, _peer: Peer, _request: 
             if not key.startswith(TRANSIENT_KEY_PREFIXES)
         },
         actions=actions,
+        evaluations=evaluations,
     )

@@ -1,15 +1,27 @@
 """The handlers for evaluations, which pass through etcd into the next ledger."""
 
+import math
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+
 from blockfed.coordinator.recorder import Recorder, serialize_calls
 from blockfed.coordinator.term import Term
-from blockfed.model.evaluation import EVALUATION_WINDOW, MAX_REPORT_DELAY_ROUNDS, EvaluationReport
+from blockfed.model.evaluation import (
+    EVALUATION_WINDOW,
+    MAX_METRICS_PER_SITE,
+    MAX_METRICS_PER_VERSION,
+    MAX_REPORT_DELAY_ROUNDS,
+    EvaluationReport,
+)
+from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, EvaluationSummary
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
 
-MAX_REPORTS_PER_ROUND = 4  # for each site
+MAX_VALUES_PER_ROUND = 256  # for each site
+REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
 
 
 async def report_evaluation(
@@ -23,45 +35,92 @@ async def report_evaluation(
 async def get_evaluation(term: Term, _: Peer, request: VersionNumber) -> EvaluationSummary:
     """Return the means of every acknowledged report, including those of the open round."""
     await term.confirm_leadership()
-    recorder, final_number = term.recorder, request.number + MAX_REPORT_DELAY_ROUNDS
-    if final_number < recorder.round.number:
-        evaluations = (await recorder.history.read_version(final_number)).ledger.evaluations
-    else:
-        committed = recorder.round.parent.ledger.evaluations
-        evaluations = committed.add_reports(recorder.round.number, recorder.evaluations)
-    return EvaluationSummary(metrics=evaluations.summaries.get(request.number, {}))
+    recorder, number = term.recorder, request.number
+    if number + MAX_REPORT_DELAY_ROUNDS < recorder.round.number:
+        summaries = await recorder.evaluation_history.read_final_summaries(number)
+        return EvaluationSummary(metrics=summaries)
+    committed = recorder.round.parent.ledger.evaluations
+    evaluations = committed.add_reports(recorder.round.number, recorder.evaluations)
+    return EvaluationSummary(metrics=evaluations.summaries.get(number, {}))
 
 
 @serialize_calls
 async def _record_report(
     recorder: Recorder, site: str, request: EvaluationRequest
 ) -> Refusal | None:
+    """Record the metrics that `site` has not yet reported, and refuse other values of the rest."""
     number, latest = request.version.number, recorder.state.latest.number
-    pending_numbers = [
-        report.version_number for report in recorder.evaluations if report.site == site
-    ]
-    committed_number = recorder.round.parent.ledger.evaluations.last_versions.get(site, -1)
-    last_number = max(pending_numbers, default=committed_number)
     if number > latest or recorder.history.get_digest(number) != request.version.digest:
         detail = f"no version {number} with digest {request.version.digest} was committed"
         return build_refusal(RefusalReason.UNKNOWN_BASE_VERSION, detail)
-    if number == last_number:
-        return None
     if latest - number >= EVALUATION_WINDOW:
         detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
-    if number < last_number:
-        detail = f"this site has already evaluated version {last_number}, which is above {number}"
-        return build_refusal(RefusalReason.DUPLICATE_UPDATE, detail)
-    if len(pending_numbers) >= MAX_REPORTS_PER_ROUND:
-        detail = f"site {site!r} has reported {MAX_REPORTS_PER_ROUND} evaluations in this round"
-        raise RequestError(ErrorCode.RATE_LIMITED, detail)
-    await recorder.write_evaluation(
-        EvaluationReport(
-            site=site,
-            version_number=number,
-            example_count=request.example_count,
-            metrics=request.metrics,
-        )
+    reports = await recorder.evaluation_history.list_reports(site, number, recorder.round.parent)
+    reports += [r for r in recorder.evaluations if r.site == site and r.version_number == number]
+    reported_names = {name for report in reports for name in report.metrics}
+    if new_names := [name for name in request.metrics if name not in reported_names]:
+        _check_limits(recorder, site, number, reported_names, new_names)
+        await recorder.write_evaluations(_build_reports(site, request, new_names))
+    return _find_conflict(request, reports)
+
+
+def _check_limits(
+    recorder: Recorder,
+    site: str,
+    number: int,
+    reported_names: Collection[str],
+    new_names: Collection[str],
+) -> None:
+    version_names = set(new_names).union(
+        recorder.round.parent.ledger.evaluations.summaries.get(number, ()),
+        *(report.metrics for report in recorder.evaluations if report.version_number == number),
     )
-    return None
+    for scope, count, max_count in [
+        (f"site {site!r}", len(reported_names) + len(new_names), MAX_METRICS_PER_SITE),
+        ("all sites", len(version_names), MAX_METRICS_PER_VERSION),
+    ]:
+        if count > max_count:
+            detail = (
+                f"version {number} would have {count} metric names from {scope}, above the limit "
+                f"of {max_count}; this report was not recorded"
+            )
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    value_count = sum(len(report.metrics) for report in recorder.evaluations if report.site == site)
+    if value_count + len(new_names) > MAX_VALUES_PER_ROUND:
+        detail = f"site {site!r} can report {MAX_VALUES_PER_ROUND} metric values in one round"
+        raise RequestError(ErrorCode.RATE_LIMITED, detail)
+
+
+def _build_reports(
+    site: str, request: EvaluationRequest, names: Sequence[str]
+) -> list[EvaluationReport]:
+    metrics_by_count: dict[int, dict[str, float]] = defaultdict(dict)
+    for name in names:
+        metrics_by_count[request.example_counts[name]][name] = request.metrics[name]
+    return [
+        EvaluationReport(
+            site=site, version_number=request.version.number, example_count=count, metrics=metrics
+        )
+        for count, metrics in metrics_by_count.items()
+    ]
+
+
+def _find_conflict(
+    request: EvaluationRequest, reports: Sequence[EvaluationReport]
+) -> Refusal | None:
+    names = [
+        name
+        for report in reports
+        for name in report.metrics.keys() & request.metrics.keys()
+        if report.example_count != request.example_counts[name]
+        or not math.isclose(report.metrics[name], request.metrics[name], rel_tol=REPEAT_TOLERANCE)
+    ]
+    if not names:
+        return None
+    detail = (
+        f"this site has already reported another value or example count of {format_names(names)} "
+        f"for version {request.version.number}, which stays; any other metrics were recorded. "
+        "Give each task and each test set its own metric names"
+    )
+    return build_refusal(RefusalReason.DUPLICATE_UPDATE, detail)

@@ -28,6 +28,7 @@ async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
         latest=state.latest,
         retained_versions=tuple(state.retained_versions),
         pinned_versions=state.pinned_versions,
+        best_versions=state.best_versions,
         seconds_to_deadline=term.schedule.deadline - get_monotonic_time(),
         is_paused=state.is_paused,
         settings=state.settings,

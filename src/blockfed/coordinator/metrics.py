@@ -1,0 +1,34 @@
+"""The means of the sites' training metrics."""
+
+import functools
+import re
+from collections.abc import Iterable, Iterator
+
+from blockfed.aggregation.weights import average_metrics
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate
+
+
+def average_training_metrics(layout: Layout, updates: Iterable[AcceptedUpdate]) -> dict[str, float]:
+    """Weight each metric by the examples of the modalities that it names, or else by all."""
+    return average_metrics(value for update in updates for value in _weight_metrics(layout, update))
+
+
+def _weight_metrics(
+    layout: Layout, update: AcceptedUpdate
+) -> Iterator[tuple[dict[str, float], int]]:
+    if not update.metrics:
+        return
+    modality_counts: dict[str, int] = {}
+    for block, count in update.example_counts.items():
+        for modality in layout.blocks[block].config.modalities:
+            modality_counts[modality] = max(count, modality_counts.get(modality, 0))
+    largest_count = max(update.example_counts.values())
+    for name, value in update.metrics.items():
+        counts = (n for modality, n in modality_counts.items() if _contains_word(name, modality))
+        yield {name: value}, min(counts, default=largest_count)
+
+
+@functools.lru_cache(maxsize=4096)
+def _contains_word(text: str, word: str) -> bool:
+    return bool(re.search(rf"(?<![a-z0-9]){re.escape(word.lower())}(?![a-z0-9])", text.lower()))

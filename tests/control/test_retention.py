@@ -1,0 +1,178 @@
+"""What retention keeps beyond the recent versions, on a cluster and in its backups."""
+
+import json
+import shutil
+
+import pytest
+from safetensors.numpy import load_file
+
+from blockfed import Client
+from blockfed.client.audit import verify_history
+from blockfed.cluster.backup import restore_backup, write_backup
+from blockfed.deployment.connection import read_record
+from blockfed.deployment.federation import Federation
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.protocol.evaluation import GET_EVALUATION
+from blockfed.protocol.operators import VersionNumber
+from tests.control.harness import create_cluster, run_command
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_cluster(tmp_path, replica_count=1, leader_timeout_seconds=2) as cluster:
+        change_settings(cluster, {"rounds.min_contributors": 1})
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.enroll_site("trainer")) as client:
+        yield client
+
+
+def change_settings(cluster, values):
+    cluster.operator.call(CHANGE_SETTINGS, SettingsChange(values=values), 60)
+
+
+def run_rounds(cluster, client, round_count):
+    """Commit versions whose trunk equals their number, and return the last one."""
+    for _ in range(round_count):
+        base = client.fetch_version(timeout=60)
+        client.submit_update(base, {"trunk": base.tensors["trunk"] + 1}, {"trunk": 1}, timeout=60)
+        cluster.close_round()
+    return client.fetch_version(timeout=60)
+
+
+def list_retained(cluster):
+    return cluster.operator.get_status(60).retained_versions
+
+
+def export_trunk_value(cluster, number, tmp_path, **options):
+    cluster.operator.export_version(tmp_path / "export", number, timeout=60, **options)
+    return load_file(tmp_path / "export")["trunk"][0]
+
+
+def test_best_versions_follow_late_reports_and_outlast_a_restart(cluster, client, tmp_path):
+    versions = {}
+    for number, auc, loss in [(1, 0.6, 3), (2, 0.9, 2), (3, 0.8, 2), (4, 0.7, 1), (5, 0.5, 2)]:
+        versions[number] = run_rounds(cluster, client, 1)
+        client.report_evaluation(versions[number], {"auc": auc, "loss": loss}, 10)
+    run_rounds(cluster, client, 1)
+    assert cluster.operator.get_status(60).best_versions == (2, 4)
+    for _ in range(25):
+        cluster.close_round()
+
+    with Client(cluster.enroll_site("late")) as late_client:
+        late_client.report_evaluation(versions[2], {"auc": 0.1}, 10)
+        late_client.report_evaluation(versions[3], {"auc": 0.8}, 10)
+    for _ in range(MAX_REPORT_DELAY_ROUNDS - 20):
+        cluster.close_round()
+    cluster.replicas[0].kill()
+    cluster.replicas[0].start()
+    latest = cluster.close_round()
+
+    assert list_retained(cluster) == (0, 3, 4, latest - 1, latest)
+    assert [export_trunk_value(cluster, number, tmp_path) for number in (0, 3, 4)] == [0, 3, 4]
+    listed = json.loads(run_command(cluster, "version", "list", "--best", "--json"))
+    assert [summary["number"] for summary in listed] == [3, 4]
+    change_settings(cluster, {"retention.best_versions": 0, "retention.initial_version": False})
+    assert (cluster.close_round(), list_retained(cluster)) == (latest + 1, (latest, latest + 1))
+
+
+def test_provisional_mean_does_not_displace_a_final_one(cluster, client):
+    change_settings(cluster, {"retention.recent_versions": 2})
+    client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.8}, 10)
+    for _ in range(MAX_REPORT_DELAY_ROUNDS):
+        cluster.close_round()
+    version = run_rounds(cluster, client, 1)
+    client.report_evaluation(version, {"auc": 0.9}, 10)
+    cluster.close_round()
+    assert cluster.operator.get_status(60).best_versions == (1, version.number)
+
+    with Client(cluster.enroll_site("late")) as late_client:
+        late_client.report_evaluation(version, {"auc": 0.1}, 10)
+    cluster.close_round()
+
+    assert cluster.operator.get_status(60).best_versions == (1,)
+
+
+@pytest.mark.parametrize("reader", ["export latest"])
+def test_version_is_retained_until_its_download_ends(cluster, client, tmp_path, reader):
+    retained_during_download = []
+
+    def advance_retention(*_):
+        if not retained_during_download:
+            with type(cluster.operator)(cluster.federation_directory) as operator:
+                for _ in range(3):
+                    operator.close_round(60)
+                retained_during_download.extend(operator.get_status(60).retained_versions)
+
+    run_rounds(cluster, client, 1)
+    if reader == "fetch":
+        with Client(cluster.enroll_site("reader")) as other:
+            value = other.fetch_version(1, on_progress=advance_retention).tensors["trunk"][0]
+    else:
+        number = 1 if reader == "export" else None
+        value = export_trunk_value(cluster, number, tmp_path, on_progress=advance_retention)
+
+    assert (value, retained_during_download) == (1, [0, 1, 3, 4])
+    assert list_retained(cluster) == (0, 3, 4)
+
+
+def test_backup_outlasts_retention_and_a_restart(cluster, client, tmp_path, monkeypatch):
+    download_chunks = cluster.operator.download_chunks
+
+    def download_late(*arguments):
+        run_rounds(cluster, client, 4)
+        cluster.replicas[0].kill()
+        cluster.replicas[0].start()
+        download_chunks(*arguments)
+
+    run_rounds(cluster, client, 1)
+    monkeypatch.setattr(cluster.operator, "download_chunks", download_late)
+
+    assert write_backup(cluster.operator, tmp_path / "backup", 60).number == 1
+    stored_digests = {path.name for path in (tmp_path / "backup" / "chunks").iterdir()}
+    assert stored_digests >= cluster.operator.get_record(1, 60).chunk_digests
+    assert list_retained(cluster) == (0, 4, 5)
+
+
+@pytest.mark.parametrize("uses_survivor", [False, True], ids=["backup", "survivor"])
+def test_restore_keeps_pending_reports_and_archived_versions(
+    cluster, client, tmp_path, uses_survivor
+):
+    client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.9}, 10)
+    change_settings(cluster, {"retention.daily_versions": 2})  # version 2 is the day's first
+    version = run_rounds(cluster, client, 2)
+    client.report_evaluation(version, {"auc": 0.5, "loss": 1}, {"auc": 10, "loss": 20})
+    write_backup(cluster.operator, tmp_path / "backup", 60)
+    client.report_evaluation(run_rounds(cluster, client, 1), {"dice": 0.5}, 10)
+    run_rounds(cluster, client, 1)
+    run_command(cluster, "version", "pin", 5)
+    run_rounds(cluster, client, 1)
+    verify_history(cluster.operator, 60)
+    replica = cluster.replicas[0]
+    for node in cluster.nodes:
+        node.kill()
+    survivor = shutil.move(replica.data_directory, tmp_path / "survivor")
+    federation = read_record(replica.directory / "federation.json", Federation)
+
+    restore_backup(
+        tmp_path / "backup",
+        federation,
+        replica.data_directory,
+        6,
+        survivor if uses_survivor else None,
+    )
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+    client.report_evaluation(version, {"auc": 0.5}, 10, timeout=60)  # a retry
+    cluster.close_round()
+
+    summaries = cluster.operator.call(GET_EVALUATION, VersionNumber(number=3), 60).metrics
+    assert {name: s.example_count for name, s in summaries.items()} == {"auc": 10, "loss": 20}
+    expected_numbers = [0, 1, 2, 3, 4, 5] if uses_survivor else [0, 1, 2, 3]
+    assert list_retained(cluster) == (*expected_numbers, 8, 9)
+    assert [export_trunk_value(cluster, n, tmp_path) for n in expected_numbers] == expected_numbers

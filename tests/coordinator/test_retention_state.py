@@ -1,0 +1,57 @@
+import pytest
+
+from blockfed.coordinator.api.leases import MAX_SITE_LEASED_VERSIONS, add_site_lease
+from blockfed.coordinator.schedule import Schedule
+from blockfed.coordinator.state import ClusterState, Lease
+from blockfed.model.config import RetentionConfig, Settings
+from blockfed.model.ledger import Ledger
+from blockfed.model.manifest import VersionId
+from blockfed.model.version import VersionRecord
+
+MANIFEST = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0).manifest
+SETTINGS = Settings(retention=RetentionConfig(recent_versions=1, daily_versions=0))
+
+
+def build_state(number, **fields):
+    latest = VersionId(number=number, digest="0" * 64)
+    return ClusterState(latest=latest, deadline=6000, settings=SETTINGS, grant_key="", **fields)
+
+
+def commit_version(state, now=6000):
+    return state.apply_commit(state.latest.replace(number=state.latest.number + 1), MANIFEST, now)
+
+
+@pytest.mark.parametrize(("oldest_number", "expected"), [(0, [0, 7]), (1, [7])])
+def test_initial_version_is_retained_unless_it_is_already_deleted(oldest_number, expected):
+    state = build_state(5, oldest_recent_version=oldest_number)
+
+    assert commit_version(commit_version(state)).retained_versions == expected
+
+
+def test_lease_of_a_crashed_holder_expires():
+    lease = Lease(numbers=(5,), expires_at=7000, site=None)
+    state = build_state(5, oldest_recent_version=5, leases={"backup": lease})
+
+    assert commit_version(state, now=6999).retained_versions == [5, 6]
+    assert commit_version(state, now=7000).retained_versions == [6]
+
+
+def test_sites_lease_a_bounded_number_of_versions():
+    def lease_versions(sites):
+        leases = {}
+        for number, site in enumerate(sites):
+            lease = Lease(numbers=(number,), expires_at=0, site=site)
+            leases = add_site_lease(leases, str(number), lease)
+        return [lease.numbers[0] for lease in leases.values()]
+
+    assert lease_versions("aaaaa") == [3, 4]
+    assert lease_versions("abcdefghijkl") == list(range(MAX_SITE_LEASED_VERSIONS))
+
+
+@pytest.mark.parametrize(
+    ("now", "expected_deadline"), [(5900, 6500), (6010, 6600), (6590, 7200), (7790, 8400)]
+)
+def test_round_after_an_outage_skips_a_deadline_that_leaves_no_time(now, expected_deadline):
+    deadline = commit_version(build_state(5), now).deadline
+
+    assert Schedule(now, deadline - now, 600).deadline == expected_deadline
