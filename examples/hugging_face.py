@@ -1,6 +1,8 @@
 """Three hospitals fine-tune a pretrained text encoder with the Hugging Face Trainer.
 
-The embeddings are frozen, so no site declares or uploads them. The reports are generated.
+The embedding tables are constants, because their changes would reveal the words in the reports.
+The blocks that read them advance once the sites, without the largest, have 2,048 reports in a
+round. The reports are generated.
 
 Run: pip install transformers accelerate && python examples/hugging_face.py
 """
@@ -32,6 +34,7 @@ blocks = [
     { name = "classifier", tensors = ["classifier.*"], modalities = ["report"] },
 ]
 """
+REPORT_COUNT = 1024
 SITE_FINDINGS = [["pneumonia", "edema"], ["effusion", "a nodule"], ["a fracture", "atelectasis"]]
 UNSEEN_FINDINGS = ["pneumothorax", "cardiomegaly", "consolidation"]
 TEMPLATES_BY_LABEL = [
@@ -61,10 +64,14 @@ def run_site(site_directory, findings):
     torch.set_num_threads(1)
     model, tokenizer = build_model(), AutoTokenizer.from_pretrained(MODEL_NAME)
     model.bert.embeddings.requires_grad_(False)
-    reports = generate_reports(tokenizer, findings, 64)
+    reports = generate_reports(tokenizer, findings, REPORT_COUNT)
     test_reports = generate_reports(tokenizer, UNSEEN_FINDINGS, 64)
     arguments = TrainingArguments(
-        site_directory / "trainer", num_train_epochs=1, save_strategy="no", disable_tqdm=True
+        site_directory / "trainer",
+        per_device_train_batch_size=64,
+        num_train_epochs=1,
+        save_strategy="no",
+        disable_tqdm=True,
     )
     trainer = Trainer(
         model,
@@ -75,7 +82,7 @@ def run_site(site_directory, findings):
     )
     trainer.remove_callback(PrinterCallback)
     accuracies = []
-    for training_round in join_federation(model, site_directory, round_count=3, timeout=300):
+    for training_round in join_federation(model, site_directory, round_count=2, timeout=300):
         accuracies.append(trainer.evaluate(test_reports)["eval_accuracy"])
         loss = trainer.train().training_loss
         training_round.submit({"report": len(reports)}, metrics={"loss": loss})

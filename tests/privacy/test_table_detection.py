@@ -92,10 +92,23 @@ def test_only_indexes_from_the_input_values_make_a_reader(tmp_path, lookup, is_r
     assert model["encoder"].call_count.item() == 0
 
 
+def test_memory_bank_is_constant_and_holds_no_block(tmp_path):
+    model = nn.Linear(4, 4)
+    for name in ("queue", "feature_bank", "class_means"):
+        model.register_buffer(name, torch.zeros(16, 4))
+
+    schema = build_module_schema(model, tmp_path)
+
+    assert get_constants(schema) == {"queue", "feature_bank"}
+    assert not find_table_readers(schema)
+
+
 def test_file_without_a_list_of_tables_has_those_with_conventional_names():
     expected_tables = {
         "bert.embeddings.word_embeddings.weight": "data",
         "disposition_embedding.weight": "data",
+        "wte.base_layer.weight": "data",
+        "wte.lora_embedding_A.default": "data",
         "codeEmbeddings.0.weight": "data",
         "transformer.wpe.weight": "position",
         "vision.position_embedding.weight": "position",
@@ -105,7 +118,10 @@ def test_file_without_a_list_of_tables_has_those_with_conventional_names():
         "patch_embedding.weight": (4, 16),
         "patch_embedding.bias": (4,),
         "membrane.weight": (4, 4),
+        "heads.shared.weight": (9, 4),
+        "shared.weight": (300, 4),
     }
+    expected_tables["shared.weight"] = "data"
 
     schema = build_file_schema(shapes)
 

@@ -15,6 +15,7 @@ from blockfed.cli.options import (
 from blockfed.cli.output import print_result
 from blockfed.client.diagnosis import Diagnosis
 from blockfed.client.enrollment import enroll_site
+from blockfed.client.policy import EGRESS_STATEMENT, POLICY_FILE_NAME
 from blockfed.deployment.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
 from blockfed.errors import BlockfedError, ConfigurationError
 
@@ -35,6 +36,7 @@ def join_with_token(
         raise ConfigurationError(f"token file {token_file}: {cause}") from None
     name = asyncio.run(enroll_site(invitation, site_directory, timeout))
     print(f"Joined {invitation.connection.federation!r} as {name!r}.")
+    print(f"{EGRESS_STATEMENT}\nThe site's policy is {site_directory / POLICY_FILE_NAME}.")
     print(f"Test the network with `blockfed site check {site_directory}`.")
 
 

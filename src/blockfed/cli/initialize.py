@@ -18,6 +18,9 @@ from blockfed.cluster.initialize import initialize_federation
 from blockfed.deployment import nodes
 from blockfed.errors import ConfigurationError
 from blockfed.metadata.peers import MemberSpec
+from blockfed.model.config import Settings
+from blockfed.model.schema import Schema, TensorKind, format_names
+from blockfed.model.table_readers import compute_min_examples
 from blockfed.protocol.rpc import Address
 
 LOCAL_REPLICAS = [f"127.0.0.1:{REPLICA_PORT + 10 * index}" for index in range(3)]
@@ -59,6 +62,24 @@ def create_federation(
         f"Start it on this machine with `blockfed cluster up --directory {directory}`, or copy "
         f"each directory in {directory / nodes.NODES_DIRECTORY_NAME} to its machine."
     )
+    _print_lookup_tables(layout.schema, federation.initial_settings)
+
+
+def _print_lookup_tables(schema: Schema, settings: Settings) -> None:
+    private_blocks = {block.name for block in schema.blocks if block.private}
+    tables = {n for n in schema.lookup_tables if schema.tensors[n].block not in private_blocks}
+    constants = {name for name in tables if schema.tensors[name].kind is TensorKind.CONSTANT}
+    if constants:
+        print(f"Constant lookup tables: {format_names(constants)}.")
+    if names := tables - constants:
+        print(f"Trained lookup tables, which each site must allow: {format_names(names)}.")
+    thresholds = compute_min_examples(schema, settings)
+    for threshold in sorted(set(thresholds.values())):
+        blocks = [name for name in thresholds if thresholds[name] == threshold]
+        print(
+            f"Held in a round with fewer than {threshold:,} examples, without the largest "
+            f"contributor's: {format_names(blocks)}."
+        )
 
 
 def _parse_addresses(role: str, texts: list[str], default_port: int) -> list[Address]:

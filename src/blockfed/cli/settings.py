@@ -45,7 +45,7 @@ def set_config(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Change K, S, the round's duration or retention, from the open round on."""
+    """Change K, S, example thresholds, the round's duration or retention, from the open round."""
     change = SettingsChange.model_construct(values=dict(map(_parse_assignment, assignments)))
     with Operator(directory) as operator:
         _print_settings(operator.call(CHANGE_SETTINGS, change, timeout), as_json)
@@ -74,3 +74,5 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
     for prefix, table in tables.items():
         for name, value in table:
             print(f"{prefix}.{name} = {'default' if value is None else str(value).lower()}")
+    for block, count in settings.min_examples.items():
+        print(f"min_examples.{block} = {count}")

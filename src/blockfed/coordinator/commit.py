@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from blockfed.coordinator.audit import append_actions
+from blockfed.coordinator.example_threshold import find_blocks_below_threshold, record_hold_reason
 from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
@@ -30,6 +31,12 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
     settings = term.recorder.state.settings
     total_weights = open_round.compute_total_weights(settings)
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
+    small_blocks = total_weights.keys() & find_blocks_below_threshold(
+        term.layout.schema, settings, open_round.updates.values()
+    )
+    for name in small_blocks:
+        del total_weights[name]
+        parameter_weights.pop(name, None)
     old_chunks = open_round.parent.manifest.index_chunks(term.layout)
     stamp = term.issue_stamp()
     replies = await term.send_commands(
@@ -46,13 +53,14 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
         ),
         bytes_per_worker=term.layout.size,  # they may all have to read it from one replica
     )
-    return _build_candidate(term, list(total_weights), list(parameter_weights), replies)
+    return _build_candidate(term, list(total_weights), list(parameter_weights), small_blocks, replies)
 
 
 def _build_candidate(
     term: Term,
     quorate_blocks: Sequence[str],
     parameter_blocks: Sequence[str],
+    small_blocks: set[str],
     replies: Sequence[FinalizeReply],
 ) -> VersionRecord:
     open_round = term.recorder.round
@@ -78,7 +86,7 @@ def _build_candidate(
     for name in sorted(non_finite_blocks):
         logger.error("block %s is held: its result is not finite", name)
     ledger = open_round.build_ledger(step_norms, non_finite_blocks, parameter_blocks)
-    return _build_record(term, entries, ledger)
+    return _build_record(term, entries, record_hold_reason(ledger, small_blocks))
 
 
 async def build_rollback(term: Term, number: int) -> VersionRecord:

@@ -13,6 +13,7 @@ import tomli_w
 from safetensors.numpy import save_file
 
 from blockfed import Client
+from blockfed.client.policy import POLICY_FILE_NAME
 from blockfed.demo.child_process import ChildProcess
 from blockfed.demo.dataset import Arrays, Site
 from blockfed.demo.evaluation import TaskAucs, evaluate_version
@@ -68,10 +69,15 @@ def train_on_cluster(
 @contextmanager
 def start_cluster(federation: Federation, directory: Path) -> Iterator[LocalCluster]:
     config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
-    rounds = federation.rounds.replace(duration_seconds=UNREACHED_DEADLINE_SECONDS)
+    # The generated vocabulary must be learned, and has no rare token that could identify anyone.
+    # So the tables train and hold no block, unlike those of a federation with real text.
+    rounds = federation.rounds.replace(
+        duration_seconds=UNREACHED_DEADLINE_SECONDS, min_table_examples=0
+    )
     config = {
         "name": "demo",
         "rounds": rounds.model_dump(),
+        "model": {"trained_tables": federation.model.list_lookup_tables()},
         "cluster": {"batch_size": 100, "batch_delay_seconds": 0.05},
         "blocks": [block.model_dump() for block in federation.blocks],
         **federation.config_tables,
@@ -84,10 +90,17 @@ def start_cluster(federation: Federation, directory: Path) -> Iterator[LocalClus
         yield cluster
 
 
+def allow_lookup_tables(federation: Federation, site_directory: Path) -> None:
+    policy = {"allowed_lookup_tables": federation.model.list_lookup_tables()}
+    (site_directory / POLICY_FILE_NAME).write_text(tomli_w.dumps(policy))
+
+
 def _assign_sites(
     federation: Federation, cluster: LocalCluster, hosts: Sequence[HostProcess]
 ) -> None:
     directories = _enroll_sites(cluster, federation.sites)
+    for directory in directories.values():
+        allow_lookup_tables(federation, directory)
     # Sites with equal modalities train as one stack, so they share a process.
     sites = sorted(federation.sites, key=lambda site: site.modalities)
     for host, positions in zip(hosts, np.array_split(range(len(sites)), len(hosts)), strict=True):

@@ -17,8 +17,13 @@ _POSITION_NAME = re.compile(
     r"|^(pos|row|col|column|query|modality)_?emb|^(cls|mask|iou)_tokens?$"
 )
 _TABLE_NAME = re.compile(
-    r"(^|_)(emb|embed|embeds|embedding|embeddings|wte|wpe)(_|$)|^(shared|relative_attention_bias)$"
+    r"(^|_)(emb|embed|embeds|embedding|embeddings|wte|wpe)(_|$)|^(positions|relative_attention_bias)$"
 )
+# Linear layers have these names too, so the shape must also be that of a vocabulary.
+_AMBIGUOUS_NAME = re.compile(
+    r"(^|_)(lookup|table|vocab|vocabulary)$|^(shared|tokens?|words?|codes)$"
+)
+_MEMORY_BANK_NAME = re.compile(r"(^|[._])(queues?|(memory|feature)_banks?)(_\w+)?$")
 
 
 class IndexSource(StrEnum):
@@ -26,6 +31,7 @@ class IndexSource(StrEnum):
 
     DATA = "data"  # such as tokens or diagnosis codes
     POSITION = "position"  # anything that does not depend on patient data
+    EXAMPLE = "example"  # a queue or memory bank, whose rows are the features of single examples
 
 
 LookupTables = dict[str, IndexSource]  # by tensor name
@@ -36,6 +42,11 @@ def infer_index_source(tensor_name: str) -> IndexSource:
     """Return POSITION if the table's module has a conventional name for positions."""
     is_position = _POSITION_NAME.search(_get_module_name(tensor_name))
     return IndexSource.POSITION if is_position else IndexSource.DATA
+
+
+def is_memory_bank(buffer_name: str, shape: tuple[int, ...]) -> bool:
+    """Return whether a buffer has a conventional name for a store of examples' features."""
+    return len(shape) >= 2 and bool(_MEMORY_BANK_NAME.search(buffer_name))
 
 
 def detect_tables(shapes: Shapes, file_metadata: Mapping[str, str]) -> LookupTables:
@@ -52,10 +63,9 @@ def detect_tables(shapes: Shapes, file_metadata: Mapping[str, str]) -> LookupTab
         tables = {
             name: infer_index_source(alias)
             for alias, name in (aliases | {name: name for name in shapes}).items()
-            if len(shapes[name]) == 2
-            and _TABLE_NAME.search(_get_module_name(alias))
+            if _has_table_name(alias, shapes[name])
             and f"{alias.removesuffix('weight')}bias" not in shapes  # a linear layer has one
-        }
+        } | {name: IndexSource.EXAMPLE for name in shapes if is_memory_bank(name, shapes[name])}
     return {name: source for name, source in tables.items() if name in shapes}
 
 
@@ -75,9 +85,24 @@ def add_output_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
     return dict(sorted((dict.fromkeys(names, IndexSource.DATA) | tables).items()))
 
 
+def _has_table_name(tensor_name: str, shape: tuple[int, ...]) -> bool:
+    if len(shape) != 2:
+        return False
+    module_name, is_tall = (
+        _get_module_name(tensor_name),
+        shape[0] > max(shape[1], MIN_VOCABULARY_SIZE),
+    )
+    return bool(
+        _TABLE_NAME.search(module_name) or (is_tall and _AMBIGUOUS_NAME.search(module_name))
+    )
+
+
 def _get_module_name(tensor_name: str) -> str:
-    """Return the last component before `.weight` that is not a list index, in snake case."""
+    """Return the name of the module that owns a weight, in snake case, or else an empty string."""
     components = [part for part in tensor_name.split(".") if not part.isdigit()]
+    if "lora_embedding_A" in components:  # PEFT's factor with one column for each token
+        components[components.index("lora_embedding_A") :] = ["weight"]
+    components = [part for part in components if part != "base_layer"]  # added by PEFT
     if components[-1:] != ["weight"] or len(components) == 1:
         return ""
     return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", components[-2]).lower()

@@ -4,8 +4,6 @@ The gradient of a linear layer is spanned by its inputs. With few examples, the 
 after a constant table therefore still identifies the table's rows. See journal/lookup-tables.md.
 """
 
-from collections.abc import Collection
-
 from blockfed.model.config import Settings
 from blockfed.model.lookup_tables import IndexSource
 from blockfed.model.schema import Schema, TensorKind
@@ -35,7 +33,7 @@ def find_table_readers(schema: Schema) -> set[str]:
         readers.update(
             block.name
             for block in schema.blocks
-            if modalities.intersection(block.modalities)
+            if (modalities and modalities.issubset(block.modalities))
             or (is_read_elsewhere and not (modalities and block.modalities))
         )
     private_blocks = {block.name for block in schema.blocks if block.private}
@@ -46,8 +44,3 @@ def compute_min_examples(schema: Schema, settings: Settings) -> dict[str, int]:
     """Return the threshold of each block that has one."""
     defaults = dict.fromkeys(find_table_readers(schema), settings.rounds.min_table_examples)
     return {block: count for block, count in (defaults | settings.min_examples).items() if count}
-
-
-def count_examples_without_largest(example_counts: Collection[int]) -> int:
-    """Return the examples that remain if the largest contributor subtracts its own update."""
-    return sum(example_counts) - max(example_counts, default=0)

@@ -1,17 +1,31 @@
 """The lookup tables of a module, and whether their indexes depend on its inputs."""
 
 import copy
+import logging
 import operator
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
+from typing import Any
 
 import torch
 from torch import fx, nn
 
-from blockfed.model.lookup_tables import IndexSource, LookupTables, infer_index_source
+from blockfed.client.policy import check_lookup_tables
+from blockfed.client.version_cache import Version
+from blockfed.model.lookup_tables import (
+    IndexSource,
+    LookupTables,
+    infer_index_source,
+    is_memory_bank,
+)
+from blockfed.model.schema import Schema, TensorKind, format_names
+from blockfed.torch.binding import ModelBinding
 
 TABLE_TYPES = (nn.Embedding, nn.EmbeddingBag)
 # Attributes and methods of a tensor whose results do not depend on its values.
 METADATA_ACCESSORS = {"shape", "size", "dim", "ndim", "device", "dtype"}
+
+logger = logging.getLogger(__name__)
 
 
 def find_table_names(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> set[str]:
@@ -19,7 +33,38 @@ def find_table_names(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> s
     addresses = {
         _get_address(tensor) for module in model.modules() for tensor in _list_tables(module)
     }
-    return {name for name, tensor in tensors.items() if _get_address(tensor) in addresses}
+    table_names = {name for name, tensor in tensors.items() if _get_address(tensor) in addresses}
+    return table_names | _find_memory_banks(tensors).keys()
+
+
+def check_module_tables(
+    site_directory: Path,
+    binding: ModelBinding,
+    base: Version,
+    arrays: Mapping[str, Any],
+    declared_blocks: Collection[str],
+) -> None:
+    """Apply the site's policy to its module's tables, which the server's schema may not list."""
+    names = find_table_names(binding.model, binding.shared_tensors)
+    check_lookup_tables(site_directory, binding.schema, base, arrays, declared_blocks, names)
+    _log_table_advice(binding.schema, {name: binding.tensors[name] for name in names})
+
+
+def _log_table_advice(schema: Schema, tables: Mapping[str, torch.Tensor]) -> None:
+    constants = [name for name in tables if schema.tensors[name].kind is TensorKind.CONSTANT]
+    if names := [name for name in constants if tables[name].requires_grad]:
+        logger.warning(
+            "lookup tables %s are constants: their changes are not sent, and each version restores "
+            "them. Freeze them with requires_grad_(False)",
+            format_names(names),
+        )
+    unlisted_names = tables.keys() - schema.lookup_tables.keys()
+    if names := [name for name in unlisted_names if infer_index_source(name) is IndexSource.DATA]:
+        logger.warning(
+            "the federation does not list the lookup tables %s; the blocks that read them have an "
+            "example threshold only if the operator has set min_examples.BLOCK",
+            format_names(names),
+        )
 
 
 def classify_tables(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> LookupTables:
@@ -35,6 +80,14 @@ def classify_tables(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> Lo
         if _get_address(tensors[name]) in position_addresses
         else infer_index_source(name)
         for name in sorted(find_table_names(model, tensors))
+    } | _find_memory_banks(tensors)
+
+
+def _find_memory_banks(tensors: Mapping[str, torch.Tensor]) -> LookupTables:
+    return {
+        name: IndexSource.EXAMPLE
+        for name, tensor in tensors.items()
+        if not isinstance(tensor, nn.Parameter) and is_memory_bank(name, tuple(tensor.shape))
     }
 
 
