@@ -1,7 +1,7 @@
 """What a site may send: `policy.toml` in its directory, which no server message changes."""
 
 import tomllib
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +15,7 @@ from blockfed.files import write_file_durably
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Layout
 from blockfed.model.record import Record, describe_validation_error
-from blockfed.model.schema import Schema, TensorKind, format_names
+from blockfed.model.schema import TensorKind, format_names
 
 POLICY_FILE_NAME = "policy.toml"
 
@@ -66,16 +66,19 @@ def read_policy(site_directory: Path) -> SitePolicy:
 
 def check_lookup_tables(
     site_directory: Path,
-    schema: Schema,
+    layout: Layout,
     base: Version,
     tensors: Mapping[str, Any],
     declared_blocks: Collection[str],
-    module_tables: Iterable[str] = (),
+    module_tables: Collection[str] = (),
 ) -> None:
     """Raise if the update would send a change of a lookup table that the policy does not allow.
 
-    `module_tables` names the tables that the site found in its own model, whatever `schema` lists.
+    `module_tables` names the tables of the site's own model, whatever the schema lists.
     """
+    schema = layout.schema
+    if unknown_names := set(module_tables) - schema.tensors.keys():
+        raise ConfigurationError(f"lookup_tables has unknown tensors {format_names(unknown_names)}")
     allowed_names = read_policy(site_directory).allowed_lookup_tables
     names = [
         name
@@ -84,11 +87,7 @@ def check_lookup_tables(
         and tensor.block in declared_blocks
         and tensor.block in base.block_revisions
     ]
-    if not names:
-        return
-    layout = Layout(schema)
-    forbidden_names = [name for name in names if _has_changed(layout, base, name, tensors)]
-    if forbidden_names:
+    if forbidden_names := [name for name in names if _has_changed(layout, base, name, tensors)]:
         raise PolicyError(
             f"the update changes the lookup tables {format_names(forbidden_names)}, whose rows "
             "can reveal the words or codes in this site's records; nothing was sent. Freeze them "

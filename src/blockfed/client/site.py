@@ -15,6 +15,7 @@ from blockfed.client.attestation import read_attestation, store_attestation
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
+from blockfed.client.policy import check_lookup_tables
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.upload import UpdateSender
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
@@ -153,12 +154,16 @@ class Site:
         metrics: Mapping[str, float] | None = None,
         on_progress: ProgressCallback | None = None,
         buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         layout = (await self.get_profile()).layout
         valid_metrics = validate_metrics(metrics or {})
 
         def encode_update(base: Version) -> tuple[DeltaEncoder, OutboxEntry, Path]:
+            check_lookup_tables(
+                self._directory, layout, base, tensors, example_counts, lookup_tables
+            )
             encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
             return encoder, *self._outbox.encode_update(base.id, encoder, valid_metrics)
 

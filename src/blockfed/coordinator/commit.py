@@ -53,7 +53,9 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
         ),
         bytes_per_worker=term.layout.size,  # they may all have to read it from one replica
     )
-    return _build_candidate(term, list(total_weights), list(parameter_weights), small_blocks, replies)
+    return _build_candidate(
+        term, list(total_weights), list(parameter_weights), small_blocks, replies
+    )
 
 
 def _build_candidate(

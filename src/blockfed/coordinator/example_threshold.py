@@ -15,7 +15,8 @@ def count_examples_without_largest(updates: Iterable[AcceptedUpdate]) -> dict[st
     Contributors of buffers only do not count where others trained the parameters, because they
     are not part of that step.
     """
-    buffer_counts, parameter_counts = defaultdict(list), defaultdict(list)
+    buffer_counts: dict[str, list[int]] = defaultdict(list)
+    parameter_counts: dict[str, list[int]] = defaultdict(list)
     for update in updates:
         for block, count in update.example_counts.items():
             is_buffer_only = block in update.buffer_only_blocks

@@ -3,22 +3,18 @@
 import copy
 import logging
 import operator
-from collections.abc import Collection, Iterator, Mapping
-from pathlib import Path
-from typing import Any
+from collections.abc import Iterator, Mapping
 
 import torch
 from torch import fx, nn
 
-from blockfed.client.policy import check_lookup_tables
-from blockfed.client.version_cache import Version
 from blockfed.model.lookup_tables import (
     IndexSource,
     LookupTables,
     infer_index_source,
     is_memory_bank,
 )
-from blockfed.model.schema import Schema, TensorKind, format_names
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.torch.binding import ModelBinding
 
 TABLE_TYPES = (nn.Embedding, nn.EmbeddingBag)
@@ -37,34 +33,24 @@ def find_table_names(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> s
     return table_names | _find_memory_banks(tensors).keys()
 
 
-def check_module_tables(
-    site_directory: Path,
-    binding: ModelBinding,
-    base: Version,
-    arrays: Mapping[str, Any],
-    declared_blocks: Collection[str],
-) -> None:
-    """Apply the site's policy to its module's tables, which the server's schema may not list."""
-    names = find_table_names(binding.model, binding.shared_tensors)
-    check_lookup_tables(site_directory, binding.schema, base, arrays, declared_blocks, names)
-    _log_table_advice(binding.schema, {name: binding.tensors[name] for name in names})
-
-
-def _log_table_advice(schema: Schema, tables: Mapping[str, torch.Tensor]) -> None:
-    constants = [name for name in tables if schema.tensors[name].kind is TensorKind.CONSTANT]
-    if names := [name for name in constants if tables[name].requires_grad]:
+def find_shared_tables(binding: ModelBinding) -> set[str]:
+    """Return the shared tables of a site's module. Warns of unfrozen and unlisted ones."""
+    schema, table_names = binding.schema, find_table_names(binding.model, binding.shared_tensors)
+    constants = [name for name in table_names if schema.tensors[name].kind is TensorKind.CONSTANT]
+    if names := [name for name in constants if binding.tensors[name].requires_grad]:
         logger.warning(
             "lookup tables %s are constants: their changes are not sent, and each version restores "
             "them. Freeze them with requires_grad_(False)",
             format_names(names),
         )
-    unlisted_names = tables.keys() - schema.lookup_tables.keys()
+    unlisted_names = table_names - schema.lookup_tables.keys()
     if names := [name for name in unlisted_names if infer_index_source(name) is IndexSource.DATA]:
         logger.warning(
             "the federation does not list the lookup tables %s; the blocks that read them have an "
             "example threshold only if the operator has set min_examples.BLOCK",
             format_names(names),
         )
+    return table_names
 
 
 def classify_tables(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> LookupTables:
