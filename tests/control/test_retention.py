@@ -97,7 +97,7 @@ def test_provisional_mean_does_not_displace_a_final_one(cluster, client):
     assert cluster.operator.get_status(60).best_versions == (1,)
 
 
-@pytest.mark.parametrize("reader", ["export latest"])
+@pytest.mark.parametrize("reader", ["export", "export latest", "fetch"])
 def test_version_is_retained_until_its_download_ends(cluster, client, tmp_path, reader):
     retained_during_download = []
 

@@ -1,5 +1,6 @@
 """Fetches whole versions, in increasing order, into any kind of storage."""
 
+import contextlib
 import functools
 import logging
 from collections import defaultdict
@@ -7,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Protocol
 
+from blockfed.client.leases import lease_versions
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
@@ -135,6 +137,19 @@ class VersionFetcher:
         on_progress: ProgressCallback | None = None,
     ) -> tuple[VersionId, Manifest]:
         """Put `block_names` of version `number`, or of the latest above `after`, into `sink`."""
+        # A fetch of the latest version needs no lease: it can continue with a newer one.
+        lease = lease_versions(self._leader, [number]) if number is not None else None
+        async with lease or contextlib.nullcontext():
+            return await self._fetch_version(sink, block_names, number, after, on_progress)
+
+    async def _fetch_version(
+        self,
+        sink: ChunkSink,
+        block_names: Sequence[str],
+        number: int | None,
+        after: int | None,
+        on_progress: ProgressCallback | None,
+    ) -> tuple[VersionId, Manifest]:
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
         total_bytes = sum(chunk.size for chunk in chunks)
