@@ -7,6 +7,7 @@ import pytest
 from blockfed import BlockfedError, Client, UpdateRefusedError
 from blockfed.model.evaluation import MAX_METRICS_PER_SITE, MAX_REPORT_DELAY_ROUNDS
 from tests.control.harness import TIMEOUT_SECONDS, create_cluster, run_command, submit_increment
+from tests.support import run_blockfed
 
 
 def show_evaluation(cluster, number):
@@ -136,6 +137,17 @@ def test_report_that_exceeds_the_metric_names_of_a_version_is_refused(tmp_path):
         report_own_metrics("third")
         with pytest.raises(BlockfedError, match="300 metric names from all sites"):
             report_own_metrics("fourth")
+
+
+def test_report_command_takes_a_count_for_each_metric(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        site, path = cluster.enroll_site("site"), tmp_path / "base.safetensors"
+        assert run_blockfed("fetch", site, "--output", path).returncode == 0
+        arguments = "report", site, path, "--metric=auc=0.9", "--metric=dice=0.7", "--count=auc=80"
+
+        assert "['dice'] have no example count" in run_blockfed(*arguments).stderr
+        assert run_blockfed(*arguments, "--count=dice=4").returncode == 0
+        assert list_counts(cluster, 0) == {"auc": (80, 1), "dice": (4, 1)}
 
 
 def test_training_metric_that_names_a_modality_has_the_weight_of_its_examples(tmp_path):

@@ -78,8 +78,8 @@ def submit_update(
 
     After an interruption, repeat the command: the update is counted once.
     """
-    example_counts = _parse_assignments("--count", count, int)
-    metrics = _parse_assignments("--metric", metric or [], float)
+    example_counts = parse_assignments("--count", count, int)
+    metrics = parse_assignments("--metric", metric or [], float)
     base_id = read_base_version(trained_file, base)
     with Client(site_directory) as client, show_transfer("Submitting") as on_progress:
         schema = client.get_schema(timeout)
@@ -124,7 +124,7 @@ def submit_update(
             print(f"Held blocks: {', '.join(outcome.held_blocks)}.")
 
 
-def _parse_assignments(
+def parse_assignments(
     option: str, assignments: Iterable[str], convert: Callable[[str], Number]
 ) -> dict[str, Number]:
     values: dict[str, Number] = {}

@@ -10,6 +10,7 @@ from blockfed.cli import (
     backup,
     demo,
     enrollment,
+    evaluation,
     exchange,
     initialize,
     monitoring,
@@ -47,6 +48,7 @@ app.command("replica")(nodes.start_replica)
 app.command("worker")(nodes.start_worker)
 app.command("fetch")(exchange.fetch_version)
 app.command("submit")(exchange.submit_update)
+app.command("report")(evaluation.report_evaluation)
 app.command("status")(status.show_status)
 app.command("dashboard")(monitoring.show_dashboard)
 app.command("health")(status.check_health)

@@ -1,0 +1,29 @@
+"""The command that reports a site's evaluation of a fetched file."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.exchange import WaitOption, parse_assignments
+from blockfed.cli.options import SiteDirectoryArgument
+from blockfed.client.client import Client
+from blockfed.client.exchange import read_base_version
+
+
+def report_evaluation(
+    site_directory: SiteDirectoryArgument,
+    fetched_file: Annotated[Path, typer.Argument(help="The file that `blockfed fetch` wrote.")],
+    metric: Annotated[list[str], typer.Option(metavar="NAME=X", help="A result. Repeatable.")],
+    count: Annotated[
+        list[str], typer.Option(metavar="NAME=N", help="The examples of each metric. Repeatable.")
+    ],
+    timeout: WaitOption = None,
+) -> None:
+    """Report the metrics of a fetched version on this site's examples."""
+    metrics = parse_assignments("--metric", metric, float)
+    example_counts = parse_assignments("--count", count, int)
+    version = read_base_version(fetched_file, None)
+    with Client(site_directory) as client:
+        client.report_evaluation(version, metrics, example_counts, timeout=timeout)
+    print(f"Recorded the evaluation of version {version.number}.")
