@@ -7,9 +7,8 @@ import statistics
 import time
 
 import torch
+from hook_probes import GradientProbe, InputProbe
 from torch import nn
-
-from blockfed.torch.probes import GradientProbe, InputProbe
 
 
 class LowRankAdapter(nn.Module):

@@ -5,7 +5,9 @@ from torch import nn
 
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
-from blockfed.torch.arrays import convert_to_array, get_dtype_name
+from blockfed.torch.arrays import convert_to_array, convert_to_tensor, get_dtype_name
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.declaration import BlockSelector
 
 MODALITIES = ("report", "xray")
 CONFIG = """
@@ -75,6 +77,24 @@ def make_version(state, config=CONFIG):
     }
     arrays = {name: convert_to_array(tensor).copy() for name, tensor in state.items()}
     return build_schema(parse_config(config), headers), arrays
+
+
+def select_blocks(
+    model, run_training, config=CONFIG, modalities=MODALITIES, selector=None, explicit_blocks=()
+):
+    """Return the selection after `run_training`, when the site claims examples for every block."""
+    schema, base = make_version(getattr(model, "_orig_mod", model).state_dict(), config)
+    run_training(model)
+    return (selector or BlockSelector()).select_blocks(
+        ModelBinding(model, schema, modalities),
+        lambda name: convert_to_tensor(base[name]),
+        {block.name: 1 for block in schema.blocks if not block.private},
+        explicit_blocks,
+    )
+
+
+def observe_round(*args, **kwargs):
+    return set(select_blocks(*args, **kwargs).example_counts)
 
 
 class TiedModel(nn.Module):

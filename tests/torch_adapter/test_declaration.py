@@ -6,13 +6,12 @@ import pytest
 import torch
 from torch import nn
 from torch._dynamo.testing import CompileCounter
+from torch.nn.utils import parametrizations, parametrize, prune
 from torch.utils.checkpoint import checkpoint
 
 from blockfed.client.counts import compute_block_counts
-from blockfed.torch.binding import ModelBinding
-from blockfed.torch.declaration import TrainingObserver
+from blockfed.torch.declaration import BlockSelector
 from tests.torch_adapter.models import (
-    CONFIG,
     MODALITIES,
     ONE_BLOCK_CONFIG,
     SHARED_BLOCKS,
@@ -21,18 +20,10 @@ from tests.torch_adapter.models import (
     compute_loss,
     make_inputs,
     make_version,
+    observe_round,
+    select_blocks,
     train_model,
 )
-
-
-def observe_round(model, run_training, config=CONFIG, modalities=MODALITIES, observer=None):
-    """Return the blocks that are declared when the site claims examples for every block."""
-    schema, base = make_version(getattr(model, "_orig_mod", model).state_dict(), config)
-    observer = observer or TrainingObserver()
-    observer.start_round(ModelBinding(model, schema, modalities))
-    run_training(model)
-    block_counts = {block.name: 1 for block in schema.blocks if not block.private}
-    return set(observer.select_blocks(ModelBinding(model, schema, modalities), base, block_counts))
 
 
 def train_with_loss_scaling(model, inputs=None, loss_function=compute_loss):
@@ -86,17 +77,20 @@ def test_real_training_declares_every_shared_block(run_training):
     assert observe_round(MultimodalModel(), run_training) == SHARED_BLOCKS
 
 
-def test_frozen_encoder_is_not_declared_although_its_statistics_change():
+@pytest.mark.parametrize("is_explicit", [False, True])
+def test_frozen_encoder_is_declared_with_its_statistics_only(is_explicit):
     model = MultimodalModel()
     model.encoders["xray"].requires_grad_(False)
 
-    assert observe_round(model, train_model) == SHARED_BLOCKS - {"encoder.xray"}
-    assert model.encoders["xray"][1].running_mean.any()
-    assert not model.encoders["xray"][0].weight.requires_grad
+    selection = select_blocks(model, train_model, explicit_blocks=["encoder.xray"] * is_explicit)
+
+    assert selection.example_counts.keys() == SHARED_BLOCKS
+    assert selection.buffer_only_blocks == ("encoder.xray",)
 
 
-def test_encoder_outside_the_optimizer_is_not_declared():
+def test_encoder_outside_the_optimizer_in_eval_mode_is_not_declared():
     model = MultimodalModel()
+    model.encoders["xray"].eval()
     parameters = [value for name, value in model.named_parameters() if "encoders.xray" not in name]
 
     declared_blocks = observe_round(model, lambda model: train_model(model, parameters=parameters))
@@ -113,23 +107,21 @@ def test_encoder_unfrozen_during_the_round_is_declared():
     )
 
 
+@pytest.mark.parametrize("is_frozen", [False, True])
 @pytest.mark.parametrize("is_compiled", [False, True])
-def test_encoder_with_zero_input_is_not_declared_although_it_has_gradients(is_compiled):
+def test_modality_with_zero_input_is_not_declared_although_its_values_change(
+    is_compiled, is_frozen
+):
+    def train_on_zeros(model):
+        if is_compiled:
+            model.encoders["xray"] = torch.compile(encoder, backend="eager")
+        train_model(model, {**make_inputs(), "xray": torch.zeros(16, 4)})
+
     model = MultimodalModel()
-    schema, base = make_version(model.state_dict())
-    encoder = model.encoders["xray"]
-    if is_compiled:
-        model.encoders["xray"] = torch.compile(encoder, backend="eager")
-    inputs = {**make_inputs(), "xray": torch.zeros(16, 4)}
-    binding, observer = ModelBinding(model, schema, MODALITIES), TrainingObserver()
+    encoder = model.encoders["xray"].requires_grad_(not is_frozen)
 
-    observer.start_round(binding)
-    train_model(model, inputs)
-    compute_loss(model, inputs).backward()
-    declared_counts = observer.select_blocks(binding, base, dict.fromkeys(SHARED_BLOCKS, 1))
-
-    assert encoder[3].weight.grad.any()
-    assert declared_counts.keys() == SHARED_BLOCKS - XRAY_BLOCKS
+    assert observe_round(model, train_on_zeros) == SHARED_BLOCKS - XRAY_BLOCKS
+    assert encoder[1].running_mean.any()
 
 
 def test_fusion_block_with_one_zero_input_is_declared():
@@ -167,14 +159,14 @@ def test_blocks_of_another_modality_are_not_declared():
 
 
 def test_evidence_does_not_carry_over_to_the_next_round():
-    model, observer = MultimodalModel(), TrainingObserver()
+    model, selector = MultimodalModel(), BlockSelector()
     inputs = {**make_inputs(), "xray": torch.zeros(16, 4)}
 
-    first_blocks = observe_round(model, train_model, observer=observer)
+    first_blocks = observe_round(model, train_model, selector=selector)
     second_blocks = observe_round(
-        model, lambda model: train_model(model, inputs), observer=observer
+        model, lambda model: train_model(model, inputs), selector=selector
     )
-    third_blocks = observe_round(model, train_model, observer=observer)
+    third_blocks = observe_round(model, train_model, selector=selector)
 
     assert first_blocks == third_blocks == SHARED_BLOCKS
     assert second_blocks == SHARED_BLOCKS - XRAY_BLOCKS
@@ -205,26 +197,77 @@ def test_block_of_buffers_is_declared_when_they_change():
 
 
 def test_compiled_model_is_compiled_once_for_all_rounds():
-    counter, observer = CompileCounter(), TrainingObserver()
+    counter, selector = CompileCounter(), BlockSelector()
     model = torch.compile(MultimodalModel(), backend=counter, fullgraph=True)
 
-    declarations = [observe_round(model, train_model, observer=observer) for _ in range(3)]
+    declarations = [observe_round(model, train_model, selector=selector) for _ in range(3)]
 
     assert declarations == [SHARED_BLOCKS] * 3
     assert counter.frame_count == 1
 
 
-def test_hooks_remove_themselves_and_leave_the_model_copyable():
-    model = MultimodalModel()
+def update_by_hand(model):
+    gradients = torch.autograd.grad(compute_loss(model, make_inputs()), list(model.parameters()))
+    for parameter, gradient in zip(model.parameters(), gradients, strict=True):
+        parameter.data -= 0.01 * gradient
 
-    def copy_and_train(model):
-        train_model(pickle.loads(pickle.dumps(copy.deepcopy(model))))
-        assert model.encoders["xray"]._forward_pre_hooks
-        train_model(model, step_count=1)
 
-    assert observe_round(model, copy_and_train) == SHARED_BLOCKS
-    assert not any(parameter._backward_hooks for parameter in model.parameters())
-    assert not any(module._forward_pre_hooks for module in model.modules())
+def load_trained_copy(model):
+    trained_model = pickle.loads(pickle.dumps(model))
+    train_model(trained_model)
+    model.load_state_dict(trained_model.state_dict())
+
+
+def average_with_trained_copy(model):
+    student = copy.deepcopy(model)
+    train_model(student)
+    for average, value in zip(model.parameters(), student.parameters(), strict=True):
+        average.data.lerp_(value.data, 0.01)
+
+
+def replace_submodules(model):
+    for name, module in MultimodalModel().named_children():
+        setattr(model, name, module)
+
+
+def prune_weights(model):
+    for module in model.modules():
+        if isinstance(module, nn.Linear):
+            prune.remove(prune.l1_unstructured(module, "weight", 0.3), "weight")
+
+
+@pytest.mark.parametrize(
+    "run_training",
+    [
+        update_by_hand,
+        load_trained_copy,
+        average_with_trained_copy,
+        replace_submodules,
+        prune_weights,
+    ],
+)
+def test_change_without_an_optimizer_is_declared(run_training):
+    selection = select_blocks(MultimodalModel(), run_training)
+
+    assert selection == (dict.fromkeys(SHARED_BLOCKS, 1), ())
+
+
+def apply_and_remove_weight_norm(model):
+    parametrizations.weight_norm(model.fusion[0])
+    parametrize.remove_parametrizations(model.fusion[0], "weight")
+
+
+@pytest.mark.parametrize(
+    "round_values",
+    [
+        lambda model: model.bfloat16(),
+        lambda model: model.bfloat16().float(),
+        lambda model: model.half().double(),
+        apply_and_remove_weight_norm,
+    ],
+)
+def test_rounding_is_not_training(round_values):
+    assert observe_round(MultimodalModel(), round_values) == set()
 
 
 COUNT_CONFIG = """name = "test"

@@ -93,7 +93,7 @@ def test_failed_save_keeps_the_previous_file(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="disk full"):
         store.save_tensors({"weight": torch.zeros(1)})
 
-    assert list(tmp_path.iterdir()) == [store.path]
+    assert set(tmp_path.iterdir()) == {store.path, store.path.with_suffix(".lock")}
     assert_close(load_file(store.path), {"weight": torch.ones(1)})
 
 

@@ -87,16 +87,6 @@ class ModelBinding:
                     )
         copy_tensors(sources, self.shared_tensors)
 
-    def has_changed(self, block: str, base: Arrays) -> bool:
-        """Return whether the parameters of `block`, or else its buffers, differ from `base`."""
-        tensors = self.block_tensors[block]
-        names = [name for name, tensor in tensors.items() if isinstance(tensor, nn.Parameter)]
-        return any(
-            not torch.equal(tensors[name], convert_to_tensor(base[name]).to(tensors[name]))
-            for name in names or tensors
-            if self.schema.tensors[name].kind is not TensorKind.CONSTANT
-        )
-
     def get_tensors(self, blocks: Iterable[str]) -> dict[str, torch.Tensor]:
         return {name: value for key in blocks for name, value in self.block_tensors[key].items()}
 

@@ -1,92 +1,100 @@
-"""The decision of which blocks a site declares."""
+"""The decision of which blocks a site declares, from their values before and after training.
+
+Nothing is attached to the module, so it does not matter what changed the values.
+"""
 
 import logging
-from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
-import torch
-from torch import nn
-
-from blockfed.model.schema import Schema
-from blockfed.torch.binding import Arrays, ModelBinding
-from blockfed.torch.probes import GradientProbe, InputProbe, ModuleIndex
+from blockfed.errors import BlockfedError
+from blockfed.model.schema import TensorKind, format_names
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.comparison import Comparison, ReferenceReader
+from blockfed.torch.zero_input import InputAnalysis
 
 logger = logging.getLogger(__name__)
 
 
-class TrainingObserver:
-    """Observes one round of training at a time, and selects the blocks that really trained."""
+class AmbiguousTrainingError(BlockfedError):
+    """The values do not show whether `blocks` trained. Their values are unmodified and unsent."""
+
+    def __init__(self, reasons: Mapping[str, str]) -> None:
+        super().__init__(reasons)
+        self.blocks = sorted(reasons)
+        self._reasons = reasons
+
+    def __str__(self) -> str:
+        details = "; ".join(f"{block!r} {self._reasons[block]}" for block in self.blocks)
+        return (
+            f"cannot tell whether blocks trained: {details}. Call submit again, with the example "
+            f"count of {format_names(self.blocks)} in example_counts, or with 0 if none was used"
+        )
+
+
+class BlockSelection(NamedTuple):
+    example_counts: dict[str, int]  # by declared block
+    buffer_only_blocks: tuple[str, ...]  # declared, although their parameters did not train
+
+
+class BlockSelector:
+    """Selects the blocks that trained, once for each update of one module."""
 
     def __init__(self) -> None:
-        self._gradient_probes: dict[str, GradientProbe] = {}
-        self._input_probes: dict[str, InputProbe] = {}
-
-    def start_round(self, binding: ModelBinding) -> None:
-        self._remove_gradient_hooks()
-        modules, parameters_by_address = ModuleIndex(binding.model), defaultdict(list)
-        for parameter in filter(torch.is_floating_point, binding.model.parameters()):
-            parameters_by_address[parameter.data_ptr()].append(parameter)
-        for block in binding.shared_blocks & binding.permitted_blocks:
-            tensors = binding.block_tensors[block].values()
-            # Distinct parameters can share their data, while the schema names only one of them.
-            addresses = {tensor.data_ptr() for tensor in tensors}
-            if parameters := [value for key in addresses for value in parameters_by_address[key]]:
-                self._gradient_probes[block] = GradientProbe(parameters)
-            self._reset_input_probe(block, modules.find_enclosing_module(tensors))
+        self._decaying_blocks: set[str] = set()
 
     def select_blocks(
-        self, binding: ModelBinding, base: Arrays, block_counts: Mapping[str, int]
-    ) -> dict[str, int]:
-        """Return the entries of `block_counts` for the blocks to declare."""
-        zero_input_blocks = self._find_zero_input_blocks(binding.schema)
-        declared_counts = {}
-        for block, count in block_counts.items():
-            if count == 0:
-                logger.debug("block %s is not declared: its example count is 0", block)
-            elif block not in binding.permitted_blocks:
-                logger.warning("block %s is not declared: the site lacks its modalities", block)
-            elif block in zero_input_blocks:
-                logger.warning("block %s is not declared: every input was zero", block)
-            elif block in self._gradient_probes and not self._gradient_probes[block].has_gradient:
-                logger.info("block %s is not declared: it had no finite, nonzero gradient", block)
-            elif not binding.has_changed(block, base):
-                logger.info("block %s is not declared: its parameters did not change", block)
-            else:
-                declared_counts[block] = count
-        return declared_counts
+        self,
+        binding: ModelBinding,
+        read_reference: ReferenceReader,
+        block_counts: Mapping[str, int],
+        explicit_blocks: Collection[str] = (),
+    ) -> BlockSelection:
+        """Return the entries of `block_counts` to declare, or raise `AmbiguousTrainingError`.
 
-    def close(self) -> None:
-        self._remove_gradient_hooks()
-        for probe in self._input_probes.values():
-            probe.remove_hook()
-
-    def _remove_gradient_hooks(self) -> None:
-        while self._gradient_probes:
-            self._gradient_probes.popitem()[1].remove_hooks()
-
-    def _reset_input_probe(self, block: str, module: nn.Module) -> None:
-        if block in self._input_probes and self._input_probes[block].module is not module:
-            self._input_probes.pop(block).remove_hook()
-        if not isinstance(module, torch.jit.ScriptModule):  # TorchScript supports no hooks
-            self._input_probes.setdefault(block, InputProbe(module)).reset()
-
-    def _find_zero_input_blocks(self, schema: Schema) -> set[str]:
-        """Return the blocks with zero input, and all blocks of a modality whose first block had it.
-
-        The blocks after an encoder with zero input read a nonzero constant, which is no data.
+        `read_reference` returns the values that a tensor would have without the site's training.
+        Any change declares one of `explicit_blocks`.
         """
-        probes = self._input_probes
-        zero_input_blocks = {block for block, probe in probes.items() if probe.has_only_zeros}
-        calls = [
-            (call_time, block.name, block.modalities[0])
-            for block in schema.blocks
-            if block.name in probes and len(block.modalities) == 1
-            if (call_time := probes[block.name].first_call_time) is not None
-        ]
-        first_blocks = {modality: block for _, block, modality in sorted(calls, reverse=True)}
-        absent_modalities = {
-            key for key, block in first_blocks.items() if block in zero_input_blocks
-        }
-        return zero_input_blocks | {
-            block.name for block in schema.blocks if absent_modalities & set(block.modalities)
-        }
+        comparison = Comparison(binding, read_reference, self._decaying_blocks)
+        candidates = [block for block in block_counts if _is_eligible(binding, block, block_counts)]
+        inferred_blocks = [block for block in candidates if block not in explicit_blocks]
+        zero_inputs = InputAnalysis(comparison).find_zero_input_blocks(inferred_blocks)
+        modalities = {block.name: block.modalities for block in binding.schema.blocks}
+        counts, buffer_only_blocks, decaying_blocks, ambiguities = {}, [], set(), {}
+        for block in candidates:
+            parameters = comparison.list_tensors(block, TensorKind.PARAMETER)
+            has_trained: bool | None = comparison.has_changed(parameters)
+            if has_trained and block not in explicit_blocks:
+                has_trained = comparison.has_trained(parameters)
+                if has_trained is False or zero_inputs[block]:
+                    decaying_blocks.add(block)
+            has_zero_input = zero_inputs.get(block, False)
+            if has_zero_input:
+                logger.warning("block %s is not declared: its input was zero", block)
+            elif has_zero_input is None and len(modalities[block]) == 1:
+                ambiguities[block] = "has a layer whose input was zero, and may have no other input"
+            elif has_trained is None:
+                ambiguities[block] = "changed as weight decay would, but has too few values to tell"
+            elif has_trained:
+                counts[block] = block_counts[block]
+            elif comparison.has_changed(comparison.list_tensors(block, TensorKind.BUFFER)):
+                counts[block] = block_counts[block]
+                if parameters:
+                    logger.info("block %s is declared with its buffers only", block)
+                    buffer_only_blocks.append(block)
+            elif block in decaying_blocks:
+                logger.warning("block %s is not declared: only weight decay changed it", block)
+            else:
+                logger.info("block %s is not declared: its values did not change", block)
+        if ambiguities:
+            raise AmbiguousTrainingError(ambiguities)
+        self._decaying_blocks = decaying_blocks
+        return BlockSelection(counts, tuple(buffer_only_blocks))
+
+
+def _is_eligible(binding: ModelBinding, block: str, block_counts: Mapping[str, int]) -> bool:
+    if block_counts[block] == 0:
+        logger.debug("block %s is not declared: its example count is 0", block)
+    elif block not in binding.permitted_blocks:
+        logger.warning("block %s is not declared: the site lacks its modalities", block)
+    return block_counts[block] > 0 and block in binding.permitted_blocks

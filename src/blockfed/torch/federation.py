@@ -17,10 +17,12 @@ from blockfed.client.counts import compute_block_counts
 from blockfed.client.outbox import CorruptOutboxError
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
+from blockfed.model.config import list_modalities
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import ModelBinding, TrainedArrays
-from blockfed.torch.declaration import TrainingObserver
+from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.storage import PrivateStore
 
 # The next round would repeat these refusals, so they are raised instead of logged.
@@ -49,17 +51,19 @@ def join_federation(
         raise ValueError(f"{round_count=} must not be negative")
     client = Client(site_directory)
     try:
-        with contextlib.closing(_Site(model, client, timeout)) as site:
-            base_number = None
-            for _ in itertools.count() if round_count is None else range(round_count):
-                training_round = TrainingRound(site, site.load_version(after=base_number))
-                base_number = training_round.base_version
-                try:
-                    yield training_round
-                finally:
-                    training_round._base = None
-                site.save_private_blocks()
-            site.load_version(after=None)
+        site, base_number = _Site(model, client, timeout), None
+        for _ in itertools.count() if round_count is None else range(round_count):
+            training_round = TrainingRound(site, site.load_version(after=base_number))
+            base_number = training_round.base_version
+            try:
+                yield training_round
+            except GeneratorExit:  # `break`, or an exception in the body
+                site.save_after_interruption()
+                raise
+            finally:
+                training_round._base = None
+            site.save_private_blocks(is_submitted=False)
+        site.load_version(after=None)
     finally:
         _close_when_final(client, timeout)
 
@@ -72,27 +76,32 @@ class TrainingRound:
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._site = site
         self._base: Version | None = base  # None once the round has ended
-        site.observer.start_round(site.binding)
 
     def submit(
         self, example_counts: Mapping[str, int], metrics: Mapping[str, SupportsFloat] | None = None
     ) -> Submission | None:
         """Save the private blocks, upload the blocks that trained, and return once accepted.
 
-        The keys of `example_counts` are modalities; a block name overrides that block's count.
-        Returns None, and logs the reason, if no block trained or the update was refused.
+        The keys of `example_counts` are modalities; a block name overrides that block's count,
+        and declares the block whatever changed it. Returns None, and logs the reason, if no block
+        trained or the update was refused. After `AmbiguousTrainingError`, call it again.
         """
         site, base = self._site, self._get_base()
         if site.submissions:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
-        site.save_private_blocks()
+        site.save_private_blocks(is_submitted=True)
         binding = site.binding
         block_counts = compute_block_counts(binding.schema, example_counts)
-        self.declared_counts = site.observer.select_blocks(binding, base.tensors, block_counts)
+        self.declared_counts, buffer_only_blocks = site.selector.select_blocks(
+            binding,
+            lambda name: convert_to_tensor(base.tensors[name]),
+            block_counts,
+            explicit_blocks=example_counts.keys() - list_modalities(binding.schema.blocks),
+        )
         if not self.declared_counts:
             logger.warning(
                 "no update from version %d: no shared block of the module passed to "
-                "join_federation has both a positive example count and a gradient that changed it",
+                "join_federation has both a positive example count and trained values",
                 base.number,
             )
             return None
@@ -102,6 +111,7 @@ class TrainingRound:
                 tensors=TrainedArrays(binding, self.declared_counts, base.tensors),
                 example_counts=self.declared_counts,
                 metrics=_convert_metrics(metrics or {}),
+                buffer_only_blocks=buffer_only_blocks,
                 timeout=site.timeout,
             )
             site.submissions.append(submission)
@@ -130,17 +140,26 @@ class _Site:
     def __init__(self, model: nn.Module, client: Client, timeout: float | None) -> None:
         self.client = client
         self.timeout = timeout
-        self.observer = TrainingObserver()
+        self.selector = BlockSelector()
         self.submissions = list(client.pending_submissions)
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)
         self._private_store = PrivateStore(client.directory)
         self._private_store.restore_tensors(self.binding.private_tensors)
-        self.save_private_blocks()
 
-    def save_private_blocks(self) -> None:
+    def save_private_blocks(self, is_submitted: bool) -> None:
         self._rebind_model()
-        self._private_store.save_tensors(self.binding.private_tensors)
+        self._private_store.save_tensors(self.binding.private_tensors, is_submitted)
+
+    def save_after_interruption(self) -> None:
+        """Save the private blocks without the network, and without raising over another error."""
+        if sys.is_finalizing():
+            return
+        try:
+            binding = ModelBinding(self.binding.model, self.binding.schema, ())
+            self._private_store.save_tensors(binding.private_tensors, is_submitted=False)
+        except (BlockfedError, OSError, RuntimeError) as error:
+            logger.error("the private blocks were not saved: %s", error)
 
     def load_version(self, after: int | None) -> Version:
         """Load the latest version, once no update is pending and its number is above `after`.
@@ -161,11 +180,9 @@ class _Site:
         self._rebind_model()
         if site_blocks_only and not self.binding.has_site_blocks_only:
             return self.load_version(after=None)  # the site lost a modality during the fetch
+        self.save_private_blocks(is_submitted=False)  # also loads what another process has saved
         self.binding.load_version(version.tensors)
         return version
-
-    def close(self) -> None:
-        self.observer.close()
 
     def _rebind_model(self) -> None:
         """A move to another device replaces buffers, and an operator can change modalities."""

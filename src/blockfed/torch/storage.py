@@ -1,8 +1,11 @@
 """Safetensors files of PyTorch tensors, and the one that holds a site's private blocks."""
 
+import contextlib
+import fcntl
 import logging
 import shutil
-from collections.abc import Mapping
+import time
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import torch
@@ -15,6 +18,8 @@ from blockfed.model.schema import format_names
 from blockfed.torch.binding import copy_tensors
 
 PRIVATE_FILE_NAME = "private.safetensors"
+
+Tensors = Mapping[str, torch.Tensor]
 
 logger = logging.getLogger(__name__)
 
@@ -35,47 +40,108 @@ def save_tensors(
 
 
 class PrivateStore:
-    """The private tensors of a site, in one file so that they change together."""
+    """The private tensors of a site, in one file so that they change together.
+
+    Several processes may use one site directory. Each writes only what it has changed itself.
+    """
 
     def __init__(self, site_directory: Path) -> None:
         self.path = site_directory / PRIVATE_FILE_NAME
-        for abandoned in site_directory.glob(f".{PRIVATE_FILE_NAME}.*{TEMPORARY_SUFFIX}"):
-            shutil.rmtree(abandoned)
+        # The module's values when it last agreed with the file, or before their first save.
+        self._baseline: dict[str, torch.Tensor] = {}
+        with self._lock_file():
+            for abandoned in site_directory.glob(f".{self.path.stem}.*{TEMPORARY_SUFFIX}"):
+                shutil.rmtree(abandoned)
 
-    def restore_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
+    def restore_tensors(self, tensors: Tensors) -> None:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value."""
-        saved = {name: value for name, value in self._read_tensors().items() if name in tensors}
-        if names := [name for name, value in saved.items() if value.shape != tensors[name].shape]:
+        with self._lock_file():
+            self._load_tensors(self._read_tensors(), tensors)
+
+    def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
+        """Save what this process changed, or else load what another process has saved.
+
+        If both did, the values that belong to a submitted update stay in `path`, and the others go
+        to a conflict file. If training diverged, the previous values are restored.
+        """
+        if not tensors:
+            return
+        with self._lock_file():
+            saved = self._read_tensors()
+            local_names = self._find_changes(tensors)
+            foreign_names = self._find_changes({n: saved[n] for n in tensors if n in saved})
+            if self._has_diverged(tensors, local_names):
+                self._load_tensors(self._baseline | saved, tensors)
+                return
+            if local_names and foreign_names:
+                names = foreign_names if is_submitted else local_names
+                # Forward passes alone change buffers, so a process that evaluates leaves no file.
+                if any(tensors[name].requires_grad for name in names):
+                    self._save_conflict(saved if is_submitted else tensors)
+            if foreign_names and not (local_names and is_submitted):
+                self._load_tensors(self._baseline | saved, tensors)
+            elif local_names or (is_submitted and tensors.keys() - saved.keys()):
+                # An unchanged tensor keeps its saved dtype, which the module may have rounded.
+                names = local_names | foreign_names | (tensors.keys() - saved.keys())
+                save_tensors(self.path, saved | {name: tensors[name] for name in names})
+                self._baseline = self._read_tensors()
+
+    def _load_tensors(self, sources: Tensors, tensors: Tensors) -> None:
+        values = {name: value for name, value in sources.items() if name in tensors}
+        if names := [name for name, value in values.items() if value.shape != tensors[name].shape]:
             raise ConfigurationError(
                 f"the private tensors {format_names(names)} have other shapes in {self.path} than "
                 "in the module; move that file away to restart them from the module's values"
             )
-        copy_tensors(saved, tensors)
+        copy_tensors(values, tensors)
+        self._baseline = values | {
+            name: tensors[name].detach().to("cpu", copy=True) for name in tensors.keys() - values
+        }
 
-    def save_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
-        """Save `tensors` if they changed. If training diverged, restore the saved values."""
-        saved = self._read_tensors()
-        changed_names = [
+    def _find_changes(self, tensors: Tensors) -> set[str]:
+        return {
             name
             for name, tensor in tensors.items()
-            if name not in saved or not torch.equal(tensor, saved[name].to(tensor))
-        ]
-        if diverged_names := [
+            if name not in self._baseline or not _is_equal(tensor, self._baseline[name].to(tensor))
+        }
+
+    def _has_diverged(self, tensors: Tensors, changed_names: set[str]) -> bool:
+        if names := [
             name
-            for name in changed_names
-            if name in saved and saved[name].isfinite().all() and not tensors[name].isfinite().all()
+            for name in changed_names & self._baseline.keys()
+            if self._baseline[name].isfinite().all() and not tensors[name].isfinite().all()
         ]:
             logger.warning(
-                "private tensors %s are not finite; restoring the private blocks from %s",
-                format_names(diverged_names),
-                self.path,
+                "private tensors %s are not finite; restoring the previous private blocks",
+                format_names(names),
             )
-            self.restore_tensors(tensors)
-        elif changed_names:
-            save_tensors(self.path, {**saved, **tensors})
+        return bool(names)
+
+    def _save_conflict(self, tensors: Tensors) -> None:
+        path = self.path.with_stem(f"{self.path.stem}.conflict-{time.time_ns()}")
+        save_tensors(path, tensors)
+        logger.warning(
+            "two processes trained the private blocks in %s; the displaced values are in %s",
+            self.path,
+            path,
+        )
 
     def _read_tensors(self) -> dict[str, torch.Tensor]:
         try:
             return load_file(self.path) if self.path.exists() else {}
         except SafetensorError as error:
             raise ConfigurationError(f"cannot read {self.path}: {error}") from None
+
+    @contextlib.contextmanager
+    def _lock_file(self) -> Iterator[None]:
+        with self.path.with_suffix(".lock").open("ab") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield
+
+
+def _is_equal(first: torch.Tensor, second: torch.Tensor) -> bool:
+    """Return whether the tensors are equal, with NaN equal to itself."""
+    return torch.equal(first, second) or (
+        first.shape == second.shape
+        and bool(((first == second) | (first.isnan() & second.isnan())).all())
+    )

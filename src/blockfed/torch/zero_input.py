@@ -1,0 +1,243 @@
+"""Finds, from the values, the blocks that were given zeros in place of a missing modality.
+
+A layer's weight gradient is a product with its input, and its bias gradient is not. With zero
+input, the first layer's bias trains and its weight does not, and the first batch norm measures a
+variance of 0. Later layers read a nonzero constant and train, so the question is whether any
+trained layer has another input.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from torch import Tensor, nn
+
+from blockfed.model.schema import TensorKind
+from blockfed.torch.changes import HALF_DTYPES, ChangeKind, classify_change, has_zero_variance
+from blockfed.torch.comparison import CONCLUSIVE_DECAY_BITS, Comparison
+
+# Parts of the names of tables whose indexes are not the block's input.
+AUXILIARY_TABLE_NAMES = ("pos", "type")
+# The share of a weight's squared change along its bias's change, which a constant input makes 1.
+MIN_CONSTANT_INPUT_SHARE = 0.6
+
+
+class _Input(Enum):
+    UNKNOWN = auto()
+    ZERO = auto()
+    NONZERO = auto()
+
+
+@dataclass
+class _Layer:
+    """The tensors that one module owns in one block, by their names in the schema."""
+
+    path: str
+    module: nn.Module
+    weight: str | None
+    bias: str | None
+    variance: str | None
+    input_width: int = 0  # both are 0 without a weight matrix
+    output_width: int = 0
+
+
+class InputAnalysis:
+    def __init__(self, comparison: Comparison) -> None:
+        self._comparison = comparison
+        self._tensors = comparison.binding.tensors
+        self._modules = dict(comparison.binding.model.named_modules())
+        self._layers: dict[str, list[_Layer]] = defaultdict(list)  # by block, in module order
+        self._index_layers()
+
+    def find_zero_input_blocks(self, blocks: Collection[str]) -> dict[str, bool | None]:
+        """Return, for each of `blocks`, whether it saw no data, or None if that is undecidable."""
+        results = {block: self._has_zero_input(block) for block in blocks}
+        configs = [config for config in self._comparison.binding.schema.blocks if config.modalities]
+        for source in configs:
+            if len(source.modalities) == 1 and results.get(source.name):
+                for config in configs:
+                    is_related = source.modalities[0] in config.modalities
+                    if is_related and config.name in blocks and not results[config.name]:
+                        results[config.name] = self._follows_block(config.name, source.name)
+        return results
+
+    def _has_zero_input(self, block: str) -> bool | None:
+        layers, inputs = self._layers[block], []
+        has_untrained_matrix, is_undecidable = False, False
+        for index, layer in enumerate(layers):
+            inputs.append(self._classify_input(layer, has_untrained_matrix))
+            if layer.weight and layer.input_width and self._tensors[layer.weight].requires_grad:
+                has_untrained_matrix = True
+            if inputs[-1] is _Input.NONZERO:
+                if _Input.ZERO not in inputs:
+                    return False
+                is_downstream = self._is_downstream(layer, layers[:index])
+                if is_downstream is False:
+                    return False
+                is_undecidable |= is_downstream is None
+        if _Input.ZERO not in inputs or self._is_bias_tuning(layers, inputs):
+            return False
+        return None if is_undecidable else True
+
+    def _classify_input(self, layer: _Layer, follows_untrained_matrix: bool) -> _Input:
+        comparison = self._comparison
+        if layer.variance and comparison.has_changed([layer.variance]):
+            reference = comparison.read_reference(layer.variance)
+            is_zero = has_zero_variance(reference, self._tensors[layer.variance])
+            return _Input.ZERO if is_zero else _Input.NONZERO
+        if layer.weight is None:
+            return _Input.UNKNOWN
+        if isinstance(layer.module, nn.Embedding):
+            return self._classify_indexes(layer.path, layer.weight)
+        if not layer.input_width:
+            is_untrained = self._is_scale_untrained(layer, follows_untrained_matrix)
+        elif comparison.has_trained([layer.weight]) is not False:
+            return _Input.NONZERO
+        else:
+            weight_change = comparison.get_change(layer.weight)
+            # If one optimizer decays both alike, the layer had no gradient at all.
+            is_untrained = bool(
+                layer.bias and comparison.get_change(layer.bias).kind > weight_change.kind
+            )
+        if not (is_untrained and layer.bias and self._tensors[layer.weight].requires_grad):
+            return _Input.UNKNOWN
+        if comparison.has_gradient([layer.weight]):  # the optimizer omits the weight
+            return _Input.NONZERO
+        return _Input.ZERO if comparison.has_trained([layer.bias]) else _Input.UNKNOWN
+
+    def _is_scale_untrained(self, layer: _Layer, follows_untrained_matrix: bool) -> bool:
+        """A norm layer's scale starts with equal values, whose decay is little evidence."""
+        if layer.weight is None or layer.bias is None:
+            return False
+        weight_kind = self._comparison.get_change(layer.weight).kind
+        if weight_kind > ChangeKind.NORMALIZED_DECAY:
+            return False
+        if self._comparison.get_change(layer.bias).kind < ChangeKind.POSSIBLE_DECAY:
+            return False
+        if follows_untrained_matrix:
+            return True
+        scale = self._tensors[layer.weight].detach()
+        shift_step = self._compute_delta(layer.bias).abs().max()
+        # Near 1, rounding absorbs steps that still move a shift near 0.
+        if scale.dtype in HALF_DTYPES or shift_step < 1e-5 * scale.abs().max():
+            return False
+        is_step_smaller = self._compute_delta(layer.weight).abs().max() < shift_step / 2
+        is_exact = weight_kind <= ChangeKind.PROPORTIONAL_DECAY
+        return len(scale) >= CONCLUSIVE_DECAY_BITS or (is_exact and bool(is_step_smaller))
+
+    def _classify_indexes(self, path: str, name: str) -> _Input:
+        is_auxiliary = any(part in path.rpartition(".")[2] for part in AUXILIARY_TABLE_NAMES)
+        if is_auxiliary or not self._comparison.has_trained([name]):
+            return _Input.UNKNOWN
+        change = classify_change(self._comparison.read_reference(name)[1:], self._tensors[name][1:])
+        return _Input.ZERO if change.kind <= ChangeKind.PROPORTIONAL_DECAY else _Input.NONZERO
+
+    def _is_bias_tuning(self, layers: Sequence[_Layer], inputs: Sequence[_Input]) -> bool:
+        """After a trained bias the input is not zero, so a second such layer has another cause."""
+        zero_layers = [
+            layer for layer, value in zip(layers, inputs, strict=True) if value is _Input.ZERO
+        ]
+        matrices = [layer.weight for layer in layers if layer.weight and layer.input_width]
+        return (
+            sum(layer.input_width > 0 for layer in zero_layers) > 1
+            and not any(layer.variance for layer in zero_layers)
+            and not self._comparison.has_changed(matrices)
+        )
+
+    def _is_downstream(self, layer: _Layer, earlier_layers: Sequence[_Layer]) -> bool | None:
+        """Return whether `layer` reads the output of `earlier_layers`, or None if undecidable."""
+        if not layer.input_width or self._are_sequential(earlier_layers[-1].path, layer.path):
+            return True
+        if isinstance(layer.module, nn.Embedding):
+            return False
+        widths = {earlier.output_width for earlier in earlier_layers if earlier.output_width}
+        if not any(layer.input_width % width == 0 for width in widths):
+            return False
+        if any(map(self._is_convolution, earlier_layers)):  # a second image has few channels
+            return True
+        has_constant_input = self._has_constant_input(layer)
+        if layer.input_width in widths and layer.input_width != _get_input_width(earlier_layers):
+            return True if has_constant_input else None
+        return None if has_constant_input else False
+
+    def _follows_block(self, block: str, source: str) -> bool:
+        """Return False only if a trained layer of `block` is a second input of the modality."""
+        first_layer = next((layer for layer in self._layers[block] if layer.input_width), None)
+        if first_layer is None:
+            return True
+        if first_layer.input_width == _get_input_width(self._layers[source]):
+            return self._has_constant_input(first_layer) and self._is_produced(first_layer, block)
+        return self._is_produced(first_layer, block)
+
+    def _is_produced(self, layer: _Layer, block: str) -> bool:
+        others = (other for key, group in self._layers.items() if key != block for other in group)
+        widths = {other.output_width for other in others if other.output_width > 1}
+        return any(layer.input_width % width == 0 for width in widths)
+
+    def _has_constant_input(self, layer: _Layer) -> bool:
+        """Return False if the weight's change has rows that are no multiples of one vector."""
+        if layer.weight is None or layer.bias is None:
+            return True
+        delta, bias_delta = self._compute_delta(layer.weight), self._compute_delta(layer.bias)
+        if len(bias_delta) != len(delta):
+            return True
+        projection = (bias_delta[:, None] * delta.flatten(1)).sum(0)
+        total = delta.square().sum() * bias_delta.square().sum()
+        return bool(projection.square().sum() >= MIN_CONSTANT_INPUT_SHARE * total)
+
+    def _is_convolution(self, layer: _Layer) -> bool:
+        return layer.weight is not None and self._tensors[layer.weight].ndim > 2
+
+    def _are_sequential(self, first_path: str, second_path: str) -> bool:
+        components = first_path.split(".")
+        while components and not f"{second_path}.".startswith(f"{'.'.join(components)}."):
+            components.pop()
+        return isinstance(self._modules.get(".".join(components)), nn.Sequential)
+
+    def _compute_delta(self, name: str) -> Tensor:
+        current = self._tensors[name].detach()
+        return current.float() - self._comparison.read_reference(name).to(current).float()
+
+    def _index_layers(self) -> None:
+        binding = self._comparison.binding
+        names_by_id = {
+            id(tensor): name
+            for name, tensor in binding.shared_tensors.items()
+            if binding.schema.tensors[name].kind is not TensorKind.CONSTANT
+        }
+        for path, module in self._modules.items():
+            members = [
+                *module.named_parameters(recurse=False),
+                *module.named_buffers(recurse=False),
+            ]
+            if isinstance(children := getattr(module, "parametrizations", None), nn.Module):
+                members += children.named_parameters()
+            names_by_block: dict[str, dict[str, str]] = defaultdict(dict)
+            for attribute, tensor in members:
+                if name := names_by_id.pop(id(tensor), None):
+                    names_by_block[binding.schema.tensors[name].block][attribute] = name
+            for block, names in names_by_block.items():
+                self._layers[block].append(self._build_layer(path, module, names))
+
+    def _build_layer(self, path: str, module: nn.Module, names: dict[str, str]) -> _Layer:
+        weights = [name for attribute, name in names.items() if "weight" in attribute]
+        # Weight normalization registers a magnitude for each row before the matrix.
+        weights.sort(key=lambda name: self._tensors[name].shape[1:].numel() == 1)
+        biases = (name for attribute, name in names.items() if "bias" in attribute)
+        layer = _Layer(
+            path, module, next(iter(weights), None), next(biases, None), names.get("running_var")
+        )
+        if layer.weight and len(shape := self._tensors[layer.weight].shape) > 1:
+            if isinstance(module, nn.Embedding):
+                layer.input_width, layer.output_width = shape
+            else:
+                layer.input_width = getattr(module, "in_channels", shape[1])
+                layer.output_width = getattr(
+                    module, "out_channels", getattr(module, "hidden_size", shape[0])
+                )
+        return layer
+
+
+def _get_input_width(layers: Sequence[_Layer]) -> int:
+    return next((layer.input_width for layer in layers if layer.input_width), 0)
