@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from blockfed.aggregation.kernels import view_bytes, view_values
 from blockfed.concurrency import run_all
-from blockfed.protocol import replicas, sites, workers
+from blockfed.protocol import persistence, replicas, sites, workers
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame, Role
 from blockfed.testing.history import events
@@ -34,6 +34,7 @@ NODE_FAULTS = (
     "drain_worker",
     "delay_message",
     "blend_uploads",
+    "exit_sites",
 )
 MESSAGE_FAULTS = ("loss", "reset", "delay", "duplication", "corruption")
 FEATURES = (
@@ -67,6 +68,10 @@ RECOVERY_STEPS = (
     workers.READ_ACCUMULATORS.path,
     PLACEMENT_STEP,
     replicas.READ_CHAIN.path,
+    persistence.PERSIST_UPDATE.path,
+    persistence.PERSIST_CHUNKS.path,
+    persistence.RESTAGE.path,
+    persistence.READ_PERSISTED.path,
 )
 SINGLE_NODE_FAULTS = ("crash_node", "cut_power", "pause_node", "isolate_node", "drain_worker")
 # Of the message at which a fault is aimed, so that the fault takes effect before it arrives.
@@ -281,6 +286,18 @@ class Injector:
             self._scheduler.call_later(seconds, node.start)
 
         self._cluster.drain_worker(node, restart_later)
+
+    def exit_sites(self, _, seconds):
+        """End every site's process once it has persisted its updates, as a batch job does."""
+
+        async def persist_and_exit(node):
+            await node.service.persist_updates()
+            self.healed_at = max(self.healed_at, self._scheduler.now + seconds)
+            self.crash_node(node, seconds)
+
+        for site in self._workload.sites:
+            if site.node.is_running and site.node.service:
+                site.node.loop.create_task(persist_and_exit(site.node))
 
     def delay_message(self, *_):
         """`_observe_step` delays the message of the step."""

@@ -1,10 +1,18 @@
 """The checks that need to see inside the cluster: its disks, its store and its workers' memory."""
 
+import json
 import re
 
 import numpy as np
 
-from blockfed.coordinator.state import BATCH_PREFIX, STATE_KEY, BatchRecord, ClusterState
+from blockfed.coordinator.persisted import PersistedUpdate
+from blockfed.coordinator.state import (
+    BATCH_PREFIX,
+    PERSISTED_PREFIX,
+    STATE_KEY,
+    BatchRecord,
+    ClusterState,
+)
 from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.workers import RECONCILE
@@ -29,6 +37,7 @@ class Auditor:
         self._workload = workload
         self._fail = cluster.scheduler.record_failure
         self._candidates = {}  # by digest
+        self._persisted_updates = {}  # in the store, by key
         self._heads = {}  # of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         cluster.fabric.step_observers.append(self._observe_step)
@@ -71,12 +80,13 @@ class Auditor:
         return files
 
     def count_soft_state(self):
-        """Return the number of staged uploads and accumulators on all workers."""
-        return sum(
+        """Return the number of staged uploads, accumulators and persisted updates."""
+        return len(self._persisted_updates) + sum(
             len(worker.staging.uploads)
             + worker.staging.memory_bytes
             + worker.staging.disk_bytes
             + len(worker._accumulators._values)
+            + len(worker._persisted._list_files())
             for worker in (node.service for node in self._cluster.workers)
         )
 
@@ -107,7 +117,26 @@ class Auditor:
             self._fail(node.name, f"deleted the head accumulators of chunks {sorted(deleted)}")
         self._head_chunks[worker_id] = chunk_indexes
 
+    def _check_persisted_update(self, update):
+        """From its record's creation to its deletion, an update's chunks survive a power loss."""
+        layout = self._cluster.federation.layout
+        prefix = "persisted/{}-{}-".format(*update.persisted_id)
+        missing_indexes = set(update.list_chunk_indexes(layout))
+        for node in self._cluster.workers:
+            for path, content in node.disk.read_durable_image().items():
+                if path.startswith(prefix) and (footer := content[layout.size :]):
+                    missing_indexes -= set(map(int, json.loads(footer)["checksums"]))
+        if missing_indexes:
+            self._fail("store", f"no disk has chunks {sorted(missing_indexes)} of {update.key}")
+
     def _observe_write(self, transaction):
+        for key, value in transaction.puts.items():
+            if key.startswith(PERSISTED_PREFIX):
+                self._persisted_updates[key] = PersistedUpdate.decode(value)
+                self._check_persisted_update(self._persisted_updates[key])
+        for key in transaction.deletes:
+            if update := self._persisted_updates.pop(key, None):
+                self._check_persisted_update(update)
         if STATE_KEY in transaction.puts:
             old_state, self.state = self.state, ClusterState.decode(transaction.puts[STATE_KEY])
             if old_state is None or old_state.latest != self.state.latest:

@@ -33,7 +33,7 @@ def scenario(shared_scenario):
 def submit_and_go_offline(scenario):
     updates = scenario.submit_updates(scenario.sites[:2])
     for site in updates:
-        site.client.close()
+        site.client.close(persist=False)
     return updates
 
 

@@ -27,6 +27,7 @@ from blockfed.client.operator import Operator
 from blockfed.deployment.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, write_file_durably
+from blockfed.model.schema import format_names
 from blockfed.protocol import membership
 from blockfed.protocol.membership import Registry, SiteChange, SiteName, SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty
@@ -128,8 +129,14 @@ def revoke_site(
     """Refuse a site's key or token on every node, and drop its update from the open round."""
     request = SiteName(name=build_entry(name, (), 1).name)
     with Operator(directory) as operator:
-        operator.call(membership.REVOKE_SITE, request, timeout)
+        result = operator.call(membership.REVOKE_SITE, request, timeout)
     print(f"Revoked {name!r}. No later version counts it.")
+    if result.is_update_dropped:
+        print("Its accepted update is dropped, and the open round is rebuilt without it.")
+    if result.replayed_count:
+        print(f"Updates that the cluster replays for exited sites: {result.replayed_count}.")
+    if result.resending_sites:
+        print(f"Sites that resend from their outboxes: {format_names(result.resending_sites)}.")
 
 
 def _build_single_entry(

@@ -1,11 +1,16 @@
 """The framework-neutral client of one site."""
 
+import asyncio
+import contextlib
 import operator
 import os
-from collections.abc import Collection, Mapping
+import threading
+from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import CancelledError
 from typing import Any
 
 from blockfed.client.evaluation import build_evaluation_request
+from blockfed.client.exit_hook import exit_handlers
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
@@ -45,12 +50,45 @@ class Client(Session):
     """Every call retries through outages, for `timeout` seconds in all or else without limit.
 
     Opening a client resumes the updates that an earlier process left in the site's outbox.
+    Closing it, or the interpreter's exit, persists an accepted update in the cluster.
     """
 
     def __init__(self, site_directory: str | os.PathLike[str]) -> None:
         super().__init__(site_directory)
         self._site = Site(self.directory, self._leader, self._start_threads)
+        self._close_lock = threading.RLock()
         self.run_coroutine(self._site.resume_updates(), None)
+        exit_handlers.add(self)
+
+    def close(self, *, persist: bool = True) -> None:
+        """Persist the accepted or resumed updates, so that they count without this process.
+
+        With `persist=False` they stay in the outbox only, as after a crash.
+        """
+        if self._find_misuse():
+            super().close()
+            return
+        with self._close_lock:
+            try:
+                if persist and not self._is_closed:
+                    self.run_coroutine(self._site.persist_updates(), None)
+            finally:
+                super().close()
+
+    def start_exit(self) -> Callable[[], None]:
+        """Persist like `close`, but stay open for the threads that outlive the main thread."""
+        if self._find_misuse():
+            return lambda: None
+        with self._close_lock:
+            if self._is_closed:
+                return lambda: None
+            future = asyncio.run_coroutine_threadsafe(self._site.persist_updates(), self._loop)
+
+        def wait_until_persisted() -> None:
+            with contextlib.suppress(CancelledError):  # by a concurrent `close`, which persists too
+                future.result()
+
+        return wait_until_persisted
 
     @property
     def pending_submissions(self) -> list[Submission]:

@@ -15,11 +15,12 @@ from blockfed.client.attestation import read_attestation, store_attestation
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
+from blockfed.client.persistence import UpdatePersister
 from blockfed.client.policy import check_lookup_tables
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.upload import UpdateSender
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
-from blockfed.concurrency import cancel_tasks
+from blockfed.concurrency import cancel_tasks, run_all, run_until_first
 from blockfed.deployment.connection import read_record, write_record
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Layout
@@ -38,6 +39,7 @@ from blockfed.protocol.sites import (
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5
+RESEND_TIMEOUT_SECONDS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -45,8 +47,10 @@ logger = logging.getLogger(__name__)
 class PendingUpdate:
     """An update that is being sent in the background."""
 
-    def __init__(self, declaration: Declaration) -> None:
-        self.declaration = declaration
+    def __init__(self, entry: OutboxEntry, *, is_resumed: bool) -> None:
+        self.entry = entry
+        self.declaration = entry.declaration
+        self.is_resumed = is_resumed  # an earlier process submitted it
         self.sender: UpdateSender | None = None
         self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
         self.task: asyncio.Task[Outcome]
@@ -80,6 +84,12 @@ class Site:
     async def resume_updates(self) -> None:
         for entry in self._outbox.load_entries():
             self._start_update(entry, None)
+
+    async def persist_updates(self) -> bool:
+        """Return True once no accepted or resumed update needs this process any longer."""
+        updates = self.pending_updates.values()
+        updates_to_persist = [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
+        return all(await run_all(map(self._persist_update, updates_to_persist)))
 
     async def close(self) -> None:
         await cancel_tasks(update.task for update in self.pending_updates.values())
@@ -193,6 +203,19 @@ class Site:
         causes = [*filter(None, errors), *(f"the update is {sender.state}" for sender in senders)]
         return str(causes[0]) if causes else None
 
+    async def _persist_update(self, update: PendingUpdate) -> bool:
+        async def wait_until_final() -> bool:
+            await asyncio.wait([update.task])
+            return True
+
+        accepted = update.accepted_or_done
+        persister = UpdatePersister(self._leader, self.get_profile, update.entry, accepted)
+        if not await run_until_first(wait_until_final(), persister.persist_update()):
+            return False
+        with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
+            await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
+        return True
+
     def _start_update(
         self,
         entry: OutboxEntry,
@@ -202,7 +225,7 @@ class Site:
         update_id = entry.declaration.update_id
         if update_id in self.pending_updates:
             return self.pending_updates[update_id]
-        update = self.pending_updates[update_id] = PendingUpdate(entry.declaration)
+        update = self.pending_updates[update_id] = PendingUpdate(entry, is_resumed=storing is None)
 
         def finish_update(task: asyncio.Task[Outcome]) -> None:
             del self.pending_updates[update_id]

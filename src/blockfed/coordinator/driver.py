@@ -14,6 +14,7 @@ from blockfed.coordinator.commit import (
     finalize_round,
     store_candidate,
 )
+from blockfed.coordinator.replay import run_replays
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.uploads import limit_batch
 from blockfed.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
@@ -45,7 +46,9 @@ class Driver:
     async def run(self) -> NoReturn:
         """Lead until the term ends, which raises `LeadershipLostError`."""
         term = self._term
-        await run_until_first(term.pool.run(), self._run_steps(), self._run_admission())
+        await run_until_first(
+            term.pool.run(), self._run_steps(), self._run_admission(), run_replays(term)
+        )
 
     async def _run_steps(self) -> NoReturn:
         await self._recover_uploads()

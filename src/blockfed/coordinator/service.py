@@ -10,6 +10,7 @@ from blockfed.concurrency import Signal, run_until_first
 from blockfed.coordinator import api
 from blockfed.coordinator.driver import Driver
 from blockfed.coordinator.history import VersionHistory
+from blockfed.coordinator.persisted import PersistedTable
 from blockfed.coordinator.recorder import Recorder, encode_votes
 from blockfed.coordinator.restore import load_restore_point
 from blockfed.coordinator.state import STATE_KEY, ClusterState
@@ -22,6 +23,7 @@ from blockfed.metadata.leadership import Election, Leadership, LeadershipLostErr
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.protocol import control, evaluation, membership, operators, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
 from blockfed.protocol.sites import Stamp
@@ -62,6 +64,7 @@ class Coordinator:
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
+        self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
@@ -130,6 +133,7 @@ class Coordinator:
         state = ClusterState.decode(value) if value else await self._bootstrap_state(leadership)
         layout = self._federation.layout
         recorder = await Recorder.load_state(self._store, leadership, self._history, layout, state)
+        persisted = await PersistedTable.load_updates(self._store, leadership)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
         placed_workers = recorder.placement.workers if recorder.placement else ()
@@ -137,7 +141,13 @@ class Coordinator:
         self._loss_guard = guard = LossGuard(self._witnesses, leadership, recorder)
         await guard.resolve_loss(self._store, self._network, self._replicas)
         self.term = Term(
-            self._federation, self._replicas, self._network, leadership, recorder, self._witnesses
+            self._federation,
+            self._replicas,
+            self._network,
+            leadership,
+            recorder,
+            persisted,
+            self._witnesses,
         )
         self._term_started.notify()
         await run_until_first(Driver(self.term).run(), guard.detect_loss())

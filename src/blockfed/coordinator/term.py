@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
 from blockfed.coordinator.admission import Admission
 from blockfed.coordinator.balance import Balancer
+from blockfed.coordinator.persisted import PersistedTable
 from blockfed.coordinator.placement import Placement
 from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.recorder import Recorder
@@ -54,6 +55,7 @@ class Term:
         network: Network,
         leadership: Leadership,
         recorder: Recorder,
+        persisted: PersistedTable,
         witnesses: WitnessTable,
     ) -> None:
         self.federation = federation
@@ -62,6 +64,7 @@ class Term:
         self.network = network
         self.leadership = leadership
         self.recorder = recorder
+        self.persisted = persisted
         self.witnesses = witnesses
         self._sequence = itertools.count(1)
 
@@ -148,6 +151,7 @@ class Term:
             heads=self.recorder.round.heads,
             open_batch_id=self.open_batch_id,
             live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
+            persisted_ids=self.persisted.list_ids(),
             grant_key=self.recorder.state.grant_key,
             revoked_credentials=self.recorder.state.revoked_credentials,
             is_needed=placement is not None

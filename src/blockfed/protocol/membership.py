@@ -51,6 +51,14 @@ class SiteChange(SiteName):
     weight_multiplier: WeightMultiplier | None = None
 
 
+class RevocationResult(Record):
+    """If the open round had accepted the site's update, it is rebuilt from the other updates."""
+
+    is_update_dropped: bool = False
+    replayed_count: int = 0  # of the other updates, those that are persisted
+    resending_sites: tuple[str, ...] = ()  # the sites of the rest
+
+
 class Revocation(Record):
     name: str
     credential_id: str
@@ -84,7 +92,7 @@ _SITES = {Role.SITE}
 ADD_SITES = Call("/v1/operator/sites/add", _OPERATORS, SiteBatch, Empty)
 LIST_SITES = Call("/v1/operator/sites/list", _OPERATORS, Empty, Registry)
 UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteRecord)
-REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, Empty)
+REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, RevocationResult)
 REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
 JOIN = Call("/v1/join", {Role.INVITEE}, SigningRequest, Certificate, max_request_bytes=2000)
 RENEW_CERTIFICATE = Call(

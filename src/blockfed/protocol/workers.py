@@ -33,6 +33,7 @@ class Reconcile(Command):
     heads: Heads
     open_batch_id: Stamp | None
     live_upload_ids: tuple[Stamp, ...] | None  # None: keep all, and report their grants
+    persisted_ids: tuple[Stamp, ...] = ()
     grant_key: str
     revoked_credentials: tuple[str, ...]
     is_needed: bool  # False: a draining worker may exit
@@ -126,7 +127,7 @@ def list_digests(chunks: dict[int, StoredChunk]) -> list[Digest]:
 AnyCommand = TypeVar("AnyCommand", bound=Command)
 
 
-def _define_command(
+def define_command(
     name: str, request_type: type[AnyCommand], reply_type: type[Reply]
 ) -> Call[AnyCommand, Reply]:
     path = f"/v1/worker/{name}"
@@ -136,12 +137,12 @@ def _define_command(
 # Served by the coordinator.
 REGISTER_WORKER = Call("/v1/workers/register", {Role.WORKER}, WorkerInfo, Empty)
 # Served by workers, for the coordinator.
-RECONCILE = _define_command("reconcile", Reconcile, WorkerReport)
-LIST_ACCUMULATORS = _define_command("inventory", ListAccumulators, ChunkIndexes)
-ASSIGN = _define_command("assign", Assign, Empty)
-PREPARE = _define_command("prepare", Prepare, PrepareReply)
-FOLD = _define_command("fold", Fold, Empty)
-FINALIZE = _define_command("finalize", Finalize, FinalizeReply)
+RECONCILE = define_command("reconcile", Reconcile, WorkerReport)
+LIST_ACCUMULATORS = define_command("inventory", ListAccumulators, ChunkIndexes)
+ASSIGN = define_command("assign", Assign, Empty)
+PREPARE = define_command("prepare", Prepare, PrepareReply)
+FOLD = define_command("fold", Fold, Empty)
+FINALIZE = define_command("finalize", Finalize, FinalizeReply)
 # Served by workers, for other workers.
 BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
 READ_ACCUMULATORS = Download("/v1/accumulators/get", {Role.WORKER}, ReadAccumulators)

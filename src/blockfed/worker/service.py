@@ -1,4 +1,4 @@
-"""One worker: its handlers, and its contact with the coordinator. All of its state is soft."""
+"""One worker: its handlers, and its contact with the coordinator."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,7 @@ from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.deployment.federation import Federation
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
-from blockfed.protocol import sites, workers
+from blockfed.protocol import persistence, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import (
     Address,
@@ -34,11 +34,14 @@ from blockfed.security.revocation import check_revocation
 from blockfed.transport.download import ChunkDownloader
 from blockfed.worker.accumulators import Accumulators
 from blockfed.worker.cache import CHUNKS_PER_READ, ChunkCache
+from blockfed.worker.persistence import PersistedChunks
 from blockfed.worker.shard import Shard
 from blockfed.worker.staging import StagedUpload, Staging
 
 RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, after which the worker registers again
 REGISTRATION_INTERVAL_SECONDS = 0.2
+PERSISTED_DIRECTORY_NAME = "persisted"
+REMOVAL_INTERVAL_SECONDS = 1
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
 
 
@@ -59,9 +62,11 @@ class Worker:
         self._timeout = federation.cluster.worker_timeout_seconds
         self.staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
         self._accumulators = Accumulators(self._layout)
+        self._persisted = PersistedChunks(self._layout, spill_directory / PERSISTED_DIRECTORY_NAME)
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
         self._shard: Shard | None = None
+        self._backup: WorkerInfo | None = None
         self._epoch = 0
         self._reconcile: Reconcile | None = None  # the newest one
         self._reconciled_at = -math.inf
@@ -90,9 +95,17 @@ class Worker:
         router.add_call(workers.FINALIZE, self._finalize_chunks)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
+        router.add_upload(persistence.PERSIST_CHUNKS, self._persist_chunks)
+        router.add_call(persistence.LIST_PERSISTED, self._list_persisted_chunks)
+        router.add_download(persistence.READ_PERSISTED, self._read_persisted_chunks)
+        router.add_call(persistence.RESTAGE, self._restage_chunks)
 
     async def run(self) -> NoReturn:
-        await run_until_first(*map(self._maintain_registration, self._replicas), self._warm_cache())
+        await run_until_first(
+            *map(self._maintain_registration, self._replicas),
+            self._warm_cache(),
+            self._remove_persisted_chunks(),
+        )
 
     async def drain_shard(self, timeout: float) -> None:
         """Return once the other workers have taken over this one's chunks, or after `timeout`."""
@@ -193,12 +206,15 @@ class Worker:
         return ChunkIndexes(chunk_indexes=tuple(self._open_upload(peer, grant).chunks))
 
     def _open_upload(self, peer: Peer, grant: Grant) -> StagedUpload:
-        is_authentic = self._reconcile and is_grant_authentic(grant, self._reconcile.grant_key)
-        if not is_authentic or grant.site != peer.name:
-            raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
+        self._check_grant(peer, grant)
         if self._is_upload_obsolete(grant.upload_id):
             raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
         return self.staging.open_upload(grant)
+
+    def _check_grant(self, peer: Peer, grant: Grant) -> None:
+        is_authentic = self._reconcile and is_grant_authentic(grant, self._reconcile.grant_key)
+        if not is_authentic or (peer.role is Role.SITE and grant.site != peer.name):
+            raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
 
     def _is_upload_obsolete(self, upload_id: Stamp) -> bool:
         return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
@@ -208,6 +224,70 @@ class Worker:
             yield frame
             if peer.role is Role.SITE:
                 self._served_bytes += frame.payload.nbytes
+
+    # The updates of sites that exit.
+
+    async def _persist_chunks(self, peer: Peer, grant: Grant, frames: FrameReader) -> Empty:
+        """Reply once the chunks are synced here and, if a site sent them, on the backup."""
+        self._check_grant(peer, grant)
+        shard = self._shard if peer.role is Role.SITE else None
+
+        async def read_frames() -> AsyncIterator[Frame]:
+            while header := await frames.read_header():
+                chunk = self._get_declared_chunk(grant, header)
+                is_owned = peer.role is Role.WORKER or (shard and chunk.index in shard.chunks)
+                if not is_owned or self._is_persisted_obsolete(grant.upload_id):
+                    raise RequestError(ErrorCode.STALE_GRANT, "the plan has ended")
+                yield Frame(chunk.index, await frames.read_payload())
+
+        written_frames = self._persisted.write_frames(grant.upload_id, read_frames())
+        async with contextlib.aclosing(written_frames):
+            if shard and self._backup:
+                endpoint, address = persistence.PERSIST_CHUNKS, self._backup.address
+                await self._network.upload(
+                    address, endpoint, grant, written_frames, persistence.SYNC_TIMEOUT_SECONDS
+                )
+            else:
+                async for _ in written_frames:
+                    pass
+        return Empty()
+
+    async def _list_persisted_chunks(
+        self, _: Peer, command: persistence.ListPersisted
+    ) -> ChunkIndexes:
+        self._fence_command(command)
+        chunk_indexes = await self._persisted.list_chunks(command.persisted_id)
+        return ChunkIndexes(chunk_indexes=tuple(chunk_indexes))
+
+    def _read_persisted_chunks(
+        self, _: Peer, request: persistence.ReadPersisted
+    ) -> AsyncIterator[Frame]:
+        self._fence_command(request)
+        return self._persisted.read_frames(request.persisted_id, request.chunk_indexes)
+
+    async def _restage_chunks(self, peer: Peer, command: persistence.Restage) -> Empty:
+        self._get_shard(command)
+        upload = self._open_upload(peer, command.grant)
+        for source in command.sources:
+            indexes = tuple(i for i in source.request.chunk_indexes if i not in upload.chunks)
+            request = source.request.replace(chunk_indexes=indexes)
+            async with self._network.download(
+                source.address, persistence.READ_PERSISTED, request, self._timeout
+            ) as frames:
+                while header := await frames.read_header():
+                    await self._stage_chunk(upload, header, frames)
+        return Empty()
+
+    async def _remove_persisted_chunks(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REMOVAL_INTERVAL_SECONDS)
+            if self._persisted.has_files and self._reconcile:
+                await self._persisted.remove_files(self._is_persisted_obsolete)
+
+    def _is_persisted_obsolete(self, persisted_id: Stamp) -> bool:
+        if self._reconcile is None or persisted_id > self._reconcile.stamp:
+            return False
+        return persisted_id not in self._reconcile.persisted_ids
 
     # Commands from the coordinator, and from other workers on its behalf.
 
@@ -270,7 +350,7 @@ class Worker:
         if self._shard and command.stamp < self._shard.id:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
-        self._shard = shard
+        self._shard, self._backup = shard, command.backup
         self.staging.remove_chunks(lambda index: index not in shard.chunks)
         self._cache.pin_chunks(workers.list_digests(command.owned_chunks))
         self._changed.notify()

@@ -8,6 +8,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
     Registry,
     Revocation,
+    RevocationResult,
     RoundRequirements,
     SiteBatch,
     SiteChange,
@@ -66,21 +67,24 @@ async def update_site(term: Term, peer: Peer, request: SiteChange) -> SiteRecord
     return term.recorder.registry[request.name]
 
 
-async def revoke_site(term: Term, peer: Peer, request: SiteName) -> Empty:
+async def revoke_site(term: Term, peer: Peer, request: SiteName) -> RevocationResult:
     """Reply once no version that is committed later can count the site."""
     recorder, name = term.recorder, request.name
     await term.confirm_leadership()
+    result = _describe_rebuild(term, name)
     await recorder.save_sites(
         lambda: [_get_record(term, name).replace(state=SiteState.REVOKED)],
         build_action(peer, "site revoke", name=name),
     )
+    if name in recorder.round.updates:  # it may have been accepted during the write
+        result = _describe_rebuild(term, name)
     if upload := term.uploads.by_site.get(name):
         term.uploads.remove_upload(upload)
     term.publish_changes([name])
     term.driver_signal.notify()
     for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
         if name not in recorder.round.updates:
-            return Empty()
+            return result
         await term.site_signals[name].wait(REVOCATION_POLL_SECONDS)
     raise RequestError(ErrorCode.UNAVAILABLE, f"the open round still holds an update of {name!r}")
 
@@ -109,6 +113,24 @@ async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirement
             c.download_size for name in block_names for c in layout.blocks[name].chunks
         ),
         duration_seconds=term.recorder.state.settings.rounds.duration_seconds,
+    )
+
+
+def _describe_rebuild(term: Term, revoked_site: str) -> RevocationResult:
+    updates = term.recorder.round.updates
+    if revoked_site not in updates:
+        return RevocationResult()
+    persisted_ids = {
+        (update.site, update.declaration.update_id)
+        for update in term.persisted.updates.values()
+        if update.checksum is not None
+    }
+    other_sites = sorted(updates.keys() - {revoked_site})
+    resending_sites = [s for s in other_sites if (s, updates[s].update_id) not in persisted_ids]
+    return RevocationResult(
+        is_update_dropped=True,
+        replayed_count=len(other_sites) - len(resending_sites),
+        resending_sites=tuple(resending_sites),
     )
 
 

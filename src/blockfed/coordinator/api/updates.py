@@ -28,7 +28,7 @@ async def submit_update(term: Term, peer: Peer, request: SubmitRequest) -> Updat
         await _wait_for_replacement(term, site.name, request.unreachable_workers)
         site = await term.get_enrolled_site(peer)
     while True:
-        status = await _advance_update(term, site, request)
+        status = await advance_update(term, site, request)
         remaining_seconds = deadline - get_monotonic_time()
         if status.state not in request.wait_while or remaining_seconds <= 0:
             return status
@@ -49,7 +49,7 @@ async def _wait_for_replacement(term: Term, site: str, addresses: Collection[Add
     await term.site_signals[site].wait_until(are_replaced, REPLACEMENT_TIMEOUT_SECONDS)
 
 
-async def _advance_update(term: Term, site: SiteRecord, request: SubmitRequest) -> UpdateStatus:
+async def advance_update(term: Term, site: SiteRecord, request: SubmitRequest) -> UpdateStatus:
     recorder, declaration = term.recorder, request.declaration
     while (status := await recorder.look_up_update(site.name, declaration)) is None:
         recorder.refusals.check_limit(site.name)

@@ -40,10 +40,10 @@ class RecordingSite:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self.client.close()
+        self.client.close(persist=False)
 
     def reopen_client(self) -> None:
-        self.client.close()
+        self.client.close(persist=False)
         self.client = Client(self._directory)
 
     def fetch_version(

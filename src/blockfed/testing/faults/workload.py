@@ -70,7 +70,7 @@ class Trainer:
         update = self._create_update(base, behavior == "defect")
         submission = site.submit_update(update, base, self._build_callback(behavior))
         if submission and behavior == "offline":
-            site.client.close()
+            site.client.close(persist=False)
             self._sleep_rounds(self._random.uniform(1, 2 * max_staleness))
             site.resume_update(update)
             return

@@ -1,0 +1,49 @@
+"""How a site that is about to exit leaves its update with the cluster, which can then replay it."""
+
+from blockfed.model.record import Record
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
+from blockfed.protocol.sites import ChunkIndexes, Completion, Declaration, Grant, Stamp, UploadPlan
+from blockfed.protocol.workers import Command, ShardCommand, define_command
+
+SYNC_TIMEOUT_SECONDS = 20  # without progress; the reply to a stream follows the syncs of two disks
+
+
+class PersistRequest(Record):
+    """Asks for a plan, or reports that the workers have synced every chunk. Idempotent."""
+
+    declaration: Declaration
+    completion: Completion | None = None
+
+
+class PersistStatus(Record):
+    is_durable: bool = False  # the update is persisted or final, so the site may exit
+    plan: UploadPlan | None = None  # otherwise, unless no worker is available
+
+
+class ListPersisted(Command):
+    persisted_id: Stamp  # the upload ID of the grant under which the chunks were written
+
+
+class ReadPersisted(ListPersisted):
+    chunk_indexes: tuple[int, ...]
+
+
+class PersistedSource(Record):
+    address: Address
+    request: ReadPersisted
+
+
+class Restage(ShardCommand):
+    """Stages the chunks of `sources` under `grant`, as if its site had sent them."""
+
+    grant: Grant
+    sources: tuple[PersistedSource, ...]
+
+
+# Served by the coordinator.
+PERSIST_UPDATE = Call("/v1/update/persist", {Role.SITE}, PersistRequest, PersistStatus)
+# Served by workers. The owner forwards a site's chunks to its backup.
+PERSIST_CHUNKS = Upload("/v1/persisted/put", {Role.SITE, Role.WORKER}, Grant, Empty)
+READ_PERSISTED = Download("/v1/persisted/get", {Role.WORKER}, ReadPersisted)
+LIST_PERSISTED = define_command("persisted", ListPersisted, ChunkIndexes)
+RESTAGE = define_command("restage", Restage, Empty)

@@ -1,0 +1,200 @@
+"""An accepted update counts after its site has exited, whatever voids the round."""
+
+import asyncio
+import math
+
+import pytest
+
+from blockfed.client.persistence import OUTAGE_TIMEOUT_SECONDS
+from blockfed.protocol import control, membership, persistence, workers
+from tests.deterministic.schedule import run_schedule
+from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
+from tests.deterministic.test_regressions import (
+    connect_operator,
+    delay_next_request,
+    run_scenario,
+)
+
+
+async def set_paused(simulation, is_paused):
+    request = control.PauseRequest(is_paused=is_paused)
+    await connect_operator(simulation).call(control.SET_PAUSED, request)
+
+
+def get_term(simulation):
+    return simulation.cluster.find_leader().service.coordinator.term
+
+
+async def accept_all_sites(simulation):
+    """Return the number of a paused round that has accepted every site."""
+    await simulation.wait_for_progress()
+    await set_paused(simulation, True)
+    recorder = get_term(simulation).recorder
+    await simulation.wait_until(
+        lambda: len(recorder.round.updates) == len(recorder.sites), "every site is accepted"
+    )
+    simulation.auditor.is_void_justified = True
+    return recorder.round.number
+
+
+def start_persisting(simulation):
+    nodes = [site.node for site in simulation.workload.sites]
+    return [node.loop.create_task(node.service.persist_updates()) for node in nodes]
+
+
+async def exit_sites(simulation, tasks=None):
+    tasks = tasks or start_persisting(simulation)
+    await simulation.wait_until(lambda: all(task.done() for task in tasks), "the sites persist")
+    assert all(task.result() for task in tasks)
+    for site in simulation.workload.sites:
+        site.node.crash()
+
+
+async def assert_sites_are_counted(simulation, number, sites):
+    await set_paused(simulation, False)
+    record = await wait_for_record(simulation, number)
+    assert record.ledger.updates_by_site.keys() == {site.name for site in sites}
+    assert simulation.auditor.void_count > 0
+
+
+async def cut_all_power(simulation):
+    simulation.injector.cut_all_power(None, 5)
+
+
+async def kill_workers(simulation):
+    for node in simulation.cluster.workers:
+        simulation.injector.crash_node(node, 1)
+
+
+async def drain_workers(simulation):
+    for node in simulation.cluster.workers:
+        simulation.injector.drain_worker(node, 1)
+
+
+async def cut_all_power_and_erase_a_disk(simulation):
+    simulation.injector.crash_node(simulation.cluster.workers[0], 1, image={})
+    await cut_all_power(simulation)
+
+
+async def kill_workers_and_corrupt_a_disk(simulation):
+    for path in (simulation.cluster.workers[0].disk.directory / "persisted").iterdir():
+        with path.open("r+b") as file:
+            file.write(b"\x01" * simulation.cluster.federation.layout.size)
+    await kill_workers(simulation)
+
+
+async def cut_all_power_during_replay(simulation):
+    await cut_all_power(simulation)
+    await delay_next_request(simulation, persistence.READ_PERSISTED.path, 0)
+    await cut_all_power(simulation)
+
+
+async def kill_a_worker_during_replayed_fold(simulation):
+    await kill_workers(simulation)
+    await delay_next_request(simulation, workers.FOLD.path, 0)
+    simulation.injector.crash_node(simulation.cluster.workers[0], 20)
+
+
+@pytest.mark.parametrize(
+    "inject_fault",
+    [
+        cut_all_power,
+        kill_workers,
+        drain_workers,
+        cut_all_power_and_erase_a_disk,
+        kill_workers_and_corrupt_a_disk,
+        cut_all_power_during_replay,
+        kill_a_worker_during_replayed_fold,
+    ],
+)
+def test_round_counts_exited_sites_after_the_loss_of_its_accumulators(inject_fault):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+
+        await inject_fault(simulation)
+        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
+
+        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
+        for site in simulation.workload.sites:
+            site.node.start()
+
+    run_scenario(scenario)
+
+
+def test_revocation_drops_only_the_revoked_sites_persisted_update():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        revoked_site, *other_sites = simulation.workload.sites
+
+        request = membership.SiteName(name=revoked_site.name)
+        result = await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+
+        assert result == membership.RevocationResult(is_update_dropped=True, replayed_count=3)
+        await assert_sites_are_counted(simulation, number, other_sites)
+        await simulation.wait_until(lambda: not simulation.auditor.count_soft_state(), "removal")
+
+    run_until_checked(scenario)
+
+
+def test_sites_wait_for_the_commit_while_the_workers_disks_are_full():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        for node in simulation.cluster.workers:
+            simulation.injector.fill_disk(node, math.inf)
+
+        tasks = start_persisting(simulation)
+        await asyncio.sleep(3 * OUTAGE_TIMEOUT_SECONDS)
+        assert not any(task.done() for task in tasks)
+        await set_paused(simulation, False)
+
+        await simulation.wait_until(lambda: all(task.done() for task in tasks), "the sites exit")
+        assert all(task.result() for task in tasks)
+        assert len((await wait_for_record(simulation, number)).ledger.updates) == len(tasks)
+
+    run_scenario(scenario)
+
+
+def test_stalled_persistence_does_not_delay_the_commit():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        simulation.cluster.fabric.step_observers.append(
+            lambda step, *_: 15 if step == persistence.PERSIST_CHUNKS.path else None
+        )
+        start_persisting(simulation)
+        await asyncio.sleep(4)
+
+        await set_paused(simulation, False)
+        started_at = simulation.scheduler.now
+        await wait_for_record(simulation, number)
+
+        assert simulation.scheduler.now - started_at < 2
+
+    run_scenario(scenario)
+
+
+def test_site_stops_waiting_after_an_outage():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        for node in simulation.cluster.replicas:
+            simulation.injector.crash_node(node, OUTAGE_TIMEOUT_SECONDS + 5)
+
+        tasks = start_persisting(simulation)
+        await asyncio.sleep(OUTAGE_TIMEOUT_SECONDS + 2)
+
+        assert [task.result() for task in tasks] == [False] * len(tasks)
+        await set_paused(simulation, False)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("first_seed", [0, 10])
+def test_schedules_with_exiting_sites_keep_every_promise(first_seed):
+    features = ["exit_sites", "cut_all_power", "crash_node", "fill_disk", "reset", "duplication"]
+    steps = [workers.FOLD.path, persistence.PERSIST_CHUNKS.path, persistence.RESTAGE.path]
+
+    for seed in range(first_seed, first_seed + 10):
+        result = run_schedule(seed, features, steps)
+        if result.failures:
+            pytest.fail(result.format_report(), pytrace=False)
