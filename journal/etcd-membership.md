@@ -49,7 +49,8 @@ a partition to the third. So if two of three crash together and one returns, the
 
 Still undetectable before the start:
 
-- an outdated disk whose only witnesses stay absent beyond the grace period;
+- an outdated disk whose only witnesses, [workers and sites included](witnesses.md), stay absent beyond the
+  grace period;
 - a copy taken after the last generation that reached a peer (0.5 s, or 1.5 s while a peer times out);
 - etcd's data restored without the identity file, unless the `tocommit` panic exposes it;
 - all disks restored or wiped together, which includes any single-member cluster;

@@ -19,6 +19,17 @@ tests:
         exp_alerts:
           - exp_labels: {federation: f, role: replica, node: a, severity: warning}
             exp_annotations: {summary: "a at  is down or unhealthy."}
+  - name: an exposed disk, unless the newer replica returns at once
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_data_lost{node="a"}', values: 0 1 0 1x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BlockfedDataLost}
+      - eval_time: 5m
+        alertname: BlockfedDataLost
+        exp_alerts:
+          - exp_labels: {node: a, severity: critical}
+            exp_annotations: {summary: "a lacks data that was committed, and waits for an operator."}
   - name: the third hold in a row
     interval: 1m
     input_series:
