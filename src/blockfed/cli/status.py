@@ -67,13 +67,22 @@ def _print_status(status: ClusterStatus) -> None:
     console.print(f"Round {status.latest.number + 1} {schedule}.")
     console.print(f"Updates of {status.site_count} sites: {updates}.\n")
     print_table(
-        ("block", "revision", "contributors", "K", "consecutive holds", "last step norm"),
+        (
+            "block",
+            "revision",
+            "contributors",
+            "K",
+            "examples",
+            "holds",
+            "step norm",
+        ),
         (
             (
                 name,
                 block.revision,
                 block.contributor_count,
                 block.min_contributors,
+                f"{block.example_count:,} of {block.min_examples:,}" if block.min_examples else "",
                 block.last_round.consecutive_holds,
                 f"{block.last_round.step_norm:.3g}",
             )

@@ -21,11 +21,12 @@ POLICY_FILE_NAME = "policy.toml"
 
 # The documents repeat this text verbatim.
 EGRESS_STATEMENT = (
-    "What leaves a hospital: for each shared block that it trained, the change of the parameters, "
-    "the values of the buffers and the example count; the metrics and step counts that it reports; "
-    "and its name, public key and protocol messages. Records and private blocks are not sent, nor "
-    "is a lookup table that its policy does not allow. Updates are computed from patient data and "
-    "can reveal some of it: the servers see each update, and every member sees their weighted mean."
+    "What leaves a hospital: for each shared block that it trained, the change of the parameters "
+    "and the values of the buffers; its counts of examples and steps; the metrics that it "
+    "reports; and its name, public key and protocol messages. Records and private blocks are not "
+    "sent, nor is the change of a known lookup table that its policy does not allow. Updates are "
+    "computed from patient data and can reveal some of it: the servers see each update, and every "
+    "member sees their weighted mean."
 )
 
 DEFAULT_POLICY = """\

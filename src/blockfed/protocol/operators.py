@@ -14,6 +14,8 @@ class BlockStatus(Record):
     min_contributors: int
     contributor_count: int  # in the open round
     last_round: BlockHealth
+    min_examples: int = 0  # 0: the block has no threshold
+    example_count: int = 0  # in the open round, without the largest contributor's
 
 
 class WorkerStatus(Record):

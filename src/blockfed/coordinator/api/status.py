@@ -5,8 +5,10 @@ from collections import Counter
 from collections.abc import Sequence
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.coordinator.example_threshold import count_examples_without_largest
 from blockfed.coordinator.term import Term
 from blockfed.model.ledger import BlockHealth, HoldReason
+from blockfed.model.table_readers import compute_min_examples
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
@@ -67,12 +69,16 @@ def count_updates(term: Term) -> dict[str, int]:
 
 def describe_blocks(term: Term) -> dict[str, BlockStatus]:
     open_round, settings = term.recorder.round, term.recorder.state.settings
+    thresholds = compute_min_examples(term.layout.schema, settings)
+    example_counts = count_examples_without_largest(open_round.updates.values())
     return {
         name: BlockStatus(
             revision=open_round.parent.manifest.blocks[name].revision,
             min_contributors=settings.get_min_contributors(block.config),
             contributor_count=open_round.contributor_counts[name],
             last_round=open_round.parent.ledger.blocks.get(name, BlockHealth()),
+            min_examples=thresholds.get(name, 0),
+            example_count=example_counts.get(name, 0),
         )
         for name, block in term.layout.blocks.items()
     }
@@ -106,10 +112,20 @@ def _list_alerts(
         alerts.append(f"a step of the open round failed and was retried: {term.last_error}")
     for name, replica in replicas.items():
         alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
+    example_counts = count_examples_without_largest(term.recorder.round.parent.ledger.updates)
     for name, block in blocks.items():
+        if not term.layout.blocks[name].trainable_chunks:
+            continue  # a block of constants never advances
         health = block.last_round
         is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT
-        if is_non_finite or health.consecutive_holds >= ALERT_HOLD_COUNT:
+        if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES:
+            alerts.append(
+                f"block {name} was held in the last round: {health.hold_reason}. Without the "
+                f"largest, its contributors had {example_counts[name]:,} examples, and "
+                f"min_examples.{name} is {block.min_examples:,}; a step from fewer can reveal "
+                "their tokens. Have the sites train on more examples in each round"
+            )
+        elif is_non_finite or health.consecutive_holds >= ALERT_HOLD_COUNT:
             alerts.append(
                 f"block {name} was held in the last {health.consecutive_holds} rounds: "
                 f"{health.hold_reason}"
