@@ -8,7 +8,8 @@ import typer
 from blockfed.cli.exchange import WaitOption, parse_assignments
 from blockfed.cli.options import SiteDirectoryArgument
 from blockfed.client.client import Client
-from blockfed.client.exchange import read_base_version
+from blockfed.client.exchange import read_version_id
+from blockfed.errors import ConfigurationError
 
 
 def report_evaluation(
@@ -23,7 +24,10 @@ def report_evaluation(
     """Report the metrics of a fetched version on this site's examples."""
     metrics = parse_assignments("--metric", metric, float)
     example_counts = parse_assignments("--count", count, int)
-    version = read_base_version(fetched_file, None)
+    if (version := read_version_id(fetched_file)) is None:
+        raise ConfigurationError(
+            f"{fetched_file} names no version; pass the file that `blockfed fetch` wrote"
+        )
     with Client(site_directory) as client:
         client.report_evaluation(version, metrics, example_counts, timeout=timeout)
     print(f"Recorded the evaluation of version {version.number}.")

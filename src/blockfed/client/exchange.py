@@ -25,7 +25,7 @@ def write_base_file(path: Path, schema: Schema, version: Version) -> None:
     metadata = {**schema.file_metadata, BASE_VERSION_KEY: version.id.model_dump_json()}
     previous_status = None
     with contextlib.suppress(ConfigurationError):  # there may be no such file
-        if _read_version_id(path) == version.id:
+        if read_version_id(path) == version.id:
             previous_status = path.stat()
     write_safetensors(path, headers, version.tensors.__getitem__, metadata)
     if previous_status:  # `read_base_version` takes this as the time of the version's first fetch
@@ -34,8 +34,8 @@ def write_base_file(path: Path, schema: Schema, version: Version) -> None:
 
 def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
     """Return the version that training started from, as either file's metadata records it."""
-    trained_id = _read_version_id(trained_path)
-    base_id = trained_id if base_path is None else _read_version_id(base_path)
+    trained_id = read_version_id(trained_path)
+    base_id = trained_id if base_path is None else read_version_id(base_path)
     if base_id is None:
         raise ConfigurationError(
             f"{base_path or trained_path} has no metadata key {BASE_VERSION_KEY!r}; "
@@ -83,7 +83,7 @@ def _read_write_time(path: Path) -> int:
     return max(path.stat().st_mtime_ns for path in paths)
 
 
-def _read_version_id(path: Path) -> VersionId | None:
+def read_version_id(path: Path) -> VersionId | None:
     text = Checkpoint(path).metadata.get(BASE_VERSION_KEY)
     try:
         return None if text is None else VersionId.decode(text)

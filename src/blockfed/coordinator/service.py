@@ -21,7 +21,7 @@ from blockfed.coordinator.witnesses import WitnessTable
 from blockfed.deployment.federation import Federation
 from blockfed.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
-from blockfed.protocol import control, evaluation, membership, operators, sites, workers
+from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
@@ -67,6 +67,7 @@ class Coordinator:
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
+        self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
         self.add_route(router, operators.GET_STATUS, api.status.get_status)
         self.add_route(router, operators.GET_LATEST, api.versions.get_latest)

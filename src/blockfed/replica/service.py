@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, cancel_tasks, run_until_first
-from blockfed.coordinator.api.leases import set_lease
 from blockfed.coordinator.service import Coordinator
 from blockfed.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.coordinator.witnesses import WitnessTable
@@ -19,7 +18,6 @@ from blockfed.metadata.member import MemberSupervisor
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.leases import SET_LEASE
 from blockfed.protocol.replicas import Chain, ChainRequest, ReplicaStatus, Vote, VoteRequest
 from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
 from blockfed.protocol.sites import ChunkRequest, Stamp
@@ -104,7 +102,6 @@ class Replica:
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
-        self.coordinator.add_route(router, SET_LEASE, set_lease)
         add_relay_routes(router, network, replicas, self.coordinator.election)
         add_recovery_routes(router, witnesses, self.coordinator)
         add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)
