@@ -158,20 +158,28 @@ class Client(Session):
         *,
         metrics: Mapping[str, float] | None = None,
         buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
         timeout: float | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Submission:
         """Send the trained `tensors` of the blocks in `example_counts`, and return once accepted.
 
         Of `buffer_only_blocks`, such as a frozen encoder with batch norm, only the buffers count.
+        The site's policy applies to the tensors in `lookup_tables`, and to the schema's tables.
 
-        Raises `UpdateRefusedError`. After a timeout an update that is already encoded is still
-        sent; submitting the same content from the same base again is a retry.
+        Raises `UpdateRefusedError` or `PolicyError`. After a timeout an update that is already
+        encoded is still sent; submitting the same content from the same base again is a retry.
         """
 
         async def submit_and_wait() -> PendingUpdate:
             update = await self._site.submit_update(
-                base, tensors, example_counts, metrics, on_progress, buffer_only_blocks
+                base,
+                tensors,
+                example_counts,
+                metrics,
+                on_progress,
+                buffer_only_blocks,
+                lookup_tables,
             )
             await update.wait_until_accepted()
             return update

@@ -23,6 +23,7 @@ from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import ModelBinding, TrainedArrays
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.storage import PrivateStore
 
 # The next round would repeat these refusals, so they are raised instead of logged.
@@ -112,6 +113,7 @@ class TrainingRound:
                 example_counts=self.declared_counts,
                 metrics=_convert_metrics(metrics or {}),
                 buffer_only_blocks=buffer_only_blocks,
+                lookup_tables=find_shared_tables(binding),
                 timeout=site.timeout,
             )
             site.submissions.append(submission)

@@ -66,6 +66,10 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        if unknown := sorted(
+            new.min_examples.keys() - old.min_examples.keys() - term.layout.blocks.keys()
+        ):
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
         return state.replace(settings=new, deadline=state.deadline + added_seconds)
 
@@ -82,18 +86,20 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
 def apply_change(settings: Settings, change: SettingsChange) -> Settings:
     document: dict[str, Any] = settings.model_dump()
     for key, value in change.values.items():
-        # Only a modality's name can contain a dot.
+        # Only the name of a modality or a block can contain a dot.
         section, _, remainder = key.partition(".")
         modality, _, name = remainder.rpartition(".")
+        if section == "min_examples":
+            modality, name = "", remainder
         if section not in document or not name or bool(modality) != (section == "modalities"):
             detail = (
-                f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY or "
-                "modalities.NAME.min_contributors"
+                f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
+                "min_examples.BLOCK or modalities.NAME.min_contributors"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         table = document[section].setdefault(modality, {}) if modality else document[section]
-        if value is None and name in table:
-            del table[name]
+        if value is None and (name in table or section == "min_examples"):
+            table.pop(name, None)
         else:
             table[name] = value
     try:
