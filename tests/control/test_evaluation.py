@@ -5,7 +5,11 @@ import numpy as np
 import pytest
 
 from blockfed import BlockfedError, Client, UpdateRefusedError
-from blockfed.model.evaluation import MAX_METRICS_PER_SITE, MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.evaluation import (
+    MAX_METRICS_PER_SITE,
+    MAX_METRICS_PER_VERSION,
+    MAX_REPORT_DELAY_ROUNDS,
+)
 from tests.control.harness import TIMEOUT_SECONDS, create_cluster, run_command, submit_increment
 from tests.support import run_blockfed
 
@@ -62,7 +66,7 @@ def test_limits_and_final_means(tmp_path):
 
         with pytest.raises(TimeoutError, match="rate_limited"):
             client.report_evaluation(versions[-1], metrics, 1, timeout=2)
-        with pytest.raises(BlockfedError, match="121 metric names from site 'site'"):
+        with pytest.raises(UpdateRefusedError, match="recorded all but 'auc'"):
             client.report_evaluation(versions[3], {"auc": 1}, 1)
         refused_versions = {
             "stale_base_version": versions[2],
@@ -123,20 +127,23 @@ def test_late_and_repeated_reports_by_task_count_once_across_restarts(tmp_path):
         assert list_counts(cluster, 1) == {"auc": (3, 1)}
 
 
-def test_report_that_exceeds_the_metric_names_of_a_version_is_refused(tmp_path):
+def test_only_the_metric_names_beyond_the_limit_of_a_version_are_refused(tmp_path):
     with create_cluster(tmp_path, replica_count=1) as cluster:
 
         def report_own_metrics(name):
             with Client(cluster.enroll_site(name)) as client:
-                metrics = {f"{name}-{index}": 1 for index in range(100)}
-                client.report_evaluation(client.fetch_version(), metrics, 1)
+                metrics = {f"{name}-{index}": 1 for index in range(100)} | {"common": 1}
+                client.report_evaluation(version, metrics, 1)
 
+        version = cluster.operator.get_record(0).id
         report_own_metrics("first")
         cluster.close_round()
         report_own_metrics("second")
-        report_own_metrics("third")
-        with pytest.raises(BlockfedError, match="300 metric names from all sites"):
-            report_own_metrics("fourth")
+        with pytest.raises(UpdateRefusedError, match="recorded all but 'third-55'"):
+            report_own_metrics("third")
+
+        counts = list_counts(cluster, 0)
+    assert (len(counts), counts["common"]) == (MAX_METRICS_PER_VERSION, (3, 3))
 
 
 def test_report_command_takes_a_count_for_each_metric(tmp_path):

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 from blockfed.coordinator.recorder import Recorder, serialize_calls
 from blockfed.coordinator.term import Term
@@ -59,35 +59,35 @@ async def _record_report(
     reports = await recorder.evaluation_history.list_reports(site, number, recorder.round.parent)
     reports += [r for r in recorder.evaluations if r.site == site and r.version_number == number]
     reported_names = {name for report in reports for name in report.metrics}
-    if new_names := [name for name in request.metrics if name not in reported_names]:
-        _check_limits(recorder, site, number, reported_names, new_names)
-        await recorder.write_evaluations(_build_reports(site, request, new_names))
+    new_names = [name for name in request.metrics if name not in reported_names]
+    names = _limit_names(recorder, number, new_names)[: MAX_METRICS_PER_SITE - len(reported_names)]
+    if names:
+        _check_rate(recorder, site, len(names))
+        await recorder.write_evaluations(_build_reports(site, request, names))
+    if excess_names := set(new_names).difference(names):
+        detail = (
+            f"a version has at most {MAX_METRICS_PER_VERSION} metric names, and "
+            f"{MAX_METRICS_PER_SITE} from one site; version {number} recorded all but "
+            f"{format_names(excess_names)}"
+        )
+        return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
     return _find_conflict(request, reports)
 
 
-def _check_limits(
-    recorder: Recorder,
-    site: str,
-    number: int,
-    reported_names: Collection[str],
-    new_names: Collection[str],
-) -> None:
-    version_names = set(new_names).union(
+def _limit_names(recorder: Recorder, number: int, names: Sequence[str]) -> list[str]:
+    """Return the `names` that version `number` has, and then as many others as its limit allows."""
+    known_names = set[str]().union(
         recorder.round.parent.ledger.evaluations.summaries.get(number, ()),
         *(report.metrics for report in recorder.evaluations if report.version_number == number),
     )
-    for scope, count, max_count in [
-        (f"site {site!r}", len(reported_names) + len(new_names), MAX_METRICS_PER_SITE),
-        ("all sites", len(version_names), MAX_METRICS_PER_VERSION),
-    ]:
-        if count > max_count:
-            detail = (
-                f"version {number} would have {count} metric names from {scope}, above the limit "
-                f"of {max_count}; this report was not recorded"
-            )
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    free_count = max(0, MAX_METRICS_PER_VERSION - len(known_names))
+    unknown_names = [name for name in names if name not in known_names]
+    return [name for name in names if name in known_names] + unknown_names[:free_count]
+
+
+def _check_rate(recorder: Recorder, site: str, new_value_count: int) -> None:
     value_count = sum(len(report.metrics) for report in recorder.evaluations if report.site == site)
-    if value_count + len(new_names) > MAX_VALUES_PER_ROUND:
+    if value_count + new_value_count > MAX_VALUES_PER_ROUND:
         detail = f"site {site!r} can report {MAX_VALUES_PER_ROUND} metric values in one round"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
 
