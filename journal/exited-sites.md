@@ -39,6 +39,15 @@ verified. The machine was a 32-core virtual machine with a load average of 25-50
 | `close`, which persists two copies | 1.47, 1.06, 0.87 |
 | From the void until the replay is accepted | 3.82, 1.26, 1.00 |
 
+Sites that stay connected pay nothing measurable. `blockfed simulate tuvara --scale 0.005 --sites 100
+--workers 3 --site-processes 2` sent the same 557 MB before and after ca1a61a. The versions alternated on the
+same loaded machine, and every run was verified.
+
+| | Turnaround p99, s | Server CPU, s |
+|---|---|---|
+| Before | 1.29, 1.33, 1.11 | 3.47, 2.93, 3.03 |
+| After | 1.07, 1.19, 1.92 | 2.74, 2.82, 2.95 |
+
 ## Not covered
 
 A process that a signal kills, or that cannot reach the cluster for 30 s as it exits, persists nothing.
