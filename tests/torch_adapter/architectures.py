@@ -85,7 +85,7 @@ ENCODERS = {
     "square": (lambda: make_sequence(nn.Linear(6, 6), nn.Tanh(), nn.Linear(6, 6)), (6,)),
     "no_first_bias": (lambda: make_sequence(nn.Linear(6, 6, bias=False)), (6,)),
     "batch_norm": (lambda: make_sequence(nn.Linear(6, 6), nn.BatchNorm1d(6)), (6,)),
-    "input_norm": (lambda: make_sequence(nn.LayerNorm(6), nn.Linear(6, 6)), (6,)),
+    "input_norm": (lambda: make_sequence(nn.LayerNorm(16), nn.Linear(16, 6)), (16,)),
     "perceptron": (Perceptron, (6,)),
     "residual": (ResidualNetwork, (3, 4, 4)),
     "group_norm": (partial(ResidualNetwork, partial(nn.GroupNorm, 2)), (3, 4, 4)),

@@ -14,8 +14,9 @@ import torch
 from torch import Tensor
 
 FIRST_WINDOW_ELEMENTS = 1 << 12
-WINDOW_ELEMENTS = 1 << 20
-SAMPLE_ELEMENTS = 256
+CPU_WINDOW_ELEMENTS = 1 << 16  # the temporaries stay in the cache
+ACCELERATOR_WINDOW_ELEMENTS = 1 << 22  # each window synchronizes several times
+SAMPLE_ELEMENTS = 1024
 # From this size on, the directions of the steps alone tell decay from training.
 MIN_STATISTICAL_ELEMENTS = 64
 # The rounding error that the optimizer steps of one round can accumulate, in machine epsilons.
@@ -73,7 +74,7 @@ def _split_windows(reference: Tensor, current: Tensor) -> Iterator[tuple[Tensor,
         # A short last window would have too few elements for the statistical tolerances.
         stop = start + size if start + size + FIRST_WINDOW_ELEMENTS < len(new) else len(new)
         yield old[start:stop].to(new.device).to(new.dtype), new[start:stop]
-        start, size = stop, WINDOW_ELEMENTS
+        start, size = stop, CPU_WINDOW_ELEMENTS if new.is_cpu else ACCELERATOR_WINDOW_ELEMENTS
 
 
 def _classify_window(old: Tensor, new: Tensor) -> Change:
@@ -105,10 +106,14 @@ class _Window:
         self.is_changed = self.old != self.new
 
     def is_rounded(self) -> bool:
-        if any(torch.equal(self.old.to(dtype).float(), self.new) for dtype in HALF_DTYPES):
+        # A sample rejects most windows without a pass over them.
+        return self._is_rounded(slice(SAMPLE_ELEMENTS)) and self._is_rounded(slice(None))
+
+    def _is_rounded(self, index: slice) -> bool:
+        old, new = self.old[index], self.new[index]
+        if any(torch.equal(old.to(dtype).float(), new) for dtype in HALF_DTYPES):
             return True
-        errors = (self.new - self.old).abs()
-        return not self.is_half and bool((errors <= 4 * self.epsilon * self.magnitudes).all())
+        return not self.is_half and bool(((new - old).abs() <= 4 * self.epsilon * old.abs()).all())
 
     def is_shrinking(self) -> bool:
         """Return whether the values have the properties that every kind of weight decay has."""
@@ -139,12 +144,14 @@ class _Window:
         if self.new.abs().max() < max_step / 20:  # enough steps take every element to zero
             return Change(ChangeKind.NORMALIZED_DECAY, self._count_values(self.is_changed))
         # An element within one step of zero overshoots it, and then oscillates around it.
-        is_distant = self.magnitudes > max(max_step, self.mean_magnitude / 4)
-        min_step = 0 if self.is_half else max_step / 4  # 16 bits can round every step to 0
+        is_exact = not self.is_large and not self.is_half
+        is_distant = self.magnitudes > max(max_step, 0 if is_exact else self.mean_magnitude / 4)
+        min_step = max_step * (0.7 if is_exact else 0.25)
+        if self.is_half:  # rounding can absorb every step of a large element
+            min_step = 0
         is_bounded = self.new.abs() <= self.magnitudes.clamp(min=max_step)
         if not torch.where(is_distant, self.steps >= min_step, is_bounded).all():
             return None
-        is_exact = not self.is_large and not self.is_half
         if not self._is_increasing(self.steps if is_exact else self.new.abs(), is_distant):
             return None
         value_count = self._count_values(is_distant & self.is_changed)
@@ -157,8 +164,10 @@ class _Window:
 
     def _is_increasing(self, values: Tensor, mask: Tensor) -> bool:
         """Return whether a sample of the selected `values` increases with the old magnitudes."""
-        order = self.magnitudes[mask][:SAMPLE_ELEMENTS].argsort()
-        inversion_count = int((values[mask][order].diff() < -self._compute_rounding_error()).sum())
+        order = _select_sample(self.magnitudes, mask).argsort()
+        inversion_count = int(
+            (_select_sample(values, mask)[order].diff() < -self._compute_rounding_error()).sum()
+        )
         # In 16 bits, the rounding of the optimizer's state decides whether a small step registers.
         return inversion_count <= (len(order) // 8 if self.is_half else 0)
 
@@ -167,4 +176,8 @@ class _Window:
 
     def _count_values(self, mask: Tensor) -> int:
         """Return a lower bound of the number of distinct magnitudes that `mask` selects."""
-        return len(set(self.magnitudes[mask][:SAMPLE_ELEMENTS].tolist()))
+        return len(set(_select_sample(self.magnitudes, mask).tolist()))
+
+
+def _select_sample(values: Tensor, mask: Tensor) -> Tensor:
+    return values[:SAMPLE_ELEMENTS][mask[:SAMPLE_ELEMENTS]]

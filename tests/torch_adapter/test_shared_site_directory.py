@@ -1,0 +1,109 @@
+"""Several processes on one site directory lose none of each other's private training."""
+
+import copy
+import io
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import nn
+from torch.testing import assert_close
+
+from blockfed.torch import join_federation
+from blockfed.torch.storage import PrivateStore
+from tests.torch_adapter.models import MultimodalModel, copy_state, train_model
+from tests.torch_adapter.test_federation import TIMEOUT
+
+
+class Process:
+    def __init__(self, directory, dtype=torch.float32):
+        self.model = nn.Sequential(nn.Linear(2, 2), nn.BatchNorm1d(2)).to(dtype)
+        self.tensors = self.model.state_dict(keep_vars=True)
+        self.store = PrivateStore(directory)
+        self.store.restore_tensors(self.tensors)
+
+    def train_weight(self):
+        self.model[0].weight.data += torch.randn(2, 2)
+        return copy_state(self.model)
+
+    def save_tensors(self, is_submitted):
+        self.store.save_tensors(self.tensors, is_submitted)
+
+
+def read_conflicts(directory):
+    return [load_file(path) for path in directory.glob("private.conflict-*")]
+
+
+@pytest.mark.parametrize("is_in_train_mode", [False, True])
+@pytest.mark.parametrize("is_evaluator_first", [False, True])
+def test_evaluator_keeps_and_loads_the_trained_values(
+    tmp_path, is_evaluator_first, is_in_train_mode
+):
+    evaluator, trainer = Process(tmp_path), Process(tmp_path)
+    expected_state = trainer.train_weight()
+    evaluator.model.train(is_in_train_mode)(torch.randn(4, 2))
+
+    if is_evaluator_first:
+        evaluator.save_tensors(is_submitted=False)
+    trainer.save_tensors(is_submitted=True)
+    evaluator.save_tensors(is_submitted=False)
+
+    assert_close(load_file(trainer.store.path), expected_state, rtol=0, atol=0)
+    assert_close(evaluator.model.state_dict(), expected_state, rtol=0, atol=0)
+
+
+def test_evaluator_that_starts_first_does_not_set_the_initial_values(tmp_path):
+    Process(tmp_path).save_tensors(is_submitted=False)
+
+    assert not (tmp_path / "private.safetensors").exists()
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+def test_values_of_two_trainers_are_both_kept(tmp_path, is_submitted):
+    first, second = Process(tmp_path), Process(tmp_path)
+    states = [first.train_weight(), second.train_weight()]
+
+    first.save_tensors(is_submitted=True)
+    second.save_tensors(is_submitted)
+
+    assert_close(load_file(first.store.path), states[is_submitted], rtol=0, atol=0)
+    assert_close(read_conflicts(tmp_path), [states[not is_submitted]], rtol=0, atol=0)
+
+
+def test_bfloat16_process_does_not_round_tensors_that_it_left_unchanged(tmp_path):
+    first = Process(tmp_path)
+    first.save_tensors(is_submitted=True)
+    second = Process(tmp_path, torch.bfloat16)
+
+    second.train_weight()
+    second.save_tensors(is_submitted=True)
+
+    assert_close(load_file(first.store.path)["0.bias"], first.model[0].bias, rtol=0, atol=0)
+
+
+def test_break_keeps_private_training(enroll_site):
+    model, restarted_model, site_directory = MultimodalModel(), MultimodalModel(), enroll_site()
+
+    for _ in join_federation(model, site_directory, timeout=TIMEOUT):
+        train_model(model)
+        break
+    next(join_federation(restarted_model, site_directory, timeout=TIMEOUT))
+
+    assert_close(restarted_model.heads["local"].weight, model.heads["local"].weight, rtol=0, atol=0)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_round_attaches_nothing_to_the_module(enroll_site):
+    model, inputs, content = MultimodalModel().eval(), torch.randn(3, 8), io.BytesIO()
+
+    for _ in join_federation(model, enroll_site(), timeout=TIMEOUT):
+        torch.save(model, content)
+        variants = (
+            torch.jit.script(model.fusion),
+            torch.vmap(model.fusion),
+            copy.deepcopy(model.fusion),
+        )
+        assert_close([variant(inputs) for variant in variants], [model.fusion(inputs)] * 3)
+        break
+
+    assert b"blockfed.torch" not in content.getvalue()
