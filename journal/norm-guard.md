@@ -35,15 +35,13 @@ example count over the median.
 | 500 for every site | Refused in the last row | Always refused, but a 400-fold fault passes everywhere |
 | 100 r | All pass | Passes from r = 10, which is 1% of log-normal sites |
 | 100 sqrt(r) | Refused in the last row | Passes from r = 100 |
-| **100 clip(r / 5, 1, 5)** | Refused in the last row | Always refused, if the site's honest norm is over half the median |
+| 100 clip(r / 5, 1, 5), the rule of 0.1.0 | Refused in the last row | Always refused, if the site's honest norm is over half the median |
 
 The last row of measurements and a faulty large site look the same to the server: equal example
 counts and equal norms. One of the two must be misjudged. A wrong refusal names its reason, and the
 operator can raise `max_norm_ratio` while the cluster runs. A wrong acceptance of the heaviest site
 destroys the block. So the allowance is capped below 1,000. The remaining case needs most sites to
 take a single step: with 10 and 1,000 steps, the same optimizer's ratio is 107-118.
-
-`python -m benchmarks.learning.norm_guard --rounds 10` measures the current rule.
 
 ## Is there a safe default for the last row?
 
@@ -59,4 +57,66 @@ These were compared by arithmetic on the ratios above; none was built.
 | Scale the delta down to the limit | Counted, with a silently wrong weight | A fault at up to 500 medians, in every round |
 
 Each replaces a refusal that names its reason with a possible wrong version that nothing reports.
-The default stays.
+None of them was adopted: the server lacked information, not a rule.
+
+## Sites report their steps
+
+A site with 100 times the data and the usual steps, whose delta is 1,000 times too large, differs from
+the last row in one number: its step count. Updates now carry it. `s` is that count over the median.
+
+| Limit, in medians | Honest, s = 100 (measured: 14 to 1,873) | A 1,000-fold fault |
+|---|---|---|
+| 100 sqrt(s) | Refused above 1,000 | Refused |
+| 100 s | Passes | Refused with a margin of only 1.4 for SGD at rate 0.1 |
+| **100 max(1, s / 2)** | Passes | Refused with a margin of 2.8 |
+
+`python -m benchmarks.learning.norm_guard --rounds 10` now refuses no honest update in any of its 21
+runs. The last row's ratio is 948 / 1,116 / 1,195 for seeds 0 / 1 / 2.
+
+A site that reports steps gets no allowance for its example count. For one that does not, the cap rose
+from 5 to 9.5: with a constant gradient and momentum 0.9, 100 steps go 910 times as far as one. The
+cost is a narrow margin: at such a site, with over 47 times the median data, a 1,000-fold fault passes
+if its honest norm is below 0.95 medians.
+
+The adapter counts with PyTorch's global optimizer hook. A hook on the model would break pickling.
+
+## Inflated example counts
+
+A count of 1e12 among counts of 1,000 had 0.99999999 of the weight. These were compared by arithmetic.
+
+| Rule | Fault |
+|---|---|
+| Cap at 3 medians | Changes 14% of log-normal weights |
+| Refuse above a multiple of the median | A site with 70% of the examples of 400 equal sites has 931 medians |
+| Cap the share at 90% | The site still decides the block, and the share is unknown at the fold |
+| Refuse above 9 times the others' total | Refuses 1,600 examples beside five sites of 16; two inflated sites excuse each other |
+| **Refuse above both 200 medians and 9 times the others' clipped total** | Up to 200 medians pass, which is most of a small block |
+
+A refusal also leaves every weight exact, so the history checker and the references need no new rule.
+
+Small sites finish first, so a first round's early median is too low. The first guess was to allow 200
+times the limit until all sites have reported. A test with 400 log-normal sites in ascending order
+refused the site with 70%. Each site that has not reported is now assumed to hold 200 medians.
+
+## Deciding before the fold
+
+Keeping an update staged until it can be judged would avoid every voiding. But any of a block's first
+two updates may be the outlier, so `submit_update` would block until a third site reports, and a staged
+update has no backup and holds staging space that the third may need. They are still accepted. Three
+changes bound the cost:
+
+- The third update is measured before its fold, so its site does not resend.
+- The samples outlive the voiding. Before, they were dropped with the batches, so a resubmitted outlier
+  was first again: four outliers made every honest site upload five times.
+- A site that has voided the round is afterwards judged only before the fold.
+
+The samples of a voided round are in the leader's memory only, so a new leader may allow one more restart.
+
+## Buffers and the median
+
+Buffers have their own norm, because they are values and would hide a delta. One norm for each tensor
+would find more, but multiplies the ledger's size by the number of layers. Bounds that need no median
+are checked by the workers. Integer buffers are constants, which no site uploads.
+
+The median is the lower one, so that two faulty sites of four are refused. It omits zero norms, which
+turned the guard off, and sites that were revoked or lost the block's modality.
