@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from blockfed.aggregation.kernels import compute_squared_norm, fold_chunks, view_bytes
-from blockfed.aggregation.norm_guard import compute_norm_limit
 from blockfed.aggregation.optimizers import advance_chunk
 from blockfed.aggregation.weights import average_metrics
 from blockfed.model.config import BlockConfig
@@ -27,14 +26,6 @@ def test_fold_equals_float64_and_leaves_the_parent_unchanged(size, input_count):
 @pytest.mark.parametrize(("value", "is_finite"), [(3e38, True), (np.inf, False), (np.nan, False)])
 def test_squared_norm_is_finite_exactly_for_finite_values(value, is_finite):
     assert math.isfinite(compute_squared_norm(np.float32([1, value]))) == is_finite
-
-
-@pytest.mark.parametrize(
-    ("norms", "expected_limit"),
-    [([1, 2], math.inf), ([0, 0, 5], math.inf), ([1, 2, 1e9], 200), ([1, 2, 4, 8], 300)],
-)
-def test_norm_limit(norms, expected_limit):
-    assert compute_norm_limit(norms, 100) == expected_limit
 
 
 def test_adam_follows_its_recurrence():

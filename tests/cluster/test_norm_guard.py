@@ -1,11 +1,13 @@
 from contextlib import nullcontext
 
+import numpy as np
 import pytest
 
 from blockfed import UpdateRefusedError
-from tests.cluster.federation import TIMEOUT, Federation
+from tests.cluster.federation import TIMEOUT, Federation, add_noise, assert_is_mean
 
 MEDIAN_EXAMPLE_COUNT = 16
+VARIANCE = "xray.norm.running_var"
 
 
 @pytest.mark.parametrize(
@@ -30,3 +32,59 @@ def test_norm_limit_grows_with_site_size_up_to_a_cap(tmp_path, size_ratio, norm_
         refusal = pytest.raises(UpdateRefusedError, match="norm_outlier")
         with refusal if is_refused else nullcontext():
             submit_delta(large_client, 0.01 * norm_ratio, MEDIAN_EXAMPLE_COUNT * size_ratio)
+
+
+def submit_noise(client, seed, count=100, scale=0.01, overrides=None):
+    """Return the trained tensors and the submission."""
+    base = client.fetch_version(timeout=TIMEOUT)
+    trained = add_noise(base, seed, scale) | {VARIANCE: np.ones(8, np.float32)}
+    for name, value in (overrides or {}).items():
+        trained[name][-1] = value
+    return trained, client.submit_update(base, trained, {"encoder.xray": count}, timeout=TIMEOUT)
+
+
+def test_value_out_of_range_is_refused_without_a_median(tmp_path):
+    with Federation(tmp_path, replica_count=1) as federation:
+        (client,) = federation.add_clients(1)
+        for name, value in [(VARIANCE, -1e-3), (VARIANCE, 1e36), ("xray.weight", -1e36)]:
+            with pytest.raises(UpdateRefusedError, match=f"value_out_of_range.*{name}"):
+                submit_noise(client, 0, overrides={name: value})
+        submit_noise(client, 0, overrides={VARIANCE: 0})
+
+
+@pytest.mark.parametrize(
+    ("fault", "reason"),
+    [
+        ({"count": 10**9}, "invalid_example_count"),
+        ({"scale": 10}, "norm_outlier"),
+        ({"overrides": {VARIANCE: 1e6}}, "norm_outlier"),
+    ],
+)
+def test_resubmitted_early_outlier_is_refused_before_its_fold(tmp_path, fault, reason):
+    with Federation(tmp_path, replica_count=1) as federation:
+        faulty_client, *clients = federation.add_clients(4)
+        _, early_submission = submit_noise(faulty_client, 10, **fault)
+        trained = [submit_noise(client, seed)[0] for seed, client in enumerate(clients[:2])]
+        with pytest.raises(UpdateRefusedError, match=reason):
+            early_submission.wait(TIMEOUT)
+
+        with pytest.raises(UpdateRefusedError, match=reason):
+            submit_noise(faulty_client, 11, **fault)
+        trained += [submit_noise(client, 12)[0] for client in (faulty_client, clients[2])]
+        federation.close_round()
+
+        version = faulty_client.fetch_version(timeout=TIMEOUT)
+        for name in ("xray.weight", VARIANCE):
+            assert_is_mean(version, name, trained)
+
+
+def test_doubtful_count_is_refused_when_the_round_closes(tmp_path):
+    with Federation(tmp_path, replica_count=1) as federation:
+        inflated_client, *clients, _ = federation.add_clients(5)
+        trained = [submit_noise(client, seed)[0] for seed, client in enumerate(clients)]
+        _, submission = submit_noise(inflated_client, 10, count=10**5)
+        federation.close_round()
+
+        with pytest.raises(UpdateRefusedError, match=r"invalid_example_count.*max_count_ratio"):
+            submission.wait(TIMEOUT)
+        assert_is_mean(clients[0].fetch_version(timeout=TIMEOUT), "xray.weight", trained)

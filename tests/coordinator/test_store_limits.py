@@ -64,7 +64,7 @@ def build_batch(recorder, uploads):
         recorder.round.build_accepted_update(
             SiteRecord(name=upload.site, credential_id="", modalities=()),
             upload.declaration,
-            dict.fromkeys(upload.declaration.example_counts, LONGEST_FLOAT),
+            *[dict.fromkeys(upload.declaration.example_counts, LONGEST_FLOAT)] * 2,
         )
         for upload in uploads
     ]

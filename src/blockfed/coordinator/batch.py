@@ -2,12 +2,13 @@
 
 import logging
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 
 from blockfed.coordinator.state import BatchRecord
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.uploads import PendingUpload
+from blockfed.coordinator.voiding import refuse_early_outliers
 from blockfed.model.checksum import add_checksums
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
@@ -19,15 +20,6 @@ from blockfed.protocol.workers import FOLD, PREPARE, Fold, FoldMember, Prepare, 
 logger = logging.getLogger(__name__)
 
 
-@dataclass
-class _Validation:
-    """The decision on each staged upload of a batch, by site."""
-
-    accepted: dict[str, AcceptedUpdate] = field(default_factory=dict)
-    refusals: dict[str, Refusal] = field(default_factory=dict)
-    norms: dict[str, dict[str, float]] = field(default_factory=dict)
-
-
 async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[PendingUpload]) -> None:
     recorder = term.recorder
     completions = {upload: upload.completion for upload in uploads if upload.completion}
@@ -35,7 +27,11 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     if not staged_uploads:
         return
 
-    validation = _validate_uploads(term, staged_uploads)
+    updates, faults = _measure_uploads(term, staged_uploads)
+    if await refuse_early_outliers(term):
+        return  # these uploads stay staged for the next batch, so their sites need not resend
+    faults = recorder.round.guard.find_outliers(updates, recorder.state.settings) | faults
+    accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = [
         FoldMember(
@@ -44,14 +40,12 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
             buffer_only_blocks=update.buffer_only_blocks,
         )
         for upload in staged_uploads
-        if (update := validation.accepted.get(upload.site))
+        if (update := accepted.get(upload.site))
     ]
     batch = BatchRecord(
         batch_id=term.issue_stamp(),
-        updates=tuple(validation.accepted.values()),
-        refused_norms={
-            s: norms for s, norms in validation.norms.items() if s in validation.refusals
-        },
+        updates=tuple(accepted.values()),
+        refused_norms={site: update.norms for site, update in updates.items() if site in faults},
     )
     state, sites = recorder.state, [recorder.sites[site] for site in update_ids]
 
@@ -67,7 +61,7 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
     try:
         if members:
             await _fold_batch(term, assignment, batch.batch_id, members)
-        refusals = {(site, update_ids[site]): value for site, value in validation.refusals.items()}
+        refusals = {(site, update_ids[site]): value for site, value in faults.items()}
         if await recorder.record_batch(batch, refusals, is_still_valid):
             for upload in staged_uploads:
                 term.uploads.remove_upload(upload)
@@ -135,42 +129,48 @@ async def _check_upload(
     return False
 
 
-def _validate_uploads(
+def _measure_uploads(
     term: Term, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]
-) -> _Validation:
-    recorder, validation = term.recorder, _Validation()
+) -> tuple[dict[str, AcceptedUpdate], dict[str, Refusal]]:
+    """Return the updates with valid values, which join the guard's samples, and the faults."""
+    recorder, updates, faults = term.recorder, {}, {}
     for upload, parts in uploads.items():
-        site = recorder.sites[upload.site]
-        non_finite_fault = _find_non_finite_fault(term.layout, parts)
-        faults = [recorder.check_declaration(site, upload.declaration), non_finite_fault]
-        if refusal := select_refusal(faults):
-            validation.refusals[site.name] = refusal
-        if non_finite_fault is None:
-            validation.norms[site.name] = {
-                block: math.sqrt(sum(part.squared_norms.get(block, 0) for part in parts))
-                for block in upload.declaration.example_counts
-                if block not in upload.declaration.buffer_only_blocks
-            }
-    max_ratio = recorder.state.settings.rounds.max_norm_ratio
-    counts = {upload.site: upload.declaration.example_counts for upload in uploads}
-    validation.refusals = (
-        recorder.round.find_outliers(validation.norms, counts, max_ratio) | validation.refusals
-    )
-    for upload in uploads:
-        if upload.site not in validation.refusals:
-            validation.accepted[upload.site] = recorder.round.build_accepted_update(
-                recorder.sites[upload.site], upload.declaration, validation.norms[upload.site]
+        site, declaration = recorder.sites[upload.site], upload.declaration
+        value_fault = _find_value_fault(term.layout, parts)
+        if fault := select_refusal([recorder.check_declaration(site, declaration), value_fault]):
+            faults[site.name] = fault
+        if value_fault is None:
+            norms = _combine_norms(part.squared_norms for part in parts)
+            blocks = (
+                b for b in declaration.example_counts if b not in declaration.buffer_only_blocks
             )
-    return validation
+            updates[site.name] = recorder.round.build_accepted_update(
+                site,
+                declaration,
+                {block: norms.get(block, 0) for block in blocks},
+                _combine_norms(part.squared_buffer_norms for part in parts),
+            )
+            recorder.round.guard.add_update(updates[site.name])
+    return updates, faults
 
 
-def _find_non_finite_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Refusal | None:
+def _combine_norms(squared_norms: Iterable[Mapping[str, float]]) -> dict[str, float]:
+    totals: Counter[str] = Counter()
+    for part in squared_norms:
+        totals.update(part)
+    return {block: math.sqrt(total) for block, total in totals.items()}
+
+
+def _find_value_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Refusal | None:
     for part in parts:
         if part.non_finite_chunk_index is not None:
             chunk = layout.chunks[part.non_finite_chunk_index]
             names = format_names([piece.name for piece in chunk.slices], limit=3)
             detail = f"block {chunk.block!r} has a NaN or an infinity in the chunk of {names}"
             return build_refusal(RefusalReason.NON_FINITE_VALUE, detail)
+    for part in parts:
+        if part.range_fault:
+            return build_refusal(RefusalReason.VALUE_OUT_OF_RANGE, part.range_fault)
     return None
 
 

@@ -103,6 +103,7 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
     ledger = Ledger(
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
+        latest_samples=parent.ledger.latest_samples,
     )
     return _build_record(term, entries, ledger, rollback_of=number)
 

@@ -109,7 +109,7 @@ class Driver:
             self._is_assignment_valid = False  # stays so if a worker fails
             await run_batch(term, assignment, limit_batch(uploads))
             self._is_assignment_valid = True
-        else:
+        elif not await refuse_early_outliers(term, is_closing=True):
             await self._commit_round(assignment)
 
     async def _commit_round(self, assignment: Assignment) -> None:

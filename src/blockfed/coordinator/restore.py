@@ -48,6 +48,7 @@ def build_successor(
         evaluations=parent.ledger.evaluations.add_reports(manifest.number + 1, reports),
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
+        latest_samples=parent.ledger.latest_samples,
     )
     ledger = append_actions(ledger, parent, actions)
     return VersionRecord.build(

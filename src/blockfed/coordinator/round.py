@@ -4,17 +4,13 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
-from blockfed.aggregation.norm_guard import (
-    MIN_NORM_COUNT,
-    compute_norm_limit,
-    compute_size_allowance,
-)
 from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.coordinator.guard import Guard
 from blockfed.coordinator.metrics import average_training_metrics
 from blockfed.coordinator.state import BatchRecord, ClusterState
 from blockfed.model.config import Settings
 from blockfed.model.layout import Layout
-from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
+from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger, Quantity
 from blockfed.model.record import Digest
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.model.version import VersionRecord
@@ -24,7 +20,6 @@ from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, bui
 from blockfed.protocol.workers import Heads
 
 Norms = Mapping[str, float]  # by block
-ExampleCounts = Mapping[str, int]  # by block
 
 
 class OpenRound:
@@ -38,9 +33,7 @@ class OpenRound:
         self.updates: dict[str, AcceptedUpdate] = {}  # by site
         self.heads: Heads = {}
         self.contributor_counts: Counter[str] = Counter()
-        self._norms = defaultdict(
-            dict, {block: dict(norms) for block, norms in parent.ledger.latest_norms.items()}
-        )
+        self.guard = Guard(layout, parent.ledger)
 
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1
@@ -48,10 +41,9 @@ class OpenRound:
             self.updates[update.site] = update
             self.contributor_counts.update(update.example_counts.keys())
             self.heads = self.heads | dict.fromkeys(update.example_counts, batch.batch_id)
-        accepted_norms = {update.site: update.norms for update in batch.updates}
-        for site, norms in (batch.refused_norms | accepted_norms).items():
-            for block, norm in norms.items():
-                self._norms[block][site] = norm
+            self.guard.add_update(update)
+        for site, norms in batch.refused_norms.items():
+            self.guard.add_norms(site, norms)
 
     def check_declaration(
         self,
@@ -68,7 +60,7 @@ class OpenRound:
         )
 
     def build_accepted_update(
-        self, site: SiteRecord, declaration: Declaration, norms: Norms
+        self, site: SiteRecord, declaration: Declaration, norms: Norms, buffer_norms: Norms
     ) -> AcceptedUpdate:
         staleness = self.number - 1 - declaration.base.number
         return AcceptedUpdate(
@@ -79,55 +71,10 @@ class OpenRound:
             weight_factor=compute_weight_factor(site.weight_multiplier, staleness),
             norms=dict(norms),
             metrics=declaration.metrics,
+            buffer_norms=dict(buffer_norms),
+            step_count=declaration.step_count,
             buffer_only_blocks=declaration.buffer_only_blocks,
         )
-
-    def find_outliers(
-        self,
-        new_norms: Mapping[str, Norms],
-        new_counts: Mapping[str, ExampleCounts],
-        max_ratio: float,
-    ) -> dict[str, Refusal]:
-        """Return the sites of `new_norms` that the guard refuses. All of them join the median."""
-        norms_by_block: dict[str, dict[str, float]] = defaultdict(dict)
-        for site, norms in new_norms.items():
-            for block, norm in norms.items():
-                norms_by_block[block][site] = norm
-        refusals = {}
-        for block, norms_by_site in norms_by_block.items():
-            limit = compute_norm_limit((self._norms[block] | norms_by_site).values(), max_ratio)
-            for site, norm in norms_by_site.items():
-                if norm <= limit:
-                    continue
-                if norm > (site_limit := limit * self._compute_allowance(site, block, new_counts)):
-                    detail = (
-                        f"the delta of block {block!r} has norm {norm:.4g}, above the limit of "
-                        f"{site_limit:.4g} from the sites' median and max_norm_ratio={max_ratio:g}"
-                    )
-                    refusals[site] = build_refusal(RefusalReason.NORM_OUTLIER, detail)
-        return refusals
-
-    def find_early_outliers(self, max_ratio: float) -> dict[str, Refusal]:
-        """Return the accepted sites that passed the guard only by arriving before its median."""
-        old_norms = self.parent.ledger.latest_norms
-        new_blocks = {name for name in self.heads if len(old_norms.get(name, ())) < MIN_NORM_COUNT}
-        early_norms: dict[str, dict[str, float]] = defaultdict(dict)
-        for block in sorted(new_blocks):
-            sites = (site for site, update in self.updates.items() if block in update.norms)
-            for site, _ in zip(sites, range(MIN_NORM_COUNT - 1), strict=False):
-                early_norms[site][block] = self.updates[site].norms[block]
-        return self.find_outliers(early_norms, {}, max_ratio)
-
-    def _compute_allowance(
-        self, site: str, block: str, new_counts: Mapping[str, ExampleCounts]
-    ) -> float:
-        """Compare the site's size with those in the previous round, this round and the batch."""
-        updates = (*self.parent.ledger.updates, *self.updates.values())
-        counts = {**{update.site: update.example_counts for update in updates}, **new_counts}
-        block_counts = [
-            site_counts[block] for site_counts in counts.values() if block in site_counts
-        ]
-        return compute_size_allowance(counts[site][block], block_counts)
 
     def compute_total_weights(
         self, settings: Settings, kind: TensorKind = TensorKind.BUFFER
@@ -181,7 +128,8 @@ class OpenRound:
             metrics=average_training_metrics(self.layout, updates),
             last_counted_bases=self.parent.ledger.last_counted_bases
             | {update.site: update.base_version for update in updates},
-            latest_norms=self._norms,
+            latest_norms=self.guard.get_samples(Quantity.NORM),
+            latest_samples={q: self.guard.get_samples(q) for q in Quantity if q != Quantity.NORM},
         )
 
     def _check_base(

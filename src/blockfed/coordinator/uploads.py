@@ -10,7 +10,7 @@ from blockfed.protocol.sites import Completion, Declaration, Grant, Stamp, Updat
 MAX_BATCH_UPDATES = 100
 MAX_BATCH_BYTES = 1 << 20  # the rest is for each update's fixed fields or its refusal
 # Upper bounds in JSON, which needs up to 6 bytes for each character of a metric's name.
-BYTES_PER_BLOCK = 180
+BYTES_PER_BLOCK = 275
 BYTES_PER_METRIC = 630
 
 

@@ -31,6 +31,7 @@ class RoundConfig(Record):
     max_staleness: Annotated[Count, Field(le=MAX_STALENESS_LIMIT)] = 12
     close_when_complete: bool = False
     max_norm_ratio: Annotated[float, Field(gt=1)] = 100
+    max_count_ratio: Annotated[float, Field(gt=1)] = 200
     min_table_examples: Count = 2048  # for the blocks that read a lookup table
 
 

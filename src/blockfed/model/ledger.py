@@ -9,6 +9,15 @@ from blockfed.model.evaluation import Evaluations
 from blockfed.model.record import Record
 
 
+class Quantity(StrEnum):
+    """What the guard compares across the sites of a block."""
+
+    NORM = "norm"
+    BUFFER_NORM = "buffer_norm"
+    EXAMPLE_COUNT = "example_count"
+    STEP_COUNT = "step_count"
+
+
 class AcceptedUpdate(Record):
     site: str
     update_id: str
@@ -18,6 +27,17 @@ class AcceptedUpdate(Record):
     norms: dict[str, float]  # of the parameter delta, by block that has one
     metrics: dict[str, float]
     buffer_only_blocks: tuple[str, ...] = ()  # without weight in the blocks' parameters
+    buffer_norms: dict[str, float] = {}  # by declared block that has buffers
+    step_count: int | None = None
+
+    def get_samples(self, block: str) -> dict[Quantity, float]:
+        """Return each quantity of `block`, or 0 if the update has none."""
+        return {
+            Quantity.NORM: self.norms.get(block, 0),
+            Quantity.BUFFER_NORM: self.buffer_norms.get(block, 0),
+            Quantity.EXAMPLE_COUNT: self.example_counts[block],
+            Quantity.STEP_COUNT: self.step_count or 0,
+        }
 
     @property
     def weights(self) -> dict[str, float]:
@@ -66,6 +86,7 @@ class Ledger(Record):
     action_count: int = 0
     last_counted_bases: dict[str, int] = {}  # by site
     latest_norms: dict[str, dict[str, float]] = {}  # by block, then by site
+    latest_samples: dict[Quantity, dict[str, dict[str, float]]] = {}  # of the other quantities
 
     @cached_property
     def updates_by_site(self) -> dict[str, AcceptedUpdate]:

@@ -17,6 +17,7 @@ class RefusalReason(StrEnum):
     SCHEMA_MISMATCH = "schema_mismatch"
     BLOCK_NOT_PERMITTED = "block_not_permitted"
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
+    VALUE_OUT_OF_RANGE = "value_out_of_range"
     NORM_OUTLIER = "norm_outlier"
     SITE_REVOKED = "site_revoked"
 

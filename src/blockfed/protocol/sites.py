@@ -14,6 +14,7 @@ from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.witnesses import Attestation, WitnessReport
 
 MAX_EXAMPLE_COUNT = 10**12
+MAX_STEP_COUNT = 10**12
 MAX_DETAIL_LENGTH = 500
 MAX_DIGESTS_PER_READ = 4096
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
@@ -36,6 +37,7 @@ class Declaration(Record):
     base: VersionId
     example_counts: Annotated[dict[Label, StrictInt], Field(max_length=MAX_BLOCK_COUNT)]  # by block
     metrics: Metrics = {}
+    step_count: Annotated[Count, Field(le=MAX_STEP_COUNT)] | None = None  # of the site's optimizer
     # The declared blocks whose parameters did not train. They are neither sent nor weighted.
     buffer_only_blocks: Annotated[tuple[Label, ...], Field(max_length=MAX_BLOCK_COUNT)] = ()
 

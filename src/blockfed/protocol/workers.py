@@ -87,7 +87,9 @@ class StagedSummary(Record):
     chunk_count: int = 0
     checksum: int = 0
     squared_norms: dict[str, float] = {}  # of the parameter chunks, by block
+    squared_buffer_norms: dict[str, float] = {}
     non_finite_chunk_index: int | None = None
+    range_fault: str | None = None
 
 
 class PrepareReply(Record):

@@ -9,6 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import FederationConfig, parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT
 from blockfed.simulation.values import ValueTable
 from blockfed.simulation.workload import BlockSpec, Workload
 
@@ -61,6 +62,7 @@ def _split_block(block: BlockSpec) -> list[int]:
 def _format_config(workload: Workload) -> str:
     rounds = workload.rounds
     duration = rounds.duration_seconds if workload.has_deadline else UNREACHED_DEADLINE_SECONDS
+    has_extreme_counts = workload.example_count_sigma > 1  # an honest count may look inflated
     tables = [
         NAME_LINE,
         _format_table(
@@ -69,6 +71,7 @@ def _format_config(workload: Workload) -> str:
             close_when_complete=not workload.has_deadline,
             min_contributors=rounds.min_contributors,
             max_staleness=rounds.max_staleness,
+            **({"max_count_ratio": MAX_EXAMPLE_COUNT} if has_extreme_counts else {}),
         ),
         _format_table("[encodings]", **workload.encodings.model_dump()),
         _format_table("[cluster]", **workload.cluster.model_dump(exclude_defaults=True)),

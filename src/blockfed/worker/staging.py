@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from blockfed.aggregation.kernels import compute_payload_squared_norm
+from blockfed.aggregation.value_range import describe_range_fault
 from blockfed.chunk_file import ChunkFile
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.layout import Chunk
@@ -23,6 +24,7 @@ class StagedChunk:
     payload: memoryview | None  # None: in the spill file
     checksum: int
     squared_norm: float
+    range_fault: str | None
 
 
 class StagedUpload:
@@ -37,17 +39,24 @@ class StagedUpload:
 
     def summarize_chunks(self) -> StagedSummary:
         squared_norms: dict[str, float] = defaultdict(float)
-        non_finite_index = None
+        squared_buffer_norms: dict[str, float] = defaultdict(float)
+        non_finite_index = range_fault = None
         for index, staged in self.chunks.items():
             if not math.isfinite(staged.squared_norm):
                 non_finite_index = index
+            elif staged.range_fault:
+                range_fault = staged.range_fault
             elif staged.chunk.kind is TensorKind.PARAMETER:
                 squared_norms[staged.chunk.block] += staged.squared_norm
+            else:
+                squared_buffer_norms[staged.chunk.block] += staged.squared_norm
         return StagedSummary(
             chunk_count=len(self.chunks),
             checksum=add_checksums(staged.checksum for staged in self.chunks.values()),
             squared_norms=squared_norms,
+            squared_buffer_norms=squared_buffer_norms,
             non_finite_chunk_index=non_finite_index,
+            range_fault=range_fault,
         )
 
 
@@ -74,11 +83,14 @@ class Staging:
             return
         checksum = compute_chunk_checksum(chunk.index, payload)
         squared_norm = compute_payload_squared_norm(payload, chunk.upload_encoding)
+        range_fault = describe_range_fault(chunk, payload, squared_norm)
         is_spilled = self.memory_bytes + chunk.upload_size > self._memory_budget
         if is_spilled:
             await self._spill_chunk(upload, chunk, payload)
         check()
-        staged = StagedChunk(chunk, None if is_spilled else payload, checksum, squared_norm)
+        staged = StagedChunk(
+            chunk, None if is_spilled else payload, checksum, squared_norm, range_fault
+        )
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
 

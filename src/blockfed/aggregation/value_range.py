@@ -1,0 +1,31 @@
+"""The bounds on uploaded values that hold whatever the other sites send."""
+
+import math
+
+from blockfed.aggregation.kernels import view_values
+from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, MAX_VALUES
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind, format_names
+
+# Times the largest example count, it is still finite in float32. The factor allows for rounding.
+MAX_MAGNITUDE = 2 * MAX_INITIAL_BUFFER_VALUE
+VARIANCE_NAME = "running_var"
+
+
+def describe_range_fault(chunk: Chunk, payload: memoryview, squared_norm: float) -> str | None:
+    """Describe a finite value in `payload` that could overflow the block, or is no variance."""
+    if chunk.kind is TensorKind.PARAMETER:
+        if (norm := math.sqrt(squared_norm)) <= MAX_MAGNITUDE:
+            return None
+        names = format_names([piece.name for piece in chunk.slices], limit=3)
+        return f"the delta of the chunk of {names} has norm {norm:.4g}, above {MAX_MAGNITUDE:g}"
+    values, maximum = view_values(payload), min(MAX_MAGNITUDE, MAX_VALUES[chunk.dtype])
+    for piece in chunk.slices:
+        minimum = 0 if piece.name.rpartition(".")[2] == VARIANCE_NAME else -maximum
+        window = values[piece.chunk_range]
+        for value in (float(window.min()), float(window.max())):
+            if not minimum <= value <= maximum:
+                return (
+                    f"buffer {piece.name!r} has value {value:.4g}, outside {minimum:g}..{maximum:g}"
+                )
+    return None

@@ -1,0 +1,170 @@
+"""The guard's decisions, for updates that arrive one at a time."""
+
+import random
+
+import pytest
+
+from blockfed.coordinator.guard import Guard
+from blockfed.model.config import BlockConfig, RoundConfig, Settings
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
+from blockfed.model.schema import Schema
+from blockfed.protocol.membership import SiteRecord
+
+BLOCK = BlockConfig(name="encoder", tensors=("*",), modalities=("xray",))
+LAYOUT = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors={}))
+COUNT, NORM = "invalid_example_count", "norm_outlier"
+
+
+def create_sites(names, modalities=("xray",)):
+    return {name: SiteRecord(name=name, credential_id="", modalities=modalities) for name in names}
+
+
+def create_update(site, count=1000, norm=1, buffer_norm=1, step_count=None):
+    return AcceptedUpdate(
+        site=site,
+        update_id="0" * 32,
+        base_version=0,
+        example_counts={BLOCK.name: count},
+        weight_factor=1,
+        norms={BLOCK.name: norm},
+        metrics={},
+        buffer_norms={BLOCK.name: buffer_norm},
+        step_count=step_count,
+    )
+
+
+def create_updates(site_count, prefix="site", **fields):
+    return [create_update(f"{prefix}-{index}", **fields) for index in range(site_count)]
+
+
+def run_round(updates, sites=None, parent=None, **round_config):
+    """Return the refusal reasons by site, and the round's ledger."""
+    settings = Settings(rounds=RoundConfig(**round_config))
+    guard, accepted, refusals = Guard(LAYOUT, parent or Ledger()), {}, {}
+    guard.set_sites(sites or create_sites(update.site for update in updates))
+
+    def review_updates(is_closing):
+        refusals.update(guard.find_early_outliers(accepted, settings, is_closing=is_closing))
+        for site in refusals:
+            accepted.pop(site, None)
+
+    for update in updates:
+        guard.add_update(update)
+        review_updates(False)
+        refusals.update(guard.find_outliers({update.site: update}, settings))
+        if update.site not in refusals:
+            accepted[update.site] = update
+    review_updates(True)
+    samples = {quantity: guard.get_samples(quantity) for quantity in Quantity}
+    ledger = Ledger(latest_norms=samples.pop(Quantity.NORM), latest_samples=samples)
+    reasons = {site: refusal.reason for site, refusal in refusals.items()}
+    return reasons, Ledger.decode(ledger.encode())
+
+
+@pytest.mark.parametrize("index", [0, 1, 2, 12])
+@pytest.mark.parametrize("other_count", [2, 12])
+@pytest.mark.parametrize("offline_count", [0, 100])
+@pytest.mark.parametrize(
+    ("fields", "reason"),
+    [
+        ({"count": 10**6}, COUNT),
+        ({"count": 10**12}, COUNT),
+        ({"norm": 1000}, NORM),
+        ({"buffer_norm": 1000}, NORM),
+    ],
+)
+def test_fault_is_refused_in_any_order_and_round(fields, reason, offline_count, other_count, index):
+    updates = create_updates(other_count)
+    updates.insert(index, create_update("faulty", **fields))
+    sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
+
+    first_reasons, ledger = run_round(updates, sites)
+
+    assert first_reasons == run_round(updates, sites, ledger)[0] == {"faulty": reason}
+
+
+@pytest.mark.parametrize("fields", [{"count": 10**7}, {"norm": 1000}, {"buffer_norm": 1000}])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_two_sites_judge_each_other_if_their_block_can_advance(fields, is_first):
+    updates = [create_update("honest"), create_update("faulty", **fields)][:: -1 if is_first else 1]
+    sites = create_sites(["honest", "faulty", "offline"])
+
+    assert run_round(updates, sites, min_contributors=1)[0].keys() == {"faulty"}
+    assert not run_round(updates, sites, min_contributors=3)[0]
+
+
+@pytest.mark.parametrize("other_count", [2, 12])
+def test_two_inflated_counts_do_not_excuse_each_other(other_count):
+    updates = create_updates(2, "inflated", count=10**9) + create_updates(other_count)
+
+    assert run_round(updates)[0] == {"inflated-0": COUNT, "inflated-1": COUNT}
+
+
+@pytest.mark.parametrize("site_count", [3, 14, 400])
+@pytest.mark.parametrize("index", [0, 3, 400])
+def test_log_normal_counts_and_a_site_with_70_percent_are_accepted(site_count, index):
+    generator = random.Random(site_count)
+    counts = sorted(round(1000 * generator.lognormvariate(0, 1)) for _ in range(site_count - 1))
+    counts.insert(index, sum(counts) * 7 // 3)  # the smallest sites finish first
+    updates = [create_update(f"site-{number}", count) for number, count in enumerate(counts)]
+
+    first_reasons, ledger = run_round(updates)
+
+    assert first_reasons == run_round(updates, parent=ledger)[0] == {}
+
+
+@pytest.mark.parametrize(
+    ("count", "step_count", "norm", "is_refused"),
+    [
+        pytest.param(1600, 100, 1873, False, id="100_momentum_steps"),
+        pytest.param(16, 100, 1873, False, id="100_epochs"),
+        pytest.param(1600, None, 910, False, id="unreported_steps"),
+        pytest.param(1600, None, 1000, True, id="fault_with_unreported_steps"),
+        pytest.param(1600, 1, 110, True, id="large_site_with_the_usual_steps"),
+        pytest.param(1600, 100, 14_000, True, id="fault_with_100_steps"),
+        pytest.param(16, 10**6, 110, True, id="inflated_step_count"),
+        pytest.param(10**9, None, 110, True, id="inflated_example_count"),
+        pytest.param(10**9, 10**8, 110, True, id="both_inflated"),
+    ],
+)
+def test_norm_limit_follows_credible_counts_only(count, step_count, norm, is_refused):
+    updates = create_updates(5, count=16, step_count=1)
+    large_update = create_update("large", count, norm, step_count=step_count)
+
+    expected = {"large": NORM} if is_refused else {}
+    assert run_round([*updates, large_update])[0] == expected
+    assert run_round([large_update, *updates])[0] == expected
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_sites_that_left_the_block_leave_its_medians(is_revoked):
+    old_updates = create_updates(4, "old", count=1, norm=1e-6, buffer_norm=1e-6)
+    updates = create_updates(3, count=10**6)
+    sites = create_sites(update.site for update in updates)
+    if not is_revoked:
+        sites |= create_sites((update.site for update in old_updates), modalities=())
+
+    reasons, ledger = run_round(updates, sites, run_round(old_updates)[1])
+
+    assert not reasons
+    assert ledger.latest_norms[BLOCK.name].keys() == {update.site for update in updates}
+
+
+def test_zero_norms_do_not_turn_the_guard_off():
+    updates = [*create_updates(5, "frozen", norm=0), *create_updates(2)]
+
+    assert run_round([*updates, create_update("faulty", norm=1000)])[0] == {"faulty": NORM}
+
+
+def test_sites_that_send_only_buffers_do_not_excuse_an_inflated_count():
+    frozen_updates = [update.replace(norms={}) for update in create_updates(300, "frozen")]
+    updates = [*frozen_updates, *create_updates(2), create_update("inflated", 10**6)]
+
+    assert run_round(updates)[0] == {"inflated": COUNT}
+
+
+def test_infinite_ratios_turn_the_guard_off():
+    updates = [*create_updates(3), create_update("large", 10**12, 1e9, 1e9)]
+
+    assert not run_round(updates, max_norm_ratio="inf", max_count_ratio="inf")[0]
