@@ -302,6 +302,7 @@ def test_member_with_full_disk_retries_and_keeps_its_data(tmp_path, monkeypatch)
 
 def test_member_recovers_from_quota_alarm(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(maintenance, "QUOTA_BYTES", 8 << 20)
+    monkeypatch.setattr(maintenance, "_FIRST_SAFE_VERSIONS", [(3, 4, 0)])  # so that it defragments
 
     async def scenario(cluster):
         for index in range(12):
