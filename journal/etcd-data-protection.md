@@ -8,14 +8,14 @@ confirm it. The default is 3.4.16, and each member defragmented automatically. W
 
 | Option | Result |
 |---|---|
-| Pin a fixed release | conda-forge's newest is 3.4.16 and Debian 12 has 3.4.23. It would also leave a binary on `PATH` exposed. |
+| Pin a fixed release | conda-forge's newest is 3.4.16 and Debian 12 has 3.4.23. Unstable's 3.5.30 passes our tests and opens 3.4.16's data, but it has no stable address to pin. It would also leave a binary on `PATH` exposed. |
 | Refuse the affected releases | No default binary would remain. |
 | Mark a defragmentation, and rejoin after an interrupted one | Loses the data of a single member, and misses the snapshot race. |
 | Defragment a copy offline | Needs `etcdctl`, which a configured binary may lack. |
 | **Never defragment an affected release** | Chosen. It needs no upgrade, so existing data opens unchanged. |
 
 Compaction frees pages and bbolt reuses them. With 3.4.16, one member, 20 kB values and 2 s of retention, the file
-was 10 MiB after 25, 50 and 72 MiB of writes. But the quota counts free pages, so one peak would raise NOSPACE
+was 10 MiB after 25, 50, 72 and 94 MiB of writes. But the quota counts free pages, so one peak would raise NOSPACE
 for good. The quota is therefore on top of the file's size at the start, and a member whose free pages have
 exhausted it restarts.
 
@@ -27,6 +27,6 @@ known entries counts. Nothing on stderr does, because libraries print unescaped 
 
 Three unexplained exits used to mean corrupt data, but an incompatible binary exits the same way. A list of its
 messages could not cover later releases, so two experiments decide: the binary must run for 2 s from an empty
-directory, and the admitting member must run the same minor release. The first alone passes a release that
+directory, and the admitting member must run the same release. The first alone passes a release that
 cannot read older data; the second alone passes a broken build. The trial uses other ports, since the replica
 would otherwise read an empty store.

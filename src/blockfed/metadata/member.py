@@ -176,7 +176,7 @@ class MemberSupervisor:
     async def _replace_corrupt_data(self, identity_file: IdentityFile) -> InitialCluster | None:
         """Rejoin if only the data can explain the crashes. None: start from it again.
 
-        That needs a binary that runs without the data, and a quorum that runs its minor release.
+        That needs a binary that runs without the data, and a quorum member with its release.
         """
         if not await self._launcher.check_binary():
             return None

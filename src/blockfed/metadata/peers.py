@@ -46,7 +46,7 @@ class ExchangeReply(Record):
 
 class AdmissionRequest(Record):
     peer_url: str
-    # Only a member of this minor release admits the caller. None: any member does.
+    # Only a member of this release admits the caller. None: any member does.
     required_version: EtcdVersion | None = None
 
 
@@ -152,7 +152,7 @@ class PeerGroup:
             with self._use_gateway(caller) as gateway:
                 await _probe_quorum(gateway)
                 if request.required_version:
-                    await _check_minor_release(gateway, request.required_version)
+                    await _check_release(gateway, request.required_version)
                 for member in await gateway.list_members():
                     if self._is_obsolete(member, caller.name, request.peer_url):
                         await gateway.remove_member(member.member_id)
@@ -203,9 +203,9 @@ class PeerGroup:
         return self.identity_file
 
 
-async def _check_minor_release(gateway: EtcdGateway, expected: EtcdVersion) -> None:
+async def _check_release(gateway: EtcdGateway, expected: EtcdVersion) -> None:
     actual = (await gateway.get_status()).version
-    if parse_version(actual)[:2] != expected[:2]:
+    if parse_version(actual) != expected:
         detail = f"it runs etcd {actual}, and the caller {'.'.join(map(str, expected))}"
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
