@@ -25,6 +25,7 @@ blocks = [
 ]
 """
 COUNT = ("--count", "xray=10")
+STEPS = ("--step-count", "7")
 
 
 @pytest.fixture(scope="module")
@@ -90,16 +91,17 @@ def test_update_is_counted_once_after_a_newer_fetch(cluster, site):
     newer = run_command("fetch", site, "-o", site / "newer.safetensors", "--site-blocks-only")
 
     outcome = run_command(
-        "submit", site, trained_path, *COUNT, "--metric", "loss=2", cluster=cluster
+        "submit", site, trained_path, *COUNT, "--metric", "loss=2", *STEPS, cluster=cluster
     )
-    repeated_outcome = run_command("submit", site, trained_path, *COUNT)
+    repeated_outcome = run_command("submit", site, trained_path, *COUNT, *STEPS)
     run_command("fetch", site, "-o", site / "last.safetensors", "--after", newer["version_number"])
 
     assert newer["block_revisions"].keys() == {"encoder.xray", "fusion", "frozen"}
     assert outcome == repeated_outcome
     assert outcome["base_version"] == newer["version_number"] - 1
     assert outcome["example_counts"] == {"encoder.xray": 10, "fusion": 10}
-    assert cluster.operator.get_record(outcome["version_number"]).ledger.metrics == {"loss": 2}
+    ledger = cluster.operator.get_record(outcome["version_number"]).ledger
+    assert (ledger.metrics, ledger.updates[0].step_count) == ({"loss": 2}, 7)
     base, last = load_file(site / "base.safetensors"), load_file(site / "last.safetensors")
     deltas = {name: set((last[name] - base[name]).flatten().tolist()) for name in last}
     assert deltas == {"xray": {2}, "fusion": {2}, "mri": {0}, "frozen": {0}}

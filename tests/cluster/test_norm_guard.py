@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import UpdateRefusedError
+from blockfed.errors import BlockfedError
 from tests.cluster.federation import TIMEOUT, Federation, add_noise, assert_is_mean
 
 MEDIAN_EXAMPLE_COUNT = 16
@@ -88,3 +89,23 @@ def test_doubtful_count_is_refused_when_the_round_closes(tmp_path):
         with pytest.raises(UpdateRefusedError, match=r"invalid_example_count.*max_count_ratio"):
             submission.wait(TIMEOUT)
         assert_is_mean(clients[0].fetch_version(timeout=TIMEOUT), "xray.weight", trained)
+
+
+def test_reported_steps_admit_a_delta_that_is_refused_without_them(tmp_path):
+    with Federation(tmp_path, replica_count=1) as federation:
+        large_client, *clients = federation.add_clients(4)
+        base = large_client.fetch_version(timeout=TIMEOUT)
+        for seed, client in enumerate(clients):
+            trained = add_noise(base, seed, 1e-4)
+            client.submit_update(base, trained, {"fusion": 16}, step_count=1, timeout=TIMEOUT)
+        arguments = base, add_noise(base, 9, 0.18), {"fusion": 1600}
+
+        with pytest.raises(UpdateRefusedError, match=r"norm_outlier.*step_count"):
+            large_client.submit_update(*arguments, timeout=TIMEOUT)
+        for step_count in (-1, 2.5, 10**13):
+            with pytest.raises(BlockfedError, match="step_count"):
+                large_client.submit_update(*arguments, step_count=step_count)
+        submission = large_client.submit_update(*arguments, step_count=100, timeout=TIMEOUT)
+        federation.close_round()
+
+        assert submission.wait(TIMEOUT).counted_blocks == ["fusion"]

@@ -71,6 +71,9 @@ def submit_update(
     metric: Annotated[
         list[str] | None, typer.Option(metavar="NAME=X", help="A training metric. Repeatable.")
     ] = None,
+    step_count: Annotated[
+        int | None, typer.Option(min=1, help="The optimizer steps taken, for the norm guard.")
+    ] = None,
     timeout: WaitOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -110,6 +113,7 @@ def submit_update(
             tensors,
             declared_counts,
             metrics=metrics,
+            step_count=step_count,
             buffer_only_blocks=[b for b in declared_counts if changes[b] is BlockChange.BUFFERS],
             timeout=timeout,
             on_progress=on_progress,

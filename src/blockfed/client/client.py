@@ -157,6 +157,7 @@ class Client(Session):
         example_counts: Mapping[str, int],
         *,
         metrics: Mapping[str, float] | None = None,
+        step_count: int | None = None,
         buffer_only_blocks: Collection[str] = (),
         lookup_tables: Collection[str] = (),
         timeout: float | None = None,
@@ -165,6 +166,7 @@ class Client(Session):
         """Send the trained `tensors` of the blocks in `example_counts`, and return once accepted.
 
         Of `buffer_only_blocks`, such as a frozen encoder with batch norm, only the buffers count.
+        `step_count` is the number of optimizer steps since `base`, for the server's norm guard.
         The site's policy applies to the tensors in `lookup_tables`, and to the schema's tables.
 
         Raises `UpdateRefusedError` or `PolicyError`. After a timeout an update that is already
@@ -180,6 +182,7 @@ class Client(Session):
                 on_progress,
                 buffer_only_blocks,
                 lookup_tables,
+                step_count,
             )
             await update.wait_until_accepted()
             return update

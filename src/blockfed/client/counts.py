@@ -6,10 +6,11 @@ from collections.abc import Mapping
 from blockfed.errors import BlockfedError
 from blockfed.model.config import BlockConfig, list_modalities
 from blockfed.model.schema import Schema, format_names
+from blockfed.protocol.sites import MAX_STEP_COUNT
 
 
 class ExampleCountError(BlockfedError, ValueError):
-    """A key or a value of `example_counts` is invalid."""
+    """A key or a value of `example_counts`, or a `step_count`, is invalid."""
 
 
 def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> dict[str, int]:
@@ -40,6 +41,13 @@ def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> d
         return default if block.name in modalities else counts.get(block.name, default)
 
     return {block.name: compute_count(block) for block in schema.blocks if not block.private}
+
+
+def validate_step_count(step_count: int | None) -> int | None:
+    """Return `step_count` as an int, or None if it is unknown or zero."""
+    if step_count is not None and validate_count("step_count", step_count) > MAX_STEP_COUNT:
+        raise ExampleCountError(f"{step_count=} is above {MAX_STEP_COUNT}")
+    return operator.index(step_count) if step_count else None
 
 
 def validate_count(label: str, count: int) -> int:

@@ -71,7 +71,11 @@ class Outbox:
         self._directory = create_directory(directory)
 
     def encode_update(
-        self, base: VersionId, encoder: DeltaEncoder, metrics: Mapping[str, float]
+        self,
+        base: VersionId,
+        encoder: DeltaEncoder,
+        metrics: Mapping[str, float],
+        step_count: int | None = None,
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored."""
         temporary_path, checksums = claim_spare_file(self._directory), {}
@@ -94,11 +98,14 @@ class Outbox:
         # The ID depends on nothing but the content, so submitting it again is a retry.
         faults = [fault.detail for fault in encoder.faults]
         identity = [base.number, base.digest, encoder.example_counts, checksums, faults]
+        if step_count:  # so that a refused update can be submitted again with its step count
+            identity.append(step_count)
         declaration = Declaration(
             update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
             base=base,
             example_counts=encoder.example_counts,
             metrics=dict(metrics),
+            step_count=step_count,
             buffer_only_blocks=encoder.buffer_only_blocks,
         )
         record = OutboxRecord(declaration=declaration, checksums=dict(sorted(checksums.items())))

@@ -12,6 +12,7 @@ from typing import Any
 from pydantic import TypeAdapter, ValidationError
 
 from blockfed.client.attestation import read_attestation, store_attestation
+from blockfed.client.counts import validate_step_count
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.outbox import CorruptOutboxError, Outbox, OutboxEntry
@@ -165,17 +166,19 @@ class Site:
         on_progress: ProgressCallback | None = None,
         buffer_only_blocks: Collection[str] = (),
         lookup_tables: Collection[str] = (),
+        step_count: int | None = None,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         layout = (await self.get_profile()).layout
         valid_metrics = validate_metrics(metrics or {})
+        step_count = validate_step_count(step_count)
 
         def encode_update(base: Version) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             check_lookup_tables(
                 self._directory, layout, base, tensors, example_counts, lookup_tables
             )
             encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
-            return encoder, *self._outbox.encode_update(base.id, encoder, valid_metrics)
+            return encoder, *self._outbox.encode_update(base.id, encoder, valid_metrics, step_count)
 
         if base.file is None:
             base = await self.reopen_version(base.id)

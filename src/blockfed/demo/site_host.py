@@ -8,7 +8,8 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from blockfed.client.site import Site
+from blockfed.client.progress import ProgressCallback
+from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.version_cache import Version
 from blockfed.concurrency import run_all
 from blockfed.demo.federation import Federation
@@ -57,9 +58,7 @@ class Hospital:
                 await self.open_client()
                 (pending_update,) = self._site.pending_updates.values()
             else:
-                pending_update = await self._site.submit_update(
-                    self.base, self.update.tensors, self.update.example_counts
-                )
+                pending_update = await self._start_update()
             await pending_update.wait_until_accepted()
         except UpdateRefusedError as error:
             self.refusal_reason = error.reason
@@ -73,11 +72,19 @@ class Hospital:
                 has_crashed.set()
                 raise asyncio.CancelledError
 
-        await self._site.submit_update(
-            self.base, self.update.tensors, self.update.example_counts, None, interrupt_upload
-        )
+        await self._start_update(interrupt_upload)
         await has_crashed.wait()
         await self._resources.aclose()
+
+    async def _start_update(self, on_progress: ProgressCallback | None = None) -> PendingUpdate:
+        update = self.update
+        return await self._site.submit_update(
+            self.base,
+            update.tensors,
+            update.example_counts,
+            on_progress=on_progress,
+            step_count=update.step_count,
+        )
 
 
 class SiteHost:

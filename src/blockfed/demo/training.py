@@ -29,6 +29,7 @@ class Update:
     job: TrainingJob
     tensors: Arrays  # trained values
     example_counts: dict[str, int]  # by declared block
+    step_count: int
 
 
 def compute_loss(model: nn.Module, parameters: Tensors, inputs: Tensors, labels: Tensors) -> Tensor:
@@ -93,7 +94,8 @@ class SiteTrainer:
             self._private_tensors[site.index] = {name: trained.pop(name) for name in private_names}
             if job.delta_scale != 1:
                 trained = {n: base[n] + job.delta_scale * (v - base[n]) for n, v in trained.items()}
-            yield Update(job, trained, dict.fromkeys(shared_blocks, len(site.training_examples)))
+            example_counts = dict.fromkeys(shared_blocks, len(site.training_examples))
+            yield Update(job, trained, example_counts, site.step_count)
 
     def _train_stacked(self, bases: Sequence[Arrays], batches: Sequence[Examples]) -> Arrays:
         parameters = {

@@ -24,6 +24,7 @@ from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import ModelBinding, TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
+from blockfed.torch.steps import StepCounter
 from blockfed.torch.storage import PrivateStore
 
 # The next round would repeat these refusals, so they are raised instead of logged.
@@ -77,15 +78,22 @@ class TrainingRound:
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._site = site
         self._base: Version | None = base  # None once the round has ended
+        self._step_counter = StepCounter(site.binding.model)
 
     def submit(
-        self, example_counts: Mapping[str, int], metrics: Mapping[str, SupportsFloat] | None = None
+        self,
+        example_counts: Mapping[str, int],
+        metrics: Mapping[str, SupportsFloat] | None = None,
+        *,
+        step_count: int | None = None,
     ) -> Submission | None:
         """Save the private blocks, upload the blocks that trained, and return once accepted.
 
         The keys of `example_counts` are modalities; a block name overrides that block's count,
         and declares the block whatever changed it. Returns None, and logs the reason, if no block
         trained or the update was refused. After `AmbiguousTrainingError`, call it again.
+
+        `step_count` replaces the observed number of optimizer steps in this round.
         """
         site, base = self._site, self._get_base()
         if site.submissions:
@@ -112,6 +120,7 @@ class TrainingRound:
                 tensors=TrainedArrays(binding, self.declared_counts, base.tensors),
                 example_counts=self.declared_counts,
                 metrics=_convert_metrics(metrics or {}),
+                step_count=self._step_counter.step_count if step_count is None else step_count,
                 buffer_only_blocks=buffer_only_blocks,
                 lookup_tables=find_shared_tables(binding),
                 timeout=site.timeout,
