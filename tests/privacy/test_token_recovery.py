@@ -14,6 +14,7 @@ from benchmarks.token_recovery import (
     set_threshold,
     start_federation,
 )
+from blockfed.torch import join_federation
 from tests.control.harness import run_command
 
 VOCABULARY_SIZE, COMMON_TOKEN_COUNT, WIDTH = 2000, 500, 64
@@ -86,3 +87,20 @@ def test_draft_configuration_reveals_no_planted_token(model, tmp_path):
         assert not steps["lexicon.weight"].any()
         assert recovered_counts == [0, 0]
         assert not cluster.operator.get_status().alerts
+
+
+def test_count_for_a_block_of_constants_changes_nothing(model, tmp_path):
+    initial_table = model.lexicon.weight.detach().clone()
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        for site in enroll_sites(cluster, allowed_table=None):
+            for training_round in join_federation(model, site, timeout=60):
+                model(torch.tensor([PLANTED_TOKENS])).sum().backward()
+                torch.optim.SGD(model.parameters(), lr=0.1).step()
+                assert training_round.submit({"report": 1024, "lexicon": 1024})
+                break
+        cluster.close_round()
+
+        list(join_federation(model, cluster.enroll_site("reader"), round_count=0, timeout=60))
+
+        assert cluster.operator.get_status().blocks["hidden"].revision == 1
+    assert torch.equal(model.lexicon.weight, initial_table)

@@ -71,12 +71,17 @@ def describe_blocks(term: Term) -> dict[str, BlockStatus]:
     open_round, settings = term.recorder.round, term.recorder.state.settings
     thresholds = compute_min_examples(term.layout.schema, settings)
     example_counts = count_examples_without_largest(open_round.updates.values())
+    last_health = {  # A block of constants never advances, which is no reason for an alert.
+        name: health
+        for name, health in open_round.parent.ledger.blocks.items()
+        if term.layout.blocks[name].trainable_chunks
+    }
     return {
         name: BlockStatus(
             revision=open_round.parent.manifest.blocks[name].revision,
             min_contributors=settings.get_min_contributors(block.config),
             contributor_count=open_round.contributor_counts[name],
-            last_round=open_round.parent.ledger.blocks.get(name, BlockHealth()),
+            last_round=last_health.get(name, BlockHealth()),
             min_examples=thresholds.get(name, 0),
             example_count=example_counts.get(name, 0),
         )
@@ -114,8 +119,6 @@ def _list_alerts(
         alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
     example_counts = count_examples_without_largest(term.recorder.round.parent.ledger.updates)
     for name, block in blocks.items():
-        if not term.layout.blocks[name].trainable_chunks:
-            continue  # a block of constants never advances
         health = block.last_round
         is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT
         if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES:
