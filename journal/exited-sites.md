@@ -24,6 +24,9 @@ second upload. It bypasses admission and the driver: a slow or full disk delays 
 A replay is an ordinary upload whose chunks come from other workers, so the checksum, the guard and the
 rule of one update for each site apply unchanged.
 
+The first replay gave each owner one random holder for each attempt. With one corrupt disk, the retries
+outlasted the round's extension in the deterministic simulation. An owner now tries every holder in turn.
+
 `atexit` does not work for the exit hook. It runs after `concurrent.futures` has shut down, when asyncio
 can no longer resolve a name, and not at all in a child of `multiprocessing`. The hook uses
 `threading._register_atexit`, as `concurrent.futures` does. `tests/cluster/test_exited_sites.py` covers it.

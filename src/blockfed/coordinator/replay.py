@@ -152,10 +152,8 @@ async def _restage_chunks(
 
     async def restage_shard(owner: WorkerInfo, indexes: set[int]) -> None:
         sources = []
-        # In random order, so that a retry can avoid a corrupt copy.
-        for holder in random.sample(list(inventory), len(inventory)):
+        for holder in random.sample(list(inventory), len(inventory)):  # spreads the reads
             if held_indexes := indexes & inventory[holder]:
-                indexes -= held_indexes
                 request = ReadPersisted(
                     stamp=stamp,
                     worker_id=holder.worker_id,

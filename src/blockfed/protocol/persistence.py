@@ -34,7 +34,7 @@ class PersistedSource(Record):
 
 
 class Restage(ShardCommand):
-    """Stages the chunks of `sources` under `grant`, as if its site had sent them."""
+    """Stages each chunk under `grant`, from the first of `sources` that has an intact copy."""
 
     grant: Grant
     sources: tuple[PersistedSource, ...]

@@ -55,17 +55,19 @@ class PersistedChunks:
         path = self._directory / "{}-{}-{}".format(*persisted_id, secrets.token_hex(8))
         write_counts = self._write_counts.setdefault(persisted_id, Counter())
         checksums: dict[int, int] = {}
+        file: ChunkFile | None = None
         try:
-            file = await asyncio.to_thread(self._create_file, path)
-            self.has_files = True
             async for index, payload in frames:
                 if index in checksums or write_counts[index] >= MAX_WRITES_PER_CHUNK:
                     raise RequestError(ErrorCode.BAD_REQUEST, f"chunk {index} is already persisted")
                 checksums[index] = compute_chunk_checksum(index, payload)
                 write_counts[index] += 1
+                file = file or await asyncio.to_thread(self._create_file, path)
+                self.has_files = True
                 await asyncio.to_thread(file.write_chunk, self._layout.chunks[index], payload)
                 yield Frame(index, payload)
-            await asyncio.to_thread(self._sync_file, file, _Footer(checksums=checksums))
+            if file:
+                await asyncio.to_thread(self._sync_file, file, _Footer(checksums=checksums))
         except BaseException as error:
             write_counts.subtract(checksums.keys())
             asyncio.get_running_loop().run_in_executor(None, _remove_file, path)
@@ -80,15 +82,13 @@ class PersistedChunks:
     async def read_frames(
         self, persisted_id: Stamp, chunk_indexes: Collection[int]
     ) -> AsyncIterator[Frame]:
+        """Yield the intact ones of `chunk_indexes`. Another machine may have the rest."""
         locations = await asyncio.to_thread(self._index_chunks, persisted_id)
         for index in chunk_indexes:
-            payload = None
-            if index in locations:
-                payload = await asyncio.to_thread(self._read_chunk, index, *locations[index])
-            if payload is None:
-                detail = f"chunk {index} of persisted update {persisted_id} is missing or corrupt"
-                raise RequestError(ErrorCode.MISSING_STATE, detail)
-            yield Frame(index, payload)
+            for location in locations.get(index, ()):
+                if payload := await asyncio.to_thread(self._read_chunk, index, *location):
+                    yield Frame(index, payload)
+                    break
 
     async def remove_files(self, is_obsolete: Callable[[Stamp], bool]) -> None:
         self.has_files = False
@@ -126,15 +126,15 @@ class PersistedChunks:
         drop_cached_pages(file.descriptor)
         sync_directory(self._directory)
 
-    def _index_chunks(self, persisted_id: Stamp) -> dict[int, tuple[Path, int]]:
-        """Return each chunk's path and checksum. A file without a footer is incomplete."""
-        locations = {}
+    def _index_chunks(self, persisted_id: Stamp) -> dict[int, list[tuple[Path, int]]]:
+        """Return each chunk's paths and checksums. A file without a footer is incomplete."""
+        locations: dict[int, list[tuple[Path, int]]] = {}
         for path, file_id in self._list_files().items():
             if file_id == persisted_id:
                 with contextlib.suppress(OSError, ValidationError), path.open("rb") as file:
                     file.seek(self._layout.size)
                     for index, checksum in _Footer.decode(file.read()).checksums.items():
-                        locations[index] = path, checksum
+                        locations.setdefault(index, []).append((path, checksum))
         return locations
 
     def _read_chunk(self, index: int, path: Path, checksum: int) -> memoryview | None:

@@ -270,12 +270,15 @@ class Worker:
         upload = self._open_upload(peer, command.grant)
         for source in command.sources:
             indexes = tuple(i for i in source.request.chunk_indexes if i not in upload.chunks)
+            if not indexes:
+                continue
             request = source.request.replace(chunk_indexes=indexes)
-            async with self._network.download(
-                source.address, persistence.READ_PERSISTED, request, self._timeout
-            ) as frames:
-                while header := await frames.read_header():
-                    await self._stage_chunk(upload, header, frames)
+            with contextlib.suppress(RequestError):  # `prepare` finds what no source supplied
+                async with self._network.download(
+                    source.address, persistence.READ_PERSISTED, request, self._timeout
+                ) as frames:
+                    while header := await frames.read_header():
+                        await self._stage_chunk(upload, header, frames)
         return Empty()
 
     async def _remove_persisted_chunks(self) -> NoReturn:

@@ -1,0 +1,83 @@
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Frame
+from blockfed.protocol.sites import Stamp
+from blockfed.worker.persistence import MAX_WRITES_PER_CHUNK, PersistedChunks
+from tests.deterministic.cluster import create_federation
+from tests.deterministic.config import BASE_PROBE
+
+PERSISTED_ID = Stamp(1, 7)
+
+
+@pytest.fixture
+def layout():
+    return create_federation(BASE_PROBE)[0].layout
+
+
+@pytest.fixture
+def persisted(layout, tmp_path):
+    return PersistedChunks(layout, tmp_path)
+
+
+@pytest.fixture
+def frame(layout):
+    return Frame(0, memoryview(b"\x07" * layout.chunks[0].upload_size))
+
+
+def collect_frames(frames):
+    async def collect():
+        return [frame async for frame in frames]
+
+    return asyncio.run(collect())
+
+
+def write_frames(persisted, frames, error=None):
+    async def generate_frames():
+        for frame in frames:
+            yield frame
+        if error:
+            raise error
+
+    collect_frames(persisted.write_frames(PERSISTED_ID, generate_frames()))
+
+
+@pytest.mark.parametrize("corrupt_index", [0, 1])
+def test_new_process_reads_the_intact_copy(persisted, frame, layout, tmp_path, corrupt_index):
+    for _ in range(2):
+        write_frames(persisted, [frame])
+    with sorted(tmp_path.iterdir())[corrupt_index].open("r+b") as file:
+        file.write(b"\x00")
+
+    frames = PersistedChunks(layout, tmp_path).read_frames(PERSISTED_ID, [frame.index])
+
+    assert collect_frames(frames) == [frame]
+
+
+def test_empty_or_failed_stream_leaves_no_file(persisted, frame, tmp_path):
+    write_frames(persisted, [])
+    for _ in range(MAX_WRITES_PER_CHUNK + 1):
+        with pytest.raises(EOFError):
+            write_frames(persisted, [frame], EOFError)
+
+    assert not list(tmp_path.iterdir())
+
+
+def test_repeated_streams_cannot_fill_the_disk(persisted, frame):
+    for _ in range(MAX_WRITES_PER_CHUNK):
+        write_frames(persisted, [frame])
+
+    with pytest.raises(RequestError, match="chunk 0 is already persisted"):
+        write_frames(persisted, [frame])
+
+
+def test_files_leave_most_of_the_free_space_to_staging(persisted, frame, monkeypatch):
+    write_frames(persisted, [frame])
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=len(frame.payload)))
+
+    with pytest.raises(RequestError, match=r"storage_full.*free_bytes"):
+        write_frames(persisted, [frame])
