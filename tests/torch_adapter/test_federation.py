@@ -145,9 +145,11 @@ def test_evaluation_is_filed_under_the_loaded_version(cluster, enroll_site):
     training_round = next(loop)
 
     training_round.report_evaluation({"accuracy": torch.tensor(0.5), "auc": torch.nan}, 8)
+    training_round.report_evaluation({"dice": 0.25, "f1": torch.nan}, {"dice": 3, "f1": 0})
     ledger = cluster.operator.get_record(cluster.close_round(timeout=TIMEOUT)).ledger
 
-    (report,) = ledger.evaluations.reports
+    report, second_report = ledger.evaluations.reports
+    assert (second_report.metrics, second_report.example_count) == ({"dice": 0.25}, 3)
     assert (report.site, report.version_number) == (
         site_directory.name,
         training_round.base_version,

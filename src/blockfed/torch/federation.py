@@ -129,7 +129,9 @@ class TrainingRound:
             return submission
         return None
 
-    def report_evaluation(self, metrics: Mapping[str, SupportsFloat], example_count: int) -> None:
+    def report_evaluation(
+        self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
+    ) -> None:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
         site, base = self._site, self._get_base()
         if values := _convert_metrics(metrics):
