@@ -74,6 +74,16 @@ def test_decay_with_groups_a_schedule_and_old_optimizer_state_is_not_declared(op
     assert is_trained_by(model, optimizer, selector=selector)
 
 
+def test_statistics_of_zero_input_are_not_declared_despite_old_momentum():
+    model = ENCODERS["batch_norm"][0]()
+    optimizer = torch.optim.AdamW(model.parameters())
+    run_steps(model, optimizer, SHAPE)
+
+    selection = select_encoder(model, lambda _: run_steps(model, optimizer, SHAPE, input_scale=0))
+
+    assert not selection.example_counts
+
+
 def test_gradient_far_smaller_than_the_decay_is_declared():
     model = Perceptron()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1, weight_decay=0.1)

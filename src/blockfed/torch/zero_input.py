@@ -11,6 +11,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 
+import torch
 from torch import Tensor, nn
 
 from blockfed.model.schema import TensorKind
@@ -63,9 +64,11 @@ class InputAnalysis:
         return results
 
     def _has_zero_input(self, block: str) -> bool | None:
-        layers, inputs = self._layers[block], []
+        layers = self._layers[block]
+        # Momentum from earlier rounds moves the first weight, but not the variance of its output.
+        inputs = [_Input.ZERO] if self._has_constant_output(layers) else []
         has_untrained_matrix, is_undecidable = False, False
-        for index, layer in enumerate(layers):
+        for index, layer in enumerate(layers[len(inputs) :], len(inputs)):
             inputs.append(self._classify_input(layer, has_untrained_matrix))
             if layer.weight and layer.input_width and self._tensors[layer.weight].requires_grad:
                 has_untrained_matrix = True
@@ -79,6 +82,13 @@ class InputAnalysis:
         if _Input.ZERO not in inputs or self._is_bias_tuning(layers, inputs):
             return False
         return None if is_undecidable else True
+
+    def _has_constant_output(self, layers: Sequence[_Layer]) -> bool:
+        """Return whether the first layer is followed by a batch norm that measured no variance."""
+        if len(layers) < 2 or layers[1].variance is None:
+            return False
+        is_connected = len(self._tensors[layers[1].variance]) == layers[0].output_width
+        return is_connected and self._classify_input(layers[1], True) is _Input.ZERO
 
     def _classify_input(self, layer: _Layer, follows_untrained_matrix: bool) -> _Input:
         comparison = self._comparison
@@ -95,16 +105,23 @@ class InputAnalysis:
         elif comparison.has_trained([layer.weight]) is not False:
             return _Input.NONZERO
         else:
-            weight_change = comparison.get_change(layer.weight)
-            # If one optimizer decays both alike, the layer had no gradient at all.
-            is_untrained = bool(
-                layer.bias and comparison.get_change(layer.bias).kind > weight_change.kind
-            )
+            is_untrained = self._is_matrix_untrained(layer)
         if not (is_untrained and layer.bias and self._tensors[layer.weight].requires_grad):
             return _Input.UNKNOWN
         if comparison.has_gradient([layer.weight]):  # the optimizer omits the weight
             return _Input.NONZERO
         return _Input.ZERO if comparison.has_trained([layer.bias]) else _Input.UNKNOWN
+
+    def _is_matrix_untrained(self, layer: _Layer) -> bool:
+        """If both decayed alike, the layer had no gradient at all, whatever its input."""
+        if layer.weight is None or layer.bias is None:
+            return False
+        get_change, weight = self._comparison.get_change, self._tensors[layer.weight].detach()
+        if get_change(layer.bias).kind <= get_change(layer.weight).kind:
+            return False
+        # Rounding may have absorbed the matrix's steps, unless its smallest elements resolve them.
+        resolution = 4 * torch.finfo(weight.dtype).eps * weight.abs().min()
+        return bool(self._compute_delta(layer.bias).abs().max() > resolution)
 
     def _is_scale_untrained(self, layer: _Layer, follows_untrained_matrix: bool) -> bool:
         """A norm layer's scale starts with equal values, whose decay is little evidence."""
