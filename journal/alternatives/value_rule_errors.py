@@ -22,14 +22,16 @@ SCENARIOS = {
 }
 
 
-def decide(encoder, optimizer, step_count, dtype, options):
+def decide(encoder, optimizer, step_count, dtype, are_steps_visible, options):
     make_model, shape = ENCODERS[encoder]
 
     def train(model):
         run_steps(model, OPTIMIZERS[optimizer](model.parameters()), shape, step_count, **options)
 
     try:
-        selection = select_blocks(make_model().to(dtype), train, ENCODER_CONFIG)
+        selection = select_blocks(
+            make_model().to(dtype), train, ENCODER_CONFIG, are_steps_visible=are_steps_visible
+        )
     except AmbiguousTrainingError:
         return "error"
     return bool(selection.example_counts) and not selection.buffer_only_blocks
@@ -39,18 +41,20 @@ def main():
     logging.disable()
     torch.set_num_threads(1)
     seeds = range(int(sys.argv[1]) if sys.argv[1:] else 1)
-    for dtype, (name, (options, expected)) in itertools.product(
-        (torch.float32, torch.bfloat16), SCENARIOS.items()
+    for is_visible, dtype, (name, (options, expected)) in itertools.product(
+        (True, False), (torch.float32, torch.bfloat16), SCENARIOS.items()
     ):
         totals, failures = Counter(), defaultdict(list)
         for *case, seed in itertools.product(ENCODERS, OPTIMIZERS, (1, 4, 30), seeds):
             torch.manual_seed(seed)
-            result = decide(*case, dtype, options)
+            result = decide(*case, dtype, is_visible, options)
             label = "error" if result == "error" else "right" if result == expected else "wrong"
             totals[label] += 1
             if label != "right":
                 failures[label, case[0]].append(f"{case[1]}/{case[2]}")
-        print(dtype, name, dict(totals), flush=True)
+        print(
+            "visible steps" if is_visible else "values only", dtype, name, dict(totals), flush=True
+        )
         for key, cases in failures.items():
             print("   ", *key, *cases)
 

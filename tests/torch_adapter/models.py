@@ -80,12 +80,24 @@ def make_version(state, config=CONFIG):
 
 
 def select_blocks(
-    model, run_training, config=CONFIG, modalities=MODALITIES, selector=None, explicit_blocks=()
+    model,
+    run_training,
+    config=CONFIG,
+    modalities=MODALITIES,
+    selector=None,
+    explicit_blocks=(),
+    are_steps_visible=True,
 ):
-    """Return the selection after `run_training`, when the site claims examples for every block."""
+    """Return the selection after `run_training`, when the site claims examples for every block.
+
+    Without `are_steps_visible`, the values decide alone, as after the replay of a CUDA graph.
+    """
     schema, base = make_version(getattr(model, "_orig_mod", model).state_dict(), config)
+    selector = selector or BlockSelector()
+    if are_steps_visible:
+        selector.start_round(ModelBinding(model, schema, modalities))
     run_training(model)
-    return (selector or BlockSelector()).select_blocks(
+    return selector.select_blocks(
         ModelBinding(model, schema, modalities),
         lambda name: convert_to_tensor(base[name]),
         {block.name: 1 for block in schema.blocks if not block.private},

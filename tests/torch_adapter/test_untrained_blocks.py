@@ -19,8 +19,10 @@ from tests.torch_adapter.models import select_blocks
 SHAPE = (6,)
 
 
-def select_encoder(model, run_training, **options):
-    return select_blocks(model, run_training, ENCODER_CONFIG, **options)
+def select_encoder(model, run_training, are_steps_visible=False, **options):
+    return select_blocks(
+        model, run_training, ENCODER_CONFIG, are_steps_visible=are_steps_visible, **options
+    )
 
 
 def is_trained(model, run_training, **options):
@@ -82,6 +84,47 @@ def test_statistics_of_zero_input_are_not_declared_despite_old_momentum():
     selection = select_encoder(model, lambda _: run_steps(model, optimizer, SHAPE, input_scale=0))
 
     assert not selection.example_counts
+
+
+@pytest.mark.parametrize("optimizer_name", OPTIMIZERS)
+@pytest.mark.parametrize("step_count", [1, 3])
+def test_visible_steps_decide_for_a_block_of_five_values(optimizer_name, step_count):
+    def decide(input_scale=1, loss_scale=1):
+        def train_toward_zero(model):
+            optimizer = OPTIMIZERS[optimizer_name](model.parameters())
+            for _ in range(step_count):
+                (loss_scale * model(input_scale * torch.randn(32, 4)).square().mean()).backward()
+                optimizer.step()
+                optimizer.zero_grad()
+
+        return is_trained(nn.Linear(4, 1), train_toward_zero, are_steps_visible=True)
+
+    assert all(decide() for _ in range(10))
+    assert not decide(input_scale=0)
+    assert not decide(loss_scale=0)
+
+
+@pytest.mark.parametrize("options", [{"input_scale": 0}, {"loss_scale": 0}], ids=str)
+@pytest.mark.parametrize("optimizer_name", ["adamw", "nesterov_l2"])
+def test_momentum_of_an_earlier_round_is_not_declared(optimizer_name, options):
+    model, selector = ENCODERS["square"][0](), BlockSelector()
+    optimizer = OPTIMIZERS[optimizer_name](model.parameters())
+
+    def decide(**options):
+        def run_training(model):
+            run_steps(model, optimizer, SHAPE, **options)
+
+        return is_trained(model, run_training, selector=selector, are_steps_visible=True)
+
+    assert [decide(), decide(**options), decide()] == [True, False, True]
+
+
+def test_manual_update_after_steps_without_a_gradient_is_declared():
+    def run_training(model):
+        run_steps(model, torch.optim.AdamW(model.parameters()), SHAPE, loss_scale=0)
+        model.second.weight.data += 0.01
+
+    assert is_trained(Perceptron(), run_training, are_steps_visible=True)
 
 
 def test_gradient_far_smaller_than_the_decay_is_declared():

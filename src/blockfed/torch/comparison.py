@@ -7,6 +7,7 @@ from torch import Tensor
 from blockfed.model.schema import TensorKind
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.changes import Change, ChangeKind, classify_change, combine_changes
+from blockfed.torch.gradients import GradientLog, is_nonzero
 
 # With less evidence than the first, a change is training. From the second on, it is decay.
 MIN_DECAY_BITS = 7
@@ -22,10 +23,12 @@ class Comparison:
         self,
         binding: ModelBinding,
         read_reference: ReferenceReader,
-        decaying_blocks: Collection[str] = (),
+        gradient_log: GradientLog,
+        decaying_blocks: Collection[str],
     ) -> None:
         self.binding = binding
         self.read_reference = read_reference
+        self._gradient_log = gradient_log
         self._decaying_blocks = decaying_blocks
         self._changes: dict[str, Change] = {}
 
@@ -39,14 +42,20 @@ class Comparison:
             self._changes[name] = classify_change(reference, current)
         return self._changes[name]
 
+    def has_applied_gradient(self, name: str) -> bool | None:
+        return self._gradient_log.has_gradient(self.binding.tensors[name])
+
     def has_changed(self, names: Iterable[str]) -> bool:
         return any(self.get_change(name).kind is not ChangeKind.NONE for name in names)
 
     def has_trained(self, names: Collection[str]) -> bool | None:
         """Return whether more than weight decay changed `names`, or None if that is undecidable."""
-        change = combine_changes(map(self.get_change, names))
+        change = combine_changes(map(self._discount_momentum, names))
         if change.kind in (ChangeKind.NONE, ChangeKind.TRAINED):
             return change.kind is ChangeKind.TRAINED
+        applied = {self.has_applied_gradient(name) for name in names if self.has_changed([name])}
+        if True in applied or applied == {False}:
+            return True in applied
         is_conclusive = change.evidence_bits >= CONCLUSIVE_DECAY_BITS
         if change.kind is ChangeKind.PROPORTIONAL_DECAY and is_conclusive:
             return False
@@ -58,6 +67,12 @@ class Comparison:
             return True
         return False if is_conclusive else None
 
+    def _discount_momentum(self, name: str) -> Change:
+        change = self.get_change(name)
+        if self._gradient_log.has_only_old_state(self.binding.tensors[name]):
+            return change._replace(kind=min(change.kind, ChangeKind.POSSIBLE_DECAY))
+        return change
+
     def has_gradient(self, names: Iterable[str]) -> bool | None:
         """Return whether the last backward pass left a nonzero `.grad`, or None if none is left.
 
@@ -66,15 +81,9 @@ class Comparison:
         """
         tensors = [self.binding.tensors[name] for name in names]
         gradients = [tensor.grad for tensor in tensors if tensor.grad is not None]
-        if any(map(_is_nonzero, gradients)):
+        if any(map(is_nonzero, gradients)):
             return True
         others = (parameter.grad for parameter in self.binding.model.parameters())
-        if gradients and any(_is_nonzero(other) for other in others if other is not None):
+        if gradients and any(is_nonzero(other) for other in others if other is not None):
             return False
         return None
-
-
-def _is_nonzero(gradient: Tensor) -> bool:
-    """An overflow under loss scaling turns zeros into NaN, so that is no evidence."""
-    values = gradient.coalesce().values() if gradient.is_sparse else gradient
-    return bool(values.any()) and bool(values.isfinite().all())

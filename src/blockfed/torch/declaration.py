@@ -1,6 +1,7 @@
 """The decision of which blocks a site declares, from their values before and after training.
 
-Nothing is attached to the module, so it does not matter what changed the values.
+Nothing is attached to the module, and a change counts whatever caused it, unless it is shown to be
+rounding, weight decay, old momentum or the effect of zero input.
 """
 
 import logging
@@ -11,6 +12,7 @@ from blockfed.errors import BlockfedError
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.comparison import Comparison, ReferenceReader
+from blockfed.torch.gradients import GradientLog
 from blockfed.torch.zero_input import InputAnalysis
 
 logger = logging.getLogger(__name__)
@@ -41,7 +43,12 @@ class BlockSelector:
     """Selects the blocks that trained, once for each update of one module."""
 
     def __init__(self) -> None:
+        self._gradient_log = GradientLog()
         self._decaying_blocks: set[str] = set()
+
+    def start_round(self, binding: ModelBinding) -> None:
+        """Call this when the module equals the reference of the next `select_blocks`."""
+        self._gradient_log.start_round(binding.model)
 
     def select_blocks(
         self,
@@ -55,7 +62,7 @@ class BlockSelector:
         `read_reference` returns the values that a tensor would have without the site's training.
         Any change declares one of `explicit_blocks`.
         """
-        comparison = Comparison(binding, read_reference, self._decaying_blocks)
+        comparison = Comparison(binding, read_reference, self._gradient_log, self._decaying_blocks)
         candidates = [block for block in block_counts if _is_eligible(binding, block, block_counts)]
         inferred_blocks = [block for block in candidates if block not in explicit_blocks]
         zero_inputs = InputAnalysis(comparison).find_zero_input_blocks(inferred_blocks)
@@ -83,7 +90,7 @@ class BlockSelector:
                     logger.info("block %s is declared with its buffers only", block)
                     buffer_only_blocks.append(block)
             elif block in decaying_blocks:
-                logger.warning("block %s is not declared: only weight decay changed it", block)
+                logger.warning("block %s is not declared: it changed without a gradient", block)
             else:
                 logger.info("block %s is not declared: its values did not change", block)
         if ambiguities:

@@ -79,6 +79,7 @@ class TrainingRound:
         self._site = site
         self._base: Version | None = base  # None once the round has ended
         self._step_counter = StepCounter(site.binding.model)
+        site.selector.start_round(site.binding)
 
     def submit(
         self,

@@ -88,18 +88,23 @@ class InputAnalysis:
         if len(layers) < 2 or layers[1].variance is None:
             return False
         is_connected = len(self._tensors[layers[1].variance]) == layers[0].output_width
-        return is_connected and self._classify_input(layers[1], True) is _Input.ZERO
+        return is_connected and self._has_zero_variance(layers[1].variance)
+
+    def _has_zero_variance(self, name: str) -> bool:
+        return has_zero_variance(self._comparison.read_reference(name), self._tensors[name])
 
     def _classify_input(self, layer: _Layer, follows_untrained_matrix: bool) -> _Input:
         comparison = self._comparison
         if layer.variance and comparison.has_changed([layer.variance]):
-            reference = comparison.read_reference(layer.variance)
-            is_zero = has_zero_variance(reference, self._tensors[layer.variance])
-            return _Input.ZERO if is_zero else _Input.NONZERO
+            return _Input.ZERO if self._has_zero_variance(layer.variance) else _Input.NONZERO
         if layer.weight is None:
             return _Input.UNKNOWN
         if isinstance(layer.module, nn.Embedding):
             return self._classify_indexes(layer.path, layer.weight)
+        if comparison.has_applied_gradient(layer.weight):
+            return _Input.NONZERO if layer.input_width else _Input.UNKNOWN
+        if self._has_bias_gradient_only(layer):
+            return _Input.ZERO
         if not layer.input_width:
             is_untrained = self._is_scale_untrained(layer, follows_untrained_matrix)
         elif comparison.has_trained([layer.weight]) is not False:
@@ -111,6 +116,16 @@ class InputAnalysis:
         if comparison.has_gradient([layer.weight]):  # the optimizer omits the weight
             return _Input.NONZERO
         return _Input.ZERO if comparison.has_trained([layer.bias]) else _Input.UNKNOWN
+
+    def _has_bias_gradient_only(self, layer: _Layer) -> bool:
+        comparison = self._comparison
+        return bool(
+            layer.weight
+            and layer.bias
+            and comparison.has_applied_gradient(layer.bias)
+            and comparison.has_applied_gradient(layer.weight) is False
+            and not comparison.has_trained([layer.weight])
+        )
 
     def _is_matrix_untrained(self, layer: _Layer) -> bool:
         """If both decayed alike, the layer had no gradient at all, whatever its input."""

@@ -1,0 +1,83 @@
+"""Records whether optimizers applied nonzero gradients, for changes whose values fit two causes.
+
+The first Adam step of a few parameters can equal that of weight decay alone, and momentum from an
+earlier round resembles training. PyTorch's global optimizer hook attaches nothing to the model. It
+does not see a step that is compiled, replayed from a CUDA graph or written by hand.
+"""
+
+import threading
+import weakref
+
+import torch
+from torch import Tensor, nn
+from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
+
+
+class GradientLog:
+    """A parameter's gradients are read until the first nonzero one, normally in the first step."""
+
+    def __init__(self) -> None:
+        self._parameters: dict[int, Tensor] = {}  # by ID, like the others
+        self._flags: dict[int, Tensor | bool] = {}  # a tensor until it is read from its device
+        self._previously_stepped_ids: set[int] = set()
+        self._step_count = 0
+        self._has_seen_capture = False
+        with _lock:
+            _logs.add(self)
+
+    def start_round(self, model: nn.Module) -> None:
+        with _lock:
+            self._parameters = {id(parameter): parameter for parameter in model.parameters()}
+            self._previously_stepped_ids.update(self._flags)
+            self._previously_stepped_ids.intersection_update(self._parameters)
+            self._flags, self._step_count = {}, 0
+
+    def has_gradient(self, parameter: Tensor) -> bool | None:
+        """Return whether a step had a finite, nonzero gradient, or None if none was seen."""
+        if (flag := self._flags.get(id(parameter))) is None:
+            return None
+        return True if flag else (None if self._has_seen_capture else False)
+
+    def has_only_old_state(self, parameter: Tensor) -> bool:
+        """Return whether this round's steps had nothing but the state of earlier rounds."""
+        was_stepped = id(parameter) in self._previously_stepped_ids
+        return was_stepped and self.has_gradient(parameter) is False
+
+    def record_step(self, optimizer: Optimizer) -> None:
+        if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+            self._has_seen_capture = True  # its replays will have other gradients
+            return
+        self._step_count += 1
+        for group in optimizer.param_groups:
+            for parameter in group["params"]:
+                key, gradient = id(parameter), parameter.grad
+                flag = self._flags.get(key, False)
+                if key in self._parameters and flag is not True and type(gradient) is Tensor:
+                    self._flags[key] = is_nonzero(gradient) | flag
+        # Reading a flag blocks on its device, so only steps 1, 2, 4, 8 and so on do.
+        if self._step_count.bit_count() == 1:
+            self._flags = {key: bool(flag) for key, flag in self._flags.items()}
+
+
+def is_nonzero(gradient: Tensor) -> Tensor:
+    """An overflow under loss scaling turns zeros into NaN, so the gradient must also be finite."""
+    values = gradient.coalesce().values() if gradient.is_sparse else gradient
+    if values.numel() == 0 or values.is_complex():
+        return values.any()
+    extremes = torch.stack(values.detach().aminmax())  # allocates no copy of the gradient
+    return extremes.any() & extremes.isfinite().all()
+
+
+_logs: weakref.WeakSet[GradientLog] = weakref.WeakSet()
+_lock = threading.Lock()
+
+
+def _record_step(optimizer: Optimizer, *_: object) -> None:
+    if not torch.compiler.is_compiling():
+        with _lock:
+            for log in _logs:
+                log.record_step(optimizer)
+
+
+# Once, because a change of the hooks would break a step that another thread is running.
+register_optimizer_step_post_hook(_record_step)
