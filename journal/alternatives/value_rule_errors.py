@@ -9,6 +9,7 @@ import sys
 from collections import Counter, defaultdict
 
 import torch
+from torch.nn.utils import parameters_to_vector
 
 from blockfed.torch import AmbiguousTrainingError
 from tests.torch_adapter.architectures import ENCODER_CONFIG, ENCODERS, OPTIMIZERS, run_steps
@@ -28,12 +29,14 @@ def decide(encoder, optimizer, step_count, dtype, are_steps_visible, options):
     def train(model):
         run_steps(model, OPTIMIZERS[optimizer](model.parameters()), shape, step_count, **options)
 
+    model = make_model().to(dtype)
+    initial_values = parameters_to_vector(model.parameters()).clone()
     try:
-        selection = select_blocks(
-            make_model().to(dtype), train, ENCODER_CONFIG, are_steps_visible=are_steps_visible
-        )
+        selection = select_blocks(model, train, ENCODER_CONFIG, are_steps_visible=are_steps_visible)
     except AmbiguousTrainingError:
         return "error"
+    if torch.equal(parameters_to_vector(model.parameters()), initial_values):
+        return "unchanged"
     return bool(selection.example_counts) and not selection.buffer_only_blocks
 
 
@@ -48,9 +51,11 @@ def main():
         for *case, seed in itertools.product(ENCODERS, OPTIMIZERS, (1, 4, 30), seeds):
             torch.manual_seed(seed)
             result = decide(*case, dtype, is_visible, options)
-            label = "error" if result == "error" else "right" if result == expected else "wrong"
+            label = (
+                result if isinstance(result, str) else "right" if result == expected else "wrong"
+            )
             totals[label] += 1
-            if label != "right":
+            if label in ("error", "wrong"):
                 failures[label, case[0]].append(f"{case[1]}/{case[2]}")
         print(
             "visible steps" if is_visible else "values only", dtype, name, dict(totals), flush=True

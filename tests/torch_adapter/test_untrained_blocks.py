@@ -51,6 +51,7 @@ def test_only_a_gradient_from_data_declares_parameters(encoder_name, optimizer_n
     assert decide()
     assert decide(step_count=1)
     assert decide(torch.bfloat16)
+    assert decide(torch.bfloat16, step_count=1)
     assert not decide(loss_scale=0)
     assert not decide(torch.bfloat16, loss_scale=0)
     assert not decide(input_scale=0)

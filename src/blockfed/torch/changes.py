@@ -56,13 +56,18 @@ def combine_changes(changes: Iterable[Change]) -> Change:
     return Change(kind, evidence_bits)
 
 
-def has_zero_variance(reference: Tensor, running_variance: Tensor) -> bool:
+def has_zero_variance(reference: Tensor, running_variance: Tensor, momentum: float | None) -> bool:
     """Return whether a running variance moved as it does if every batch has variance 0."""
     epsilon = torch.finfo(running_variance.dtype).eps
     old, new = reference.to(running_variance).float(), running_variance.detach().float()
     factor = float(new.sum() / old.sum())
     if old.numel() < 2 or not factor < 1 - 8 * epsilon:
         return False
+    # In 16 bits, real variances that are similar in all channels look proportional too.
+    if running_variance.dtype in HALF_DTYPES and factor > 0 and momentum and momentum < 1:
+        batch_count = round(math.log(factor, 1 - momentum))
+        if not math.isclose(factor, (1 - momentum) ** batch_count, rel_tol=epsilon * batch_count):
+            return False
     tolerance = max(1e-5, 2 * epsilon) * factor * old + 1e-10
     return bool(((new - factor * old).abs() <= tolerance).all())
 

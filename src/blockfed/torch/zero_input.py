@@ -88,15 +88,19 @@ class InputAnalysis:
         if len(layers) < 2 or layers[1].variance is None:
             return False
         is_connected = len(self._tensors[layers[1].variance]) == layers[0].output_width
-        return is_connected and self._has_zero_variance(layers[1].variance)
+        has_gradient = layers[0].weight and self._comparison.has_applied_gradient(layers[0].weight)
+        return is_connected and not has_gradient and self._has_zero_variance(layers[1])
 
-    def _has_zero_variance(self, name: str) -> bool:
-        return has_zero_variance(self._comparison.read_reference(name), self._tensors[name])
+    def _has_zero_variance(self, layer: _Layer) -> bool:
+        assert layer.variance is not None
+        reference = self._comparison.read_reference(layer.variance)
+        momentum = getattr(layer.module, "momentum", None)
+        return has_zero_variance(reference, self._tensors[layer.variance], momentum)
 
     def _classify_input(self, layer: _Layer, follows_untrained_matrix: bool) -> _Input:
         comparison = self._comparison
         if layer.variance and comparison.has_changed([layer.variance]):
-            return _Input.ZERO if self._has_zero_variance(layer.variance) else _Input.NONZERO
+            return _Input.ZERO if self._has_zero_variance(layer) else _Input.NONZERO
         if layer.weight is None:
             return _Input.UNKNOWN
         if isinstance(layer.module, nn.Embedding):
