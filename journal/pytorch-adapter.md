@@ -7,7 +7,9 @@ toward weight decay. That is the failure that block-wise aggregation exists to p
 counts are the first guard, but a site can state them wrongly, so the adapter also looks at what
 training did.
 
-The first guess was "any nonzero gradient". It is wrong for the case that matters most. An encoder
+### First design: hooks on the module
+
+Release 0.1.0 used this design; its code is in `alternatives/hook_probes.py`. The first guess was "any nonzero gradient". It is wrong for the case that matters most. An encoder
 that is fed zeros has a zero gradient only in its first weight matrix. The first bias, or the
 batch-norm shift, gets a real gradient and outputs a nonzero constant, so every later layer gets a
 real gradient too. `alternatives/declaration_rules.py` runs six rules on six small cases:
@@ -47,6 +49,83 @@ stayed (148-217). The cost is below that noise. On an accelerator each read of a
 synchronization, so flags are read at calls 1, 2, 4, 8 and so on; no accelerator was available to
 measure that. Under `torch.compile` the forward hook is a no-op that stays registered; a test
 checks that three rounds compile once with `fullgraph=True`.
+
+### Second design: the values decide
+
+The hooks discarded every change that they did not see: an EMA teacher, a merged LoRA adapter, a
+replaced submodule, another DDP rank's modality and every replay of a CUDA graph. They also broke
+`torch.save`, TorchScript and `vmap`. The burden of proof is now reversed: a change counts unless it
+is shown to have another cause.
+
+| Cause | Signature |
+|---|---|
+| Decoupled decay, L2 in SGD | Every element shrinks by one factor, within accumulated rounding |
+| L2 in Adam or RMSprop | Elements further than one step from zero move toward it by similar, ordered amounts |
+| Zero input | The first bias trains and its weight does not, or the first running variance shrinks by one factor |
+| A second input in that block | A later trained layer outside one `nn.Sequential`, whose input width no earlier layer produces |
+
+`python -m journal.alternatives.value_rule_errors 3` runs 10 encoders, 8 optimizers, 1, 4 and 30
+steps and 3 seeds. Wrong decisions, and in brackets `AmbiguousTrainingError`, in 720 runs per cell:
+
+| Evidence | Real data | Zero input | Zero loss |
+|---|---|---|---|
+| Values only, float32 | 0 | 0 | 0 |
+| Values only, bfloat16 | 0 | 85 (2) | 0 |
+| Values and the optimizer's gradients, float32 | 0 | 0 | 0 |
+| Values and the optimizer's gradients, bfloat16 | 0 | 0 (6) | 0 |
+
+The rule was tuned on these encoders, so the table is no estimate for others. Small, randomly
+initialized ViT, Swin, ConvNeXt and ResNet models of transformers, MONAI's U-Net and DenseNet, and
+a ViT with LoRA were not used for tuning. In 84 runs with 4 optimizers, no training was lost, and 5 runs
+counted what they should not: the LoRA model on zeros (4), whose frozen first layer shows nothing, and
+ConvNeXt under Adam with L2 (1), probably because its layer scales of 1e-6 overshoot zero.
+
+Wrong guesses:
+
+- **Values alone are enough.** They are from a few dozen elements on. But the first Adam step of a
+  4 x 2 layer whose weights all happen to shrink is identical to a step of L2 alone. On layers of 5
+  to 20 values, up to 10 of 96 real runs were taken for decay, and up to 54 of 96 runs without a
+  gradient were counted or raised. Old momentum looks like training at any size. So a global
+  optimizer hook records whether each parameter had a nonzero gradient, and those errors fell to 0.
+  It can exclude a change that looks like training only if the same parameter was stepped in an
+  earlier round, and never after a graph capture. For 400 parameters it costs 8 ms in a round's first
+  step and 0.06 ms in later ones (CPU, one run).
+- **Shrinking means decay.** Regression toward zero shrinks every weight too. In bfloat16 that
+  dropped 5 of 240 real runs, until the test also required that the elements keep their order.
+- **A proportional running variance means zero input.** After one bfloat16 step, real variances that
+  are similar in all channels are proportional within rounding: 24 of 720 real runs were dropped.
+  The factor must now also be a power of `1 - momentum`.
+- **A rank-one weight change shows a constant input.** A scalar loss gives the same, so this only
+  chooses between counting and raising for a possible second input. Zeros behind a frozen layer
+  without batch norm therefore go unnoticed, which the forward hook did see.
+
+The comparison stops at the first trained window of 4,096 elements. `benchmarks/declaration_cost.py`,
+604M float32 parameters in 4 blocks, three runs, in seconds:
+
+| Device | All trained | All frozen | All decayed |
+|---|---|---|---|
+| One thread of a shared AMD EPYC | 0.005-0.007 | 0.65-0.70 | 7.3-7.6 |
+
+With windows of 2^20 elements and masks over whole windows, the decayed case did not finish three runs in 50 s.
+
+### A frozen encoder's statistics
+
+Dropping them gave a committed model that scored 0.398 where the site's scored 0.684. Declaring the
+block whole dilutes the sites that train it, puts a zero into the norm guard's median, and lets one
+training site advance the parameters although K is 3. These options were reasoned about, not measured:
+
+| Option | Verdict |
+|---|---|
+| The server ignores deltas of norm 0 | Uploads the frozen parameters, and changes the meaning of a `Client`'s honest zero |
+| Declare buffers only; hold the whole block if 1 to K-1 sites trained it | One training site would discard everyone's statistics |
+| **Declare buffers only; apply K to parameters and buffers separately** | Chosen. The training sites learn that the block was held. |
+
+## Private blocks with two processes
+
+A process used to save whatever differed from the file, so one that only evaluated wrote its old
+head over the trained one. An exclusive lock would refuse a legitimate evaluation job. Each process
+now compares with the values that it last loaded or saved, under a file lock. Nothing is written at
+the start, since an evaluator's random head would become the trainer's initial one.
 
 ## When does the next round start?
 

@@ -1,4 +1,4 @@
-"""Compare rules for "did this block train?" and measure what the adapter's probes cost.
+"""Compare rules for "did this block train?" and measure what the probes of release 0.1.0 cost.
 
 Run: python journal/alternatives/declaration_rules.py
 """
