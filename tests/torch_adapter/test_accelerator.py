@@ -72,6 +72,7 @@ class Trainer:
         if not self.is_cuda:
             return torch.no_grad()(make_fx(lambda: self.run_manual_step())())
         run_step, graph = self.build_step(capturable=True), torch.cuda.CUDAGraph()
+        torch.cuda.synchronize()
         with torch.cuda.stream(torch.cuda.Stream()):
             for _ in range(3):
                 run_step()
