@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Protocol
 
-from blockfed.client.leases import lease_versions
+from blockfed.client.leases import VersionLease
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
@@ -136,11 +136,14 @@ class VersionFetcher:
         after: int | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> tuple[VersionId, Manifest]:
-        """Put `block_names` of version `number`, or of the latest above `after`, into `sink`."""
-        # A fetch of the latest version needs no lease: it can continue with a newer one.
-        lease = lease_versions(self._leader, [number]) if number is not None else None
-        async with lease or contextlib.nullcontext():
-            return await self._fetch_version(sink, block_names, number, after, on_progress)
+        """Put `block_names` of version `number`, or of the latest above `after`, into `sink`.
+
+        Once it holds a chunk of a version, the fetch completes that version while it is retained.
+        """
+        async with contextlib.aclosing(VersionLease(self._leader)) as lease:
+            if number is not None:
+                await lease.select_version(number)
+            return await self._fetch_version(sink, block_names, number, after, on_progress, lease)
 
     async def _fetch_version(
         self,
@@ -149,17 +152,24 @@ class VersionFetcher:
         number: int | None,
         after: int | None,
         on_progress: ProgressCallback | None,
+        lease: VersionLease,
     ) -> tuple[VersionId, Manifest]:
         layout = self._profile.layout
         chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
         total_bytes = sum(chunk.size for chunk in chunks)
         backoff, policy = Backoff(), _SourcePolicy()
         offer: _Offer | None = None
+        started_offer: _Offer | None = None  # the last one of which a chunk was downloaded
         while True:
             offer = await self._request_version(number, after, offer)
+            if started_offer and offer.version.number > started_offer.version.number:
+                started_offer = await self._resume_version(started_offer, lease)
+                offer = started_offer or offer
+                await lease.select_version(offer.version.number)
             missing_chunks = list(await sink.begin_version(offer.version, offer.manifest, chunks))
             progress = Progress(total_bytes, on_progress)
             progress.add_bytes(total_bytes - sum(chunk.size for chunk in missing_chunks))
+            cached_bytes = progress.completed_bytes
             try:
                 if missing_chunks:
                     sources = policy.select_sources(offer)
@@ -170,10 +180,27 @@ class VersionFetcher:
                 policy.record_failure(offer, error)
                 await backoff.sleep()
                 continue
+            finally:
+                if progress.completed_bytes > cached_bytes:
+                    started_offer = offer
             self.last_error = None
             if offer.is_committed:
                 self.highest_seen = offer.version
                 return offer.version, offer.manifest
+
+    async def _resume_version(self, started_offer: _Offer, lease: VersionLease) -> _Offer | None:
+        """Return a new offer of a superseded version, unless it is deleted or never committed.
+
+        A download that lasts longer than a round would never end if it followed the latest version.
+        """
+        version = started_offer.version
+        await lease.select_version(version.number)
+        try:
+            offer = await self._request_version(version.number, None, started_offer)
+        except VersionUnavailableError as error:
+            logger.info("the fetch continues with the latest version: %s", error)
+            return None
+        return offer if offer.version == version else None
 
     async def _request_version(
         self, number: int | None, after: int | None, previous: _Offer | None

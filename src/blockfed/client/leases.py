@@ -36,3 +36,22 @@ async def lease_versions(leader: LeaderClient, numbers: Iterable[int]) -> AsyncI
         with contextlib.suppress(TimeoutError, RequestError):
             async with asyncio.timeout(RELEASE_TIMEOUT_SECONDS):
                 await releasing_leader.call(SET_LEASE, request.replace(numbers=()))
+
+
+class VersionLease:
+    """The lease of one fetch, on at most one version at a time."""
+
+    def __init__(self, leader: LeaderClient) -> None:
+        self._leader = leader
+        self._number: int | None = None
+        self._exit_stack = contextlib.AsyncExitStack()
+
+    async def select_version(self, number: int) -> None:
+        if number != self._number:
+            await self.aclose()
+            await self._exit_stack.enter_async_context(lease_versions(self._leader, [number]))
+            self._number = number
+
+    async def aclose(self) -> None:
+        self._number = None
+        await self._exit_stack.aclose()
