@@ -26,3 +26,15 @@ def test_rare_blocks_are_admitted_first_and_then_long_transfers():
 
     expected_sites = ["fast-pathology", "slow-report", "fast-mri", "fast-report"]
     assert [upload.site for upload in selected] == expected_sites
+
+
+def test_slow_uploads_are_admitted_within_the_memory_if_a_disk_is_unusable():
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, 800))  # 400 MiB for each worker, of 1 GiB
+    placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None)
+
+    def count_admitted(use_disks):
+        uploads = [build_upload(f"site-{index}", "report", 1e7) for index in range(5)]
+        admission = Admission(layout, placement, SITE_COUNTS)
+        return len(admission.select_uploads(uploads, 0, 600, [], use_disks=use_disks))
+
+    assert (count_admitted(True), count_admitted(False)) == (5, 2)

@@ -62,3 +62,16 @@ def test_worker_that_serves_downloads_is_not_suspended():
         assert report_from_two_sites(pool, workers[0]) == workers
 
     asyncio.run(report_busy_worker())
+
+
+def test_workers_without_a_usable_disk_serve_only_if_they_are_the_majority():
+    async def fail_each_disk():
+        pool, workers = create_pool(timeout=6)
+        eligible_workers = []
+        for member in pool.members.values():
+            member.report = member.report.replace(is_disk_usable=False)
+            eligible_workers.append(pool.list_eligible_workers())
+
+        assert eligible_workers == [workers[1:], workers, workers]
+
+    asyncio.run(fail_each_disk())

@@ -99,7 +99,7 @@ async def _serve_replica(
 
 
 async def _run_until_shutdown(replica: Replica) -> None:
-    await run_until_first(wait_for_shutdown(), replica.run())
+    await run_until_first(wait_for_shutdown(), replica.run(), replica.disk.run_probes())
     await replica.coordinator.election.resign_leadership()  # while the etcd member still runs
 
 

@@ -59,11 +59,13 @@ class Admission:
         now: float,
         seconds_to_deadline: float,
         reports: Collection[WorkerReport],
+        *,
+        use_disks: bool = True,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
         self._demands = {u: self._demands.get(u) or self._compute_demand(u, now) for u in uploads}
-        free_memory, free_disk = self._memory_budget.copy(), self._disk_budget.copy()
-        free_late_disk = self._disk_budget // 2
+        free_memory, free_disk = self._memory_budget.copy(), self._disk_budget * use_disks
+        free_late_disk = free_disk // 2
         are_workers_idle = self._update_idle_state(reports, now)
         admitted = [upload for upload in uploads if upload.grant]
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
@@ -71,7 +73,7 @@ class Admission:
             is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
             if is_overdue and are_workers_idle and not upload.is_slow:
                 upload.is_slow = not upload.completion and bool((size <= free_disk).all())
-            if upload.is_slow:
+            if upload.is_slow and use_disks:
                 free_disk -= size
                 if self._estimate_seconds(upload) > seconds_to_deadline + now - upload.granted_at:
                     free_late_disk -= size
@@ -90,13 +92,13 @@ class Admission:
                     size * is_late <= free_late_disk.clip(0)
                 ).all()
                 is_first = not admitted and not selected  # one update always fits the budgets
-                if fits_disk or is_first:
+                if fits_disk or (is_first and (use_disks or demand.exceeds_memory)):
                     upload.is_slow = True
                     free_disk -= size
                     free_late_disk -= size * is_late
                     selected.append(upload)
                     continue
-                if is_late:
+                if is_late and not is_first:
                     continue
             is_memory_full = is_memory_full or bool((size > free_memory).any())
             if not is_memory_full:

@@ -211,8 +211,9 @@ class Driver:
         term, now, state = self._term, get_monotonic_time(), self._term.recorder.state
         uploads = term.uploads.by_site.values()
         reports = [member.report for member in term.pool.members.values() if member.report]
+        use_disks = all(map(term.pool.has_usable_disk, assignment.placement.workers))
         for upload in assignment.admission.select_uploads(
-            uploads, now, term.schedule.deadline - now, reports
+            uploads, now, term.schedule.deadline - now, reports, use_disks=use_disks
         ):
             grant = Grant(
                 upload_id=term.issue_stamp(), site=upload.site, declaration=upload.declaration
@@ -221,7 +222,8 @@ class Driver:
             term.uploads.add_upload(upload)
             term.site_signals[upload.site].notify()
         stall_seconds = term.federation.cluster.upload_stall_seconds
-        expiry_seconds = 2 * state.settings.rounds.duration_seconds
+        # Uploads that were admitted to a disk that has since failed can fill the memory and stall.
+        expiry_seconds = 2 * state.settings.rounds.duration_seconds if use_disks else 0
         if expired := find_expired_uploads(uploads, now, stall_seconds, expiry_seconds):
             for upload in expired:
                 term.uploads.remove_upload(upload)

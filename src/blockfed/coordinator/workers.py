@@ -78,11 +78,22 @@ class WorkerPool:
         return any(m.report and not m.report.is_draining for m in self.members.values())
 
     def list_eligible_workers(self) -> list[WorkerInfo]:
-        """Return the workers that should own chunks. Suspended ones serve if no other can."""
+        """Return the workers that should own chunks. Suspended ones serve if no other can.
+
+        Those without a usable disk serve, from memory, if they are on most of the nodes.
+        """
         now = get_monotonic_time()
         workers = [m.info for m in self.members.values() if m.report and not m.report.is_draining]
         healthy = [w for w in workers if self._suspensions.get(w.worker_id, (0, 0))[0] <= now]
-        return healthy or workers
+        workers = healthy or workers
+        diskless_nodes = {w.address.node for w in workers if not self.has_usable_disk(w)}
+        if 2 * len(diskless_nodes) > len({worker.address.node for worker in workers}):
+            return workers
+        return list(filter(self.has_usable_disk, workers))
+
+    def has_usable_disk(self, worker: WorkerInfo) -> bool:
+        member = self.members.get(worker.worker_id)
+        return member is None or member.report is None or member.report.is_disk_usable
 
     async def send_command(
         self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
@@ -144,7 +155,11 @@ class WorkerPool:
             member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
         self._on_report(member.info, report)
-        if previous is None or previous.is_draining != report.is_draining:
+        if (
+            previous is None
+            or previous.is_draining != report.is_draining
+            or previous.is_disk_usable != report.is_disk_usable
+        ):
             self._on_change()
 
     def _remove_member(self, member: Member, error: RequestError) -> None:

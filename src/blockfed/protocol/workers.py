@@ -49,6 +49,8 @@ class WorkerReport(Record):
     served_bytes: int = 0  # of the chunks that sites have received since the last report
     staged_memory_bytes: int
     staged_disk_bytes: int
+    is_disk_usable: bool = True  # for staging
+    disk_alert: str | None = None
 
 
 class ListAccumulators(Command):

@@ -14,6 +14,7 @@ from blockfed.coordinator.service import Coordinator
 from blockfed.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.coordinator.witnesses import WitnessTable
 from blockfed.deployment.federation import Federation
+from blockfed.disk_monitor import DiskMonitor
 from blockfed.metadata.member import MemberSupervisor
 from blockfed.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.protocol import replicas as endpoints
@@ -66,6 +67,7 @@ class Replica:
     ) -> None:
         self.name = name
         self.state: ClusterState | None = None  # as last read from etcd
+        self.disk = DiskMonitor(data_directory)
         self._supervisor = supervisor  # None with an external etcd
         self._replicas = replicas
         self._network = network
@@ -278,7 +280,7 @@ class Replica:
         return bool(self.coordinator.find_loss()) or evidence.blocking_witness is not None
 
     def get_status(self) -> ReplicaStatus:
-        loss = self.coordinator.find_loss()
+        alerts = (*self._alerts.values(), self.disk.find_alert(), self.coordinator.find_loss())
         disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,
@@ -290,7 +292,7 @@ class Replica:
             latest_version=self.state.latest.number if self.state else None,
             etcd_state=self._supervisor.describe_state() if self._supervisor else None,
             corrupt_chunk_count=self._chunks.corrupt_count,
-            alerts=(*self._alerts.values(), *([str(loss)] if loss else [])),
+            alerts=tuple(str(alert) for alert in alerts if alert),
         )
 
     def _check_peer(self, peer: Peer) -> None:

@@ -115,6 +115,11 @@ def _list_alerts(
     alerts = [] if term.assignment else ["no worker is available"]
     if term.last_error:
         alerts.append(f"a step of the open round failed and was retried: {term.last_error}")
+    alerts += dict.fromkeys(  # the processes of a node share its disk
+        f"{member.info.address.node}: {member.report.disk_alert}"
+        for member in term.pool.members.values()
+        if member.report and member.report.disk_alert
+    )
     for name, replica in replicas.items():
         alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
     example_counts = count_examples_without_largest(term.recorder.round.parent.ledger.updates)
