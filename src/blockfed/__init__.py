@@ -4,6 +4,7 @@ from blockfed.client.client import Client, Submission
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.operator import Operator
 from blockfed.client.policy import PolicyError
+from blockfed.client.rounds import RoundInfo
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
@@ -18,6 +19,7 @@ __all__ = [
     "PolicyError",
     "RefusalReason",
     "RequestError",
+    "RoundInfo",
     "Submission",
     "UpdateRefusedError",
     "Version",

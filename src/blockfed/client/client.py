@@ -5,18 +5,20 @@ import contextlib
 import operator
 import os
 import threading
-from collections.abc import Callable, Collection, Mapping
-from concurrent.futures import CancelledError
+from collections.abc import Callable, Collection, Coroutine, Mapping
+from concurrent.futures import CancelledError, Future
 from typing import Any
 
 from blockfed.client.evaluation import build_evaluation_request
 from blockfed.client.exit_hook import exit_handlers
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
-from blockfed.client.session import Session
+from blockfed.client.rounds import RoundInfo, fetch_round_info
+from blockfed.client.session import Result, Session
 from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.threads import THREAD_COUNT
 from blockfed.client.version_cache import Version
+from blockfed.errors import BlockfedError
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
@@ -38,12 +40,20 @@ class Submission:
         self._session = session
         self._update = update
 
+    def get_outcome(self) -> Outcome | None:
+        """Like `wait`, but return None at once if the outcome is not final."""
+        task = self._update.task
+        return task.result() if task.done() and not task.cancelled() else None
+
+    def wait_until_accepted(self, timeout: float | None = None) -> None:
+        """Return once the update is accepted, or raise `UpdateRefusedError`."""
+        self._session.run_coroutine(self._update.wait_until_accepted(), timeout)
+
     def wait(self, timeout: float | None = None) -> Outcome:
         """Return how the update was counted, or raise `UpdateRefusedError`."""
-        task = self._update.task
-        if task.done() and not task.cancelled():
-            return task.result()
-        return self._session.run_coroutine(self._update.wait_until_committed(), timeout)
+        return self.get_outcome() or self._session.run_coroutine(
+            self._update.wait_until_committed(), timeout
+        )
 
 
 class Client(Session):
@@ -136,6 +146,23 @@ class Client(Session):
         )
         return self.run_coroutine(fetch, timeout)
 
+    def start_fetch(
+        self, after: int | None = None, *, site_blocks_only: bool = False
+    ) -> Future[Version]:
+        """Fetch the latest version, once it is above `after`, in the background."""
+        after = None if after is None else operator.index(after)
+        return self._start_coroutine(
+            self._site.fetch_version(after=after, site_blocks_only=site_blocks_only)
+        )
+
+    def get_round_info(self, timeout: float | None = None) -> RoundInfo:
+        """Return the open round's deadline and settings."""
+        return self.run_coroutine(fetch_round_info(self._leader, None), timeout)
+
+    def start_round_poll(self, after: int) -> Future[RoundInfo]:
+        """Get the round's info once a version is above `after`, or else after a poll interval."""
+        return self._start_coroutine(fetch_round_info(self._leader, operator.index(after)))
+
     def reopen_version(
         self,
         version: VersionId,
@@ -189,6 +216,35 @@ class Client(Session):
 
         return Submission(self, self.run_coroutine(submit_and_wait(), timeout))
 
+    def start_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        *,
+        metrics: Mapping[str, float] | None = None,
+        step_count: int | None = None,
+        buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Submission:
+        """Like `submit_update`, but return once the update is in the outbox.
+
+        `tensors` may change from then on. The upload continues in the background.
+        """
+        update = self._site.submit_update(
+            base,
+            tensors,
+            example_counts,
+            metrics,
+            on_progress,
+            buffer_only_blocks,
+            lookup_tables,
+            step_count,
+        )
+        return Submission(self, self.run_coroutine(update, timeout))
+
     def report_evaluation(
         self,
         version: Version | VersionId,
@@ -208,6 +264,13 @@ class Client(Session):
             self._leader.call(REPORT_EVALUATION, request), timeout
         ).refusal:
             raise UpdateRefusedError(refusal.reason, refusal.detail)
+
+    def _start_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
+        """Cancelling the future, or closing the client, cancels `coroutine`."""
+        if problem := self._find_misuse():
+            coroutine.close()
+            raise BlockfedError(problem)
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def _start_threads(self, layout: Layout) -> None:
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):

@@ -25,6 +25,7 @@ from blockfed.protocol import control, evaluation, leases, membership, operators
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
+from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
 from blockfed.protocol.sites import Stamp
 from blockfed.protocol.witnesses import WitnessReport
@@ -63,6 +64,7 @@ class Coordinator:
     def add_routes(self, router: Router) -> None:
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
+        self.add_route(router, GET_ROUND, api.rounds.get_round)
         self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)

@@ -1,0 +1,52 @@
+"""The open round on a site's own clock, and the latest safe time to start an update."""
+
+import time
+from dataclasses import dataclass
+
+from blockfed.protocol.rounds import GET_ROUND, RoundRequest, RoundStatus
+from blockfed.transport.leader import LeaderClient
+
+UPLOAD_SAFETY_FACTOR = 1.5
+MARGIN_FRACTION = 0.1  # of the round's duration
+MAX_MARGIN_SECONDS = 10
+ESTIMATE_DECAY = 0.7  # per update, after a slow one
+
+
+@dataclass(frozen=True)
+class RoundInfo:
+    status: RoundStatus  # as the coordinator sent it
+    received_at: float  # monotonic
+
+    @property
+    def seconds_to_deadline(self) -> float:
+        """Counts down without the network. Negative once the deadline has passed."""
+        return self.status.seconds_to_deadline - (time.monotonic() - self.received_at)
+
+
+async def fetch_round_info(leader: LeaderClient, after: int | None) -> RoundInfo:
+    request = RoundRequest(after=after, poll_seconds=leader.poll_seconds)
+    return RoundInfo(await leader.call(GET_ROUND, request), time.monotonic())
+
+
+class UploadTimer:
+    """Estimates the time from the start of an update until it is accepted."""
+
+    def __init__(self, download_seconds: float) -> None:
+        self._download_seconds = download_seconds
+        self._upload_seconds: float | None = None
+
+    def record_upload(self, seconds: float, info: RoundInfo) -> None:
+        """The limit of one round keeps an outage from distorting many later estimates."""
+        seconds = min(seconds, info.status.duration_seconds)
+        self._upload_seconds = max(seconds, ESTIMATE_DECAY * (self._upload_seconds or 0))
+
+    def compute_seconds_left(self, info: RoundInfo, base_version: int) -> float:
+        """Return the time until an update from `base_version` must start to meet its deadline."""
+        if info.status.latest_version > base_version:
+            return 0
+        margin_seconds = MARGIN_FRACTION * info.status.duration_seconds
+        # A version from the site's cache says little about its link.
+        upload_seconds = self._upload_seconds or max(self._download_seconds, margin_seconds)
+        lead_seconds = UPLOAD_SAFETY_FACTOR * upload_seconds
+        lead_seconds += min(margin_seconds, MAX_MARGIN_SECONDS)
+        return max(info.seconds_to_deadline - lead_seconds, 0)

@@ -1,0 +1,26 @@
+"""What a site learns about the open round, to schedule its update."""
+
+from pydantic import FiniteFloat, StrictInt
+
+from blockfed.model.record import Count, PositiveNumber, Record
+from blockfed.protocol.rpc import Call, Role
+from blockfed.protocol.sites import POLL_SECONDS, PollSeconds
+
+
+class RoundRequest(Record):
+    after: StrictInt | None = None  # wait for a latest version above this number
+    poll_seconds: PollSeconds = POLL_SECONDS
+
+
+class RoundStatus(Record):
+    latest_version: Count
+    # A duration, so that the site's clock does not matter. Negative while the round is overdue.
+    seconds_to_deadline: FiniteFloat
+    duration_seconds: PositiveNumber
+    is_paused: bool  # the round stays open past its deadline
+    close_when_complete: bool
+    max_staleness: Count
+    min_base_version: Count  # the last rollback's version
+
+
+GET_ROUND = Call("/v1/round", {Role.SITE, Role.OPERATOR}, RoundRequest, RoundStatus)
