@@ -9,7 +9,6 @@ import random
 import statistics
 import time
 from collections import defaultdict
-from functools import partial
 
 import numpy as np
 
@@ -32,7 +31,9 @@ def generate_pool(encoding):
     """Return separately allocated payloads, in an order unrelated to their addresses."""
     values = np.random.default_rng(0).standard_normal(CHUNK_BYTES // 4, np.float32)
     payload = kernels.encode_values(values, encoding)
-    pool = [np.array(payload).data for _ in range(POOL_CHUNK_COUNT)]
+    pool = [
+        payload._replace(content=np.array(payload.content).data) for _ in range(POOL_CHUNK_COUNT)
+    ]
     random.Random(0).shuffle(pool)
     return pool
 
@@ -40,21 +41,23 @@ def generate_pool(encoding):
 def list_cases():
     """Yield (name, function, argument lists). Each case reads one whole pool."""
     pools = {encoding: generate_pool(encoding) for encoding in Encoding}
-    arrays = [kernels.view_values(payload) for payload in generate_pool(Encoding.FLOAT32)]
+    arrays = [kernels.view_values(payload.content) for payload in generate_pool(Encoding.FLOAT32)]
     for encoding, pool in pools.items():
-        norm = partial(kernels.compute_payload_squared_norm, encoding=encoding)
+        norm = kernels.compute_payload_squared_norm
         yield f"norm, {encoding}", norm, [(payload,) for payload in pool]
         for size in (1, 5, 25):
             starts = range(0, POOL_CHUNK_COUNT, size)
-            batches = [(arrays[i], pool[i : i + size], [1.5] * size, encoding) for i in starts]
-            yield f"fold of {size}, {encoding}", kernels.fold_chunks, batches
+            batches = [
+                (arrays[i], [(payload, 1.5) for payload in pool[i : i + size]]) for i in starts
+            ]
+            yield f"fold of {size}, {encoding}", kernels.fold_payloads, batches
     yield "encode, int8", kernels.encode_values, [(values, Encoding.INT8) for values in arrays]
     config = BlockConfig(name="block", tensors=("*",))
     chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, CHUNK_BYTES, ())
-    old_arrays = map(kernels.view_values, pools[Encoding.FLOAT32])
+    old_arrays = [kernels.view_values(payload.content) for payload in pools[Encoding.FLOAT32]]
     steps = [(config, chunk, old, (), new, 3) for old, new in zip(old_arrays, arrays, strict=True)]
     yield "advance", advance_chunk, steps
-    yield "BLAKE3", compute_digest, [(payload,) for payload in pools[Encoding.FLOAT32]]
+    yield "BLAKE3", compute_digest, [(payload.content,) for payload in pools[Encoding.FLOAT32]]
 
 
 def main():

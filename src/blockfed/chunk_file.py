@@ -32,8 +32,10 @@ class ChunkFile:
         if os.preadv(self.descriptor, [buffer], chunk.offset) < len(buffer):
             raise OSError(errno.EIO, f"the file ends within chunk {chunk.index}")
 
-    def read_upload(self, chunk: Chunk) -> memoryview:
-        return memoryview(os.pread(self.descriptor, chunk.upload_size, chunk.offset))
+    def read_upload(self, chunk: Chunk, size: int | None) -> memoryview:
+        """`size` is None for the files of release 0.1.0, whose payloads have the largest size."""
+        size = chunk.upload_size if size is None else size
+        return memoryview(os.pread(self.descriptor, size, chunk.offset))
 
     def write_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         if sys.platform == "linux":  # ext4 then needs a third less CPU time for the write

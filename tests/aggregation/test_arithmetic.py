@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from blockfed.aggregation.kernels import compute_squared_norm, fold_chunks, view_bytes
+from blockfed.aggregation.kernels import compute_squared_norm, encode_values, fold_payloads
 from blockfed.aggregation.optimizers import advance_chunk
 from blockfed.aggregation.weights import average_metrics
 from blockfed.model.config import BlockConfig
@@ -17,7 +17,7 @@ def test_fold_equals_float64_and_leaves_the_parent_unchanged(size, input_count):
     parent, *inputs = np.random.default_rng(size).normal(size=(input_count + 1, size)).astype("f4")
     weights, original = np.arange(1.5, input_count + 1.5), parent.copy()
 
-    result = fold_chunks(parent, [view_bytes(values) for values in inputs], list(weights))
+    result = fold_payloads(parent, list(zip(map(encode_values, inputs), weights, strict=True)))
 
     np.testing.assert_allclose(result, original + weights @ np.float64(inputs), atol=2e-5)
     assert np.array_equal(parent, original)

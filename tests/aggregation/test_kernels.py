@@ -8,9 +8,9 @@ from blockfed.aggregation.kernels import (
     compute_payload_squared_norm,
     decode_values,
     encode_values,
-    fold_chunks,
+    fold_payloads,
 )
-from blockfed.model.codec import Encoding
+from blockfed.model.codec import Encoding, Payload
 
 SIZES = [1, 127, 128, 129, 1000, 70_001]
 FLOAT32 = np.finfo(np.float32)
@@ -37,7 +37,7 @@ def generate_values(size, seed=0):
 
 
 def misalign_payload(payload):
-    return memoryview(b"\0" + bytes(payload))[1:]
+    return payload._replace(content=memoryview(b"\0" + bytes(payload.content))[1:])
 
 
 @pytest.mark.parametrize("encoding", Encoding)
@@ -53,11 +53,11 @@ def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, s
     def compute_results():
         parent, *inputs = (generate_values(size, seed) for seed in range(8))
         payloads = [misalign_payload(encode_values(values, encoding)) for values in inputs]
-        total = fold_chunks(parent, payloads, np.linspace(0.3, 900, 7), encoding)
+        total = fold_payloads(parent, list(zip(payloads, np.linspace(0.3, 900, 7), strict=True)))
         return [
-            *map(bytes, payloads),
+            *(bytes(payload.content) for payload in payloads),
             total.tobytes(),
-            decode_values(payloads[0], encoding).tobytes(),
+            decode_values(payloads[0]).tobytes(),
         ]
 
     actual = compute_results()
@@ -66,22 +66,31 @@ def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, s
     assert actual == compute_results()
 
 
+def test_fold_of_mixed_encodings_equals_the_fold_of_their_values(backend):
+    parent, *inputs = (generate_values(1000, seed) for seed in range(8))
+    encodings = [*Encoding, Encoding.INT8, *Encoding]
+    payloads = list(map(encode_values, inputs, encodings))
+
+    actual = fold_payloads(parent, [(payload, 0.3) for payload in payloads])
+
+    decoded_terms = [(encode_values(decode_values(payload)), 0.3) for payload in payloads]
+    assert actual.tobytes() == fold_payloads(parent, decoded_terms).tobytes()
+
+
 def test_int8_payload_has_the_documented_format(backend):
     values = np.float32([254, -3, 5, *[0] * 125, -63.5])
 
     payload = encode_values(values, Encoding.INT8)
 
     expected_elements = np.int8([127, -2, 2, *[0] * 125, -127])  # ties round to even
-    assert bytes(payload) == np.float32([2, 0.5]).tobytes() + expected_elements.tobytes()
+    assert bytes(payload.content) == np.float32([2, 0.5]).tobytes() + expected_elements.tobytes()
 
 
 @pytest.mark.parametrize("size", SIZES)
 def test_int8_error_is_at_most_half_a_scale(backend, size):
     values = generate_values(size)
 
-    errors = np.abs(
-        np.float64(decode_values(encode_values(values, Encoding.INT8), Encoding.INT8)) - values
-    )
+    errors = np.abs(np.float64(decode_values(encode_values(values, Encoding.INT8))) - values)
 
     for start in range(0, size, 128):
         scale = max(np.abs(values[start : start + 128]).max() / 127, FLOAT32.smallest_normal)
@@ -96,9 +105,9 @@ def test_norm_is_that_of_the_decoded_values(backend, encoding, size, magnitude):
     values = np.float32(np.random.default_rng(size).normal(size=size) * magnitude)
     payload = misalign_payload(encode_values(values, encoding))
 
-    expected = np.square(np.float64(decode_values(payload, encoding))).sum()
+    expected = np.square(np.float64(decode_values(payload))).sum()
 
-    assert compute_payload_squared_norm(payload, encoding) == pytest.approx(expected, rel=1e-4)
+    assert compute_payload_squared_norm(payload) == pytest.approx(expected, rel=1e-4)
 
 
 @pytest.mark.parametrize("index", [0, 200, 299])
@@ -108,23 +117,21 @@ def test_non_finite_value_survives_encoding(backend, encoding, value, index):
     values = np.ones(300, np.float32)
     values[index] = value
 
-    assert not math.isfinite(
-        compute_payload_squared_norm(encode_values(values, encoding), encoding)
-    )
+    assert not math.isfinite(compute_payload_squared_norm(encode_values(values, encoding)))
 
 
 @pytest.mark.parametrize("encoding", [Encoding.BFLOAT16, Encoding.INT8])
 def test_value_that_overflows_its_encoding_has_no_finite_norm(backend, encoding):
     payload = encode_values(np.float32([FLOAT32.max]), encoding)
 
-    assert not math.isfinite(compute_payload_squared_norm(payload, encoding))
+    assert not math.isfinite(compute_payload_squared_norm(payload))
 
 
 @pytest.mark.parametrize("scale", [np.nan, np.inf, -1, 3e36])
 def test_malformed_scale_has_no_finite_norm_even_with_zero_elements(backend, scale):
-    payload = memoryview(np.float32([1, scale]).tobytes() + bytes(130))
+    payload = Payload(Encoding.INT8, 130, memoryview(np.float32([1, scale]).tobytes() + bytes(130)))
 
-    assert math.isnan(compute_payload_squared_norm(payload, Encoding.INT8))
+    assert math.isnan(compute_payload_squared_norm(payload))
 
 
 @pytest.mark.parametrize("encoding", Encoding)
@@ -133,7 +140,7 @@ def test_fold_refuses_buffers_of_different_sizes(backend, encoding):
 
     for parent, payloads in ((None, [long, short]), (np.ones(200, np.float32), [long, long])):
         with pytest.raises(ValueError, match=r"does not hold|shape"):
-            fold_chunks(parent, payloads, [1, 1], encoding)
+            fold_payloads(parent, [(payload, 1) for payload in payloads])
 
 
 def test_native_functions_validate_their_arguments(native):

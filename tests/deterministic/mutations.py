@@ -130,7 +130,7 @@ MUTATIONS = {
         (workers.FINALIZE.path,),
     ),
     "1_accumulators_are_mutable": Mutation(
-        {"blockfed.worker.shard.fold_chunks": _fold_in_place},
+        {"blockfed.worker.shard.fold_payloads": _fold_in_place},
         "P[36]",
         ("crash_node",),
         (workers.FOLD.path,),

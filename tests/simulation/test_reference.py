@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from blockfed.aggregation.kernels import fold_chunks, view_bytes
+from blockfed.aggregation.kernels import fold_payloads, view_bytes
 from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.model.codec import Payload
 from blockfed.model.config import EncodingConfig
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.population import build_sites
@@ -25,6 +26,11 @@ def reference(request):
     return Reference(WORKLOAD, LAYOUT, round_bytes=request.param)
 
 
+def fold_chunk(chunk, contents, weights):
+    payloads = [Payload(chunk.upload_encoding, chunk.value_count, content) for content in contents]
+    return fold_payloads(None, list(zip(payloads, weights, strict=True)))
+
+
 def generate_initial_chunk(chunk):
     parts = [TABLE.generate_initial_values(s.name, s.start, s.stop) for s in chunk.slices]
     return np.concatenate(parts)
@@ -36,7 +42,7 @@ def aggregate_in_float32(updates):
         members = [update for update in updates if chunk.block in update[0].example_counts]
         weights = [site.example_counts[chunk.block] * factor for site, _, factor in members]
         deltas = [TABLE.generate_payload(s.index, base, chunk) for s, base, _ in members]
-        step = fold_chunks(None, deltas, weights) / np.float32(sum(weights))
+        step = fold_chunk(chunk, deltas, weights) / np.float32(sum(weights))
         chunks.append(generate_initial_chunk(chunk) + step)
     return chunks
 
@@ -125,7 +131,7 @@ def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, downlo
         members = [site for site in sites if chunk.block in site.example_counts]
         weights = [site.example_counts[chunk.block] for site in members]
         payloads = [table.generate_payload(site.index, 3, chunk) for site in members]
-        total = fold_chunks(None, payloads, weights, chunk.upload_encoding)
+        total = fold_chunk(chunk, payloads, weights)
         config, old_values = layout.blocks[chunk.block].config, generate_initial_chunk(chunk)
         return advance_chunk(config, chunk, old_values, (), total, sum(weights)).values
 

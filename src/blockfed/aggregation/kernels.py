@@ -1,5 +1,6 @@
 """The arithmetic that touches every uploaded byte."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
@@ -8,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.aggregation import numpy_kernels
-from blockfed.model.codec import Encoding
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.dtypes import get_dtype
 
 try:
@@ -30,47 +31,45 @@ def view_bytes(values: Values) -> memoryview:
     return values.data.cast("B")
 
 
-def encode_values(values: Values, encoding: Encoding) -> memoryview:
+def encode_values(values: Values, encoding: Encoding = Encoding.FLOAT32) -> Payload:
     """Return the payload of `values`, which for float32 is a view of them."""
     if encoding is Encoding.FLOAT32:
-        return view_bytes(values)
-    payload = np.empty(encoding.get_payload_size(len(values)), np.uint8)
+        return Payload(encoding, len(values), view_bytes(values))
+    content = np.empty(encoding.get_payload_size(len(values)), np.uint8)
     if encoding is Encoding.INT8:
-        _backend.quantize(payload, values)
+        _backend.quantize(content, values)
     else:
         with np.errstate(all="ignore"):
-            payload.view(get_dtype("BF16"))[:] = values
-    return payload.data
+            content.view(get_dtype("BF16"))[:] = values
+    return Payload(encoding, len(values), content.data)
 
 
-def decode_values(payload: memoryview, encoding: Encoding) -> Values:
-    return fold_chunks(None, [payload], [1], encoding)
+def decode_values(payload: Payload) -> Values:
+    return fold_payloads(None, [(payload, 1)])
 
 
-def compute_payload_squared_norm(payload: memoryview, encoding: Encoding) -> float:
+def compute_payload_squared_norm(payload: Payload) -> float:
     """Return the sum of squares. It is finite if and only if every value and scale is valid."""
-    value_count = encoding.count_values(len(payload))
-    squared_norm = _backend.compute_squared_norm(payload, value_count, encoding)
+    encoding, value_count, content = payload
+    squared_norm = _backend.compute_squared_norm(content, value_count, encoding)
     if math.isinf(squared_norm):  # a finite value's square may overflow float32
-        values = decode_values(payload, encoding)
-        return float(np.square(values, dtype=np.float64).sum())
+        return float(np.square(decode_values(payload), dtype=np.float64).sum())
     return squared_norm
 
 
 def compute_squared_norm(values: Values) -> float:
-    return compute_payload_squared_norm(view_bytes(values), Encoding.FLOAT32)
+    return compute_payload_squared_norm(encode_values(values))
 
 
-def fold_chunks(
-    parent: Values | None,
-    payloads: Sequence[memoryview],
-    weights: Sequence[float],
-    encoding: Encoding = Encoding.FLOAT32,
-) -> Values:
-    """Return a new array: `parent` plus the weighted sum of `payloads`.
+def fold_payloads(parent: Values | None, terms: Sequence[tuple[Payload, float]]) -> Values:
+    """Return a new array: `parent` plus each (payload, weight) of `terms`, added in order.
 
-    The result is the same on every machine. An overflow holds the block at finalization.
+    The result depends on the decoded values only, and is the same on every machine. An overflow
+    holds the block at finalization.
     """
-    result = np.empty(encoding.count_values(len(payloads[0])), np.float32)
-    _backend.fold(result, parent, tuple(zip(payloads, weights, strict=True)), encoding)
+    result = np.empty(terms[0][0].value_count, np.float32)
+    for encoding, run in itertools.groupby(terms, lambda term: term[0].encoding):
+        contents = tuple((payload.content, weight) for payload, weight in run)
+        _backend.fold(result, parent, contents, encoding)
+        parent = result
     return result

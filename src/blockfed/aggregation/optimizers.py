@@ -54,8 +54,8 @@ def _build_chunk_step(
         return ChunkStep(old_values + step, state, compute_squared_norm(step))
     # The quantized step is the committed one, so that a site can rebuild the result exactly.
     payload = encode_values(step, Encoding.INT8)
-    squared_norm = compute_squared_norm(decode_values(payload, Encoding.INT8))
-    return ChunkStep(apply_step(old_values, payload), state, squared_norm, payload)
+    squared_norm = compute_squared_norm(decode_values(payload))
+    return ChunkStep(apply_step(old_values, payload.content), state, squared_norm, payload.content)
 
 
 def _compute_step(

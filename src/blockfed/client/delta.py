@@ -17,6 +17,7 @@ from blockfed.aggregation.kernels import (
 from blockfed.client.rounding import round_base
 from blockfed.client.threads import THREAD_COUNT, map_chunks
 from blockfed.client.version_cache import Version
+from blockfed.model.codec import Payload
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
@@ -46,6 +47,7 @@ class DeltaEncoder:
             for name, count in example_counts.items()
         }
         self.buffer_only_blocks = tuple(sorted(set(buffer_only_blocks)))
+        self.encoding = layout.schema.encodings.upload
         self._layout = layout
         self._base = base
         self._tensors = tensors
@@ -57,14 +59,14 @@ class DeltaEncoder:
             detail = f"the model has no tensor {format_names(unknown_names)}"
             self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
 
-    def encode_chunks(self, consume: Callable[[Chunk, memoryview], None]) -> None:
+    def encode_chunks(self, consume: Callable[[Chunk, Payload], None]) -> None:
         """Pass each chunk's payload to `consume`, from several threads and in any order."""
 
         def encode_chunk(item: _ChunkInput) -> str | None:
             chunk, values = item[0], self._compute_values(*item)
             payload = encode_values(values, chunk.upload_encoding)
             consume(chunk, payload)
-            is_finite = math.isfinite(compute_payload_squared_norm(payload, chunk.upload_encoding))
+            is_finite = math.isfinite(compute_payload_squared_norm(payload))
             return None if is_finite else _describe_values(chunk, values)
 
         # Each tensor is read once, on this thread: the mapping may convert it on access.

@@ -29,6 +29,7 @@ from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.files import TEMPORARY_SUFFIX, create_directory, sync_directory
 from blockfed.model.checksum import compute_chunk_checksum
+from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record, compute_digest
@@ -48,6 +49,7 @@ class OutboxRecord(Record):
     format_version: Literal[1] = 1
     declaration: Declaration
     checksums: dict[int, int]  # by chunk index
+    sizes: dict[int, int] = {}  # of the payloads, by chunk index
 
 
 class OutboxEntry:
@@ -57,7 +59,7 @@ class OutboxEntry:
         self.file = file
 
     async def read_chunk(self, chunk: Chunk) -> memoryview:
-        payload = self.file.read_upload(chunk)
+        payload = self.file.read_upload(chunk, self.record.sizes.get(chunk.index))
         if compute_chunk_checksum(chunk.index, payload) != self.record.checksums[chunk.index]:
             detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
             raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
@@ -78,14 +80,15 @@ class Outbox:
         step_count: int | None = None,
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored."""
-        temporary_path, checksums = claim_spare_file(self._directory), {}
+        temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
-        def write_chunk(chunk: Chunk, payload: memoryview) -> None:
-            checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+        def write_chunk(chunk: Chunk, payload: Payload) -> None:
+            checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload.content)
+            sizes[chunk.index] = len(payload.content)
             if not encoder.faults:
-                file.write_chunk(chunk, payload)
+                file.write_chunk(chunk, payload.content)
 
         try:
             with short_switch_interval:
@@ -107,8 +110,11 @@ class Outbox:
             metrics=dict(metrics),
             step_count=step_count,
             buffer_only_blocks=encoder.buffer_only_blocks,
+            encoding=encoder.encoding,
         )
-        record = OutboxRecord(declaration=declaration, checksums=dict(sorted(checksums.items())))
+        record = OutboxRecord(
+            declaration=declaration, checksums=dict(sorted(checksums.items())), sizes=sizes
+        )
         if not encoder.faults:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
         return OutboxEntry(record, file), temporary_path

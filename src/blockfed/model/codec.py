@@ -1,6 +1,7 @@
 """The formats in which float32 values travel. `docs/encodings.md` specifies them."""
 
 from enum import StrEnum
+from typing import NamedTuple
 
 GROUP_SIZE = 128  # the int8 values that share one scale
 
@@ -21,3 +22,11 @@ class Encoding(StrEnum):
         if self is Encoding.INT8:
             return payload_size - 4 * -(-payload_size // (GROUP_SIZE + 4))
         return payload_size // self.get_payload_size(1)
+
+
+class Payload(NamedTuple):
+    """Encoded values. The size of `content` does not determine the other fields."""
+
+    encoding: Encoding
+    value_count: int
+    content: memoryview

@@ -48,13 +48,26 @@ class Chunk:
     has_steps: bool = False  # it advances by int8 steps, which sites download in its place
 
     @property
+    def value_count(self) -> int:
+        return self.size // 4
+
+    @property
     def upload_size(self) -> int:
-        return self.upload_encoding.get_payload_size(self.size // 4)
+        """The largest payload, which admission reserves."""
+        return self.upload_encoding.get_payload_size(self.value_count)
+
+    def identify_encoding(self, declared: Encoding | None, payload_size: int) -> Encoding | None:
+        """Return the encoding of an uploaded payload, or None if this chunk does not permit it."""
+        is_declared = self.kind is not TensorKind.PARAMETER or declared in (
+            None,
+            self.upload_encoding,
+        )
+        return self.upload_encoding if is_declared and payload_size == self.upload_size else None
 
     @property
     def download_size(self) -> int:
         """The bytes that a site downloads if it holds the previous revision."""
-        return Encoding.INT8.get_payload_size(self.size // 4) if self.has_steps else self.size
+        return Encoding.INT8.get_payload_size(self.value_count) if self.has_steps else self.size
 
     @property
     def byte_range(self) -> slice:

@@ -6,6 +6,7 @@ from typing import Annotated, NamedTuple
 
 from pydantic import Field, FiniteFloat, StrictInt, StringConstraints
 
+from blockfed.model.codec import Encoding
 from blockfed.model.config import MAX_BLOCK_COUNT
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Digest, PositiveNumber, Record
@@ -40,6 +41,7 @@ class Declaration(Record):
     step_count: Annotated[Count, Field(le=MAX_STEP_COUNT)] | None = None  # of the site's optimizer
     # The declared blocks whose parameters did not train. They are neither sent nor weighted.
     buffer_only_blocks: Annotated[tuple[Label, ...], Field(max_length=MAX_BLOCK_COUNT)] = ()
+    encoding: Encoding | None = None  # of the parameters; None: the schema's upload encoding
 
 
 class Grant(Record):

@@ -1,7 +1,8 @@
 """The chunks of updates whose sites have exited, on disk until their outcomes are final.
 
 Each stream writes one file, `EPOCH-SEQUENCE-RANDOM`: the chunks at their offsets in the layout,
-then their checksums. The processes of a machine share the directory, and read each other's files.
+then their checksums and sizes. The processes of a machine share the directory, and read each
+other's files.
 """
 
 import asyncio
@@ -37,6 +38,7 @@ logger = logging.getLogger(__name__)
 
 class _Footer(Record):
     checksums: dict[int, int]  # by chunk index
+    sizes: dict[int, int] = {}  # of the payloads, by chunk index
 
 
 class PersistedChunks:
@@ -55,19 +57,22 @@ class PersistedChunks:
         path = self._directory / "{}-{}-{}".format(*persisted_id, secrets.token_hex(8))
         write_counts = self._write_counts.setdefault(persisted_id, Counter())
         checksums: dict[int, int] = {}
+        sizes: dict[int, int] = {}
         file: ChunkFile | None = None
         try:
             async for index, payload in frames:
                 if index in checksums or write_counts[index] >= MAX_WRITES_PER_CHUNK:
                     raise RequestError(ErrorCode.BAD_REQUEST, f"chunk {index} is already persisted")
                 checksums[index] = compute_chunk_checksum(index, payload)
+                sizes[index] = len(payload)
                 write_counts[index] += 1
                 file = file or await asyncio.to_thread(self._create_file, path)
                 self.has_files = True
                 await asyncio.to_thread(file.write_chunk, self._layout.chunks[index], payload)
                 yield Frame(index, payload)
             if file:
-                await asyncio.to_thread(self._sync_file, file, _Footer(checksums=checksums))
+                footer = _Footer(checksums=checksums, sizes=sizes)
+                await asyncio.to_thread(self._sync_file, file, footer)
         except BaseException as error:
             write_counts.subtract(checksums.keys())
             asyncio.get_running_loop().run_in_executor(None, _remove_file, path)
@@ -86,7 +91,8 @@ class PersistedChunks:
         locations = await asyncio.to_thread(self._index_chunks, persisted_id)
         for index in chunk_indexes:
             for location in locations.get(index, ()):
-                if payload := await asyncio.to_thread(self._read_chunk, index, *location):
+                payload = await asyncio.to_thread(self._read_chunk, index, *location)
+                if payload is not None:
                     yield Frame(index, payload)
                     break
 
@@ -126,24 +132,26 @@ class PersistedChunks:
         drop_cached_pages(file.descriptor)
         sync_directory(self._directory)
 
-    def _index_chunks(self, persisted_id: Stamp) -> dict[int, list[tuple[Path, int]]]:
-        """Return each chunk's paths and checksums. A file without a footer is incomplete."""
-        locations: dict[int, list[tuple[Path, int]]] = {}
+    def _index_chunks(self, persisted_id: Stamp) -> dict[int, list[tuple[Path, _Footer]]]:
+        """Return each chunk's paths and footers. A file without a footer is incomplete."""
+        locations: dict[int, list[tuple[Path, _Footer]]] = {}
         for path, file_id in self._list_files().items():
             if file_id == persisted_id:
                 with contextlib.suppress(OSError, ValidationError), path.open("rb") as file:
                     file.seek(self._layout.size)
-                    for index, checksum in _Footer.decode(file.read()).checksums.items():
-                        locations.setdefault(index, []).append((path, checksum))
+                    footer = _Footer.decode(file.read())
+                    for index in footer.checksums:
+                        locations.setdefault(index, []).append((path, footer))
         return locations
 
-    def _read_chunk(self, index: int, path: Path, checksum: int) -> memoryview | None:
+    def _read_chunk(self, index: int, path: Path, footer: _Footer) -> memoryview | None:
         try:
-            payload = ChunkFile(os.open(path, os.O_RDONLY)).read_upload(self._layout.chunks[index])
+            file = ChunkFile(os.open(path, os.O_RDONLY))
+            payload = file.read_upload(self._layout.chunks[index], footer.sizes.get(index))
         except OSError as error:
             logger.warning("cannot read %s: %s", path, error)
             return None
-        if compute_chunk_checksum(index, payload) == checksum:
+        if compute_chunk_checksum(index, payload) == footer.checksums[index]:
             return payload
         logger.warning("chunk %d in %s is corrupt", index, path)
         return None

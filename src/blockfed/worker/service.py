@@ -10,6 +10,7 @@ from typing import NoReturn
 from blockfed.aggregation.kernels import view_bytes, view_values
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.deployment.federation import Federation
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol import persistence, sites, workers
@@ -170,7 +171,8 @@ class Worker:
     async def _stage_chunk(
         self, upload: StagedUpload, header: FrameHeader, frames: FrameReader
     ) -> None:
-        chunk, upload_id = self._get_declared_chunk(upload.grant, header), upload.grant.upload_id
+        chunk, encoding = self._validate_header(upload.grant, header)
+        upload_id = upload.grant.upload_id
 
         def check_ownership() -> None:
             if self.staging.uploads.get(upload_id) is not upload:
@@ -180,13 +182,13 @@ class Worker:
                 raise RequestError(ErrorCode.STALE_GRANT, detail)
 
         check_ownership()
-        payload = await frames.read_payload()
+        payload = Payload(encoding, chunk.value_count, await frames.read_payload())
         if chunk.index not in upload.chunks:
             self._active_upload_ids.add(upload_id)
-            self._ingested_bytes += chunk.upload_size
+            self._ingested_bytes += header.size
         await self.staging.add_chunk(upload, chunk, payload, check_ownership)
 
-    def _get_declared_chunk(self, grant: Grant, header: FrameHeader) -> Chunk:
+    def _validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
         if header.index >= len(self._layout.chunks):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no chunk {header.index}")
         chunk = self._layout.chunks[header.index]
@@ -196,10 +198,13 @@ class Worker:
             detail = f"chunk {chunk.index} holds parameters of a block declared with buffers only"
         elif chunk.kind is TensorKind.CONSTANT:
             detail = f"chunk {chunk.index} holds constants, which are never uploaded"
-        elif header.size != chunk.upload_size:
-            detail = f"chunk {chunk.index} has {header.size} bytes; expected {chunk.upload_size}"
+        elif encoding := chunk.identify_encoding(grant.declaration.encoding, header.size):
+            return chunk, encoding
         else:
-            return chunk
+            detail = (
+                f"chunk {chunk.index} has {header.size} bytes; expected {chunk.upload_size} "
+                f"of {chunk.upload_encoding} (declared encoding: {grant.declaration.encoding})"
+            )
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
     async def _list_staged_chunks(self, peer: Peer, grant: Grant) -> ChunkIndexes:
@@ -234,7 +239,7 @@ class Worker:
 
         async def read_frames() -> AsyncIterator[Frame]:
             while header := await frames.read_header():
-                chunk = self._get_declared_chunk(grant, header)
+                chunk, _ = self._validate_header(grant, header)
                 is_owned = peer.role is Role.WORKER or (shard and chunk.index in shard.chunks)
                 if not is_owned or self._is_persisted_obsolete(grant.upload_id):
                     raise RequestError(ErrorCode.STALE_GRANT, "the plan has ended")

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from blockfed.aggregation.kernels import fold_chunks, view_bytes, view_values
+from blockfed.aggregation.kernels import fold_payloads, view_bytes, view_values
 from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
 from blockfed.concurrency import run_all
 from blockfed.model.layout import Layout
@@ -115,14 +115,13 @@ class Shard:
             parent_id = command.parents.get(chunk.block)
             values = self._accumulators.get_values(chunk, parent_id) if parent_id else None
             if members := [m for m in members if not chunk.is_parameter_of(m.buffer_only_blocks)]:
-                values = fold_chunks(
-                    values,
-                    [await staging.read_payload(member.upload_id, chunk) for member in members],
-                    [member.weights[chunk.block] for member in members],
-                    chunk.upload_encoding,
-                )
+                terms = [
+                    (await staging.read_payload(m.upload_id, chunk), m.weights[chunk.block])
+                    for m in members
+                ]
+                values = fold_payloads(values, terms)
             elif values is None:  # every chunk of a block has an accumulator at the block's head
-                values = np.zeros(chunk.size // 4, np.float32)
+                values = np.zeros(chunk.value_count, np.float32)
             self._accumulators.store_values(chunk.index, command.stamp, values)
             yield Frame(chunk.index, view_bytes(values))
             await asyncio.sleep(0)

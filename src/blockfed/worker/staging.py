@@ -11,6 +11,7 @@ from blockfed.aggregation.kernels import compute_payload_squared_norm
 from blockfed.aggregation.value_range import describe_range_fault
 from blockfed.chunk_file import ChunkFile
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -21,7 +22,9 @@ from blockfed.protocol.workers import StagedSummary
 @dataclass(frozen=True, slots=True)
 class StagedChunk:
     chunk: Chunk
-    payload: memoryview | None  # None: in the spill file
+    encoding: Encoding
+    size: int
+    content: memoryview | None  # None: in the spill file
     checksum: int
     squared_norm: float
     range_fault: str | None
@@ -76,33 +79,40 @@ class Staging:
         return self.uploads[grant.upload_id]
 
     async def add_chunk(
-        self, upload: StagedUpload, chunk: Chunk, payload: memoryview, check: Callable[[], None]
+        self, upload: StagedUpload, chunk: Chunk, payload: Payload, check: Callable[[], None]
     ) -> None:
         """Stage `payload`, unless the chunk is staged already. `check` runs last and may raise."""
         if chunk.index in upload.chunks or chunk.index in upload.spilling_indexes:
             return
-        checksum = compute_chunk_checksum(chunk.index, payload)
-        squared_norm = compute_payload_squared_norm(payload, chunk.upload_encoding)
-        range_fault = describe_range_fault(chunk, payload, squared_norm)
-        is_spilled = self.memory_bytes + chunk.upload_size > self._memory_budget
+        content, size = payload.content, len(payload.content)
+        checksum = compute_chunk_checksum(chunk.index, content)
+        squared_norm = compute_payload_squared_norm(payload)
+        range_fault = describe_range_fault(chunk, content, squared_norm)
+        is_spilled = self.memory_bytes + size > self._memory_budget
         if is_spilled:
-            await self._spill_chunk(upload, chunk, payload)
+            await self._spill_chunk(upload, chunk, content)
         check()
         staged = StagedChunk(
-            chunk, None if is_spilled else payload, checksum, squared_norm, range_fault
+            chunk,
+            payload.encoding,
+            size,
+            None if is_spilled else content,
+            checksum,
+            squared_norm,
+            range_fault,
         )
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
 
-    async def read_payload(self, upload_id: Stamp, chunk: Chunk) -> memoryview:
+    async def read_payload(self, upload_id: Stamp, chunk: Chunk) -> Payload:
         upload = self.uploads.get(upload_id)
         if upload and (staged := upload.chunks.get(chunk.index)):
-            if staged.payload is not None:
-                return staged.payload
+            if staged.content is not None:
+                return Payload(staged.encoding, chunk.value_count, staged.content)
             if upload.spill_file:
-                payload = await asyncio.to_thread(upload.spill_file.read_upload, chunk)
-                if compute_chunk_checksum(chunk.index, payload) == staged.checksum:
-                    return payload
+                content = await asyncio.to_thread(upload.spill_file.read_upload, chunk, staged.size)
+                if compute_chunk_checksum(chunk.index, content) == staged.checksum:
+                    return Payload(staged.encoding, chunk.value_count, content)
             self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt
         detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
         raise RequestError(ErrorCode.MISSING_STATE, detail)
@@ -120,15 +130,15 @@ class Staging:
             self._update_usage(upload.chunks.pop(index), -1)
 
     def _update_usage(self, staged: StagedChunk, sign: int) -> None:
-        if staged.payload is None:
-            self.disk_bytes += sign * staged.chunk.upload_size
+        if staged.content is None:
+            self.disk_bytes += sign * staged.size
         else:
-            self.memory_bytes += sign * staged.chunk.upload_size
+            self.memory_bytes += sign * staged.size
 
     async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
-        if self.disk_bytes + chunk.upload_size > self._disk_budget:
+        if self.disk_bytes + len(payload) > self._disk_budget:
             raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are exhausted")
-        self.disk_bytes += chunk.upload_size
+        self.disk_bytes += len(payload)
         self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)
         upload.spilling_indexes.add(chunk.index)
         try:
@@ -139,5 +149,5 @@ class Staging:
         except OSError as error:
             raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
         finally:
-            self.disk_bytes -= chunk.upload_size
+            self.disk_bytes -= len(payload)
             upload.spilling_indexes.remove(chunk.index)

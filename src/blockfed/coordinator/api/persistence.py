@@ -32,6 +32,8 @@ async def persist_update(term: Term, peer: Peer, request: PersistRequest) -> Per
             detail = f"site {site.name!r} already has {update_count} persisted updates"
             raise RequestError(ErrorCode.TOO_LARGE, detail)
     update = table.updates.setdefault(new_update.key, new_update)
+    if update.checksum is None and update.declaration.encoding != declaration.encoding:
+        update = table.updates[update.key] = new_update  # a retry's payloads need their own files
     if completion and completion.upload_id == update.persisted_id and update.checksum is None:
         await table.record_checksum(update, completion.checksum)
         recorded = table.updates.get(update.key)
