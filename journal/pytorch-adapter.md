@@ -97,7 +97,7 @@ Wrong guesses:
   The factor must now also be a power of `1 - momentum`.
 - **A rank-one weight change shows a constant input.** A scalar loss gives the same, so this only
   chooses between counting and raising for a possible second input. Zeros behind a frozen layer
-  without batch norm therefore go unnoticed, which the forward hook did see.
+  without batch norm therefore go unnoticed by the values; see the next section.
 
 The comparison stops at the first trained window of 4,096 elements. `benchmarks/declaration_cost.py`,
 604M float32 parameters in 4 blocks, three runs, in seconds:
@@ -107,6 +107,32 @@ The comparison stops at the first trained window of 4,096 elements. `benchmarks/
 | One thread of a shared AMD EPYC | 0.005-0.007 | 0.65-0.70 | 7.3-7.6 |
 
 With windows of 2^20 elements and masks over whole windows, the decayed case did not finish three runs in 50 s.
+
+### Zeros behind a frozen layer
+
+With LoRA or a constant lookup table, the first trained layer reads a nonzero constant, so the second
+design counted an encoder that 0.1.0 had excluded. Square layers outside `nn.Sequential` raised.
+
+| Option | Verdict |
+|---|---|
+| Test the rank of the first trained weight's change | Positions and dropout raise the rank, and a scalar loss lowers it. Reasoned about only. |
+| Run the encoder on zeros at `submit` | Needs its input's shape, and runs the user's code. Reasoned about only. |
+| Hooks on the module | They broke `torch.save`, TorchScript and `vmap` |
+| **A global forward hook, as further evidence** | Chosen. A pre-hook would not receive keyword arguments, and this one does from PyTorch 2.6. |
+
+The first design failed by trusting what its hooks saw. This hook's record is ignored after a graph
+capture, with several ranks, or if a matrix that saw only zeros has a gradient. The guess that a
+backward pass through the recorded calls is enough was wrong: a warm-up on zeros, followed by the
+training of a copy, lost that training. Each optimizer step now needs a recorded call too. A warm-up
+with a backward pass, followed by exactly one unrecorded step behind a frozen layer, still passes for
+zero input. The rank test also missed a projection after dropout under Adam, so the hook records
+whether a layer's input has a gradient function.
+
+### A round without `submit`
+
+There are no example counts, so nothing can be declared. Raising would break a documented use, such
+as fine-tuning for a local evaluation or skipping a diverged round. The changed values are saved in the
+format of `blockfed submit` instead, at the cost of one file of the shared blocks' size.
 
 ### A frozen encoder's statistics
 

@@ -103,6 +103,18 @@ def test_memory_bank_is_constant_and_holds_no_block(tmp_path):
     assert not find_table_readers(schema)
 
 
+@pytest.mark.parametrize("pointer_name", ["negatives_ptr", "write_index"])
+def test_matrix_with_a_write_pointer_is_constant(tmp_path, pointer_name):
+    model = nn.ModuleDict({"loss": nn.Linear(4, 4), "head": nn.Linear(4, 4)})
+    model["loss"].register_buffer("negatives", torch.zeros(16, 4))
+    model["loss"].register_buffer(pointer_name, torch.zeros(1, dtype=torch.long))
+    model["head"].register_buffer("class_means", torch.zeros(16, 4))
+
+    schema = build_module_schema(model, tmp_path)
+
+    assert get_constants(schema) == {"loss.negatives", f"loss.{pointer_name}"}
+
+
 def test_file_without_a_list_of_tables_has_those_with_conventional_names():
     expected_tables = {
         "bert.embeddings.word_embeddings.weight": "data",

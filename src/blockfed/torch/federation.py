@@ -26,6 +26,7 @@ from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.steps import StepCounter
 from blockfed.torch.storage import PrivateStore
+from blockfed.torch.unsubmitted import save_unsubmitted_training
 
 # The next round would repeat these refusals, so they are raised instead of logged.
 PROGRAMMING_ERRORS = (RefusalReason.SCHEMA_MISMATCH, RefusalReason.INVALID_EXAMPLE_COUNT)
@@ -51,11 +52,11 @@ def join_federation(
     """
     if round_count is not None and round_count < 0:
         raise ValueError(f"{round_count=} must not be negative")
-    client = Client(site_directory)
+    client, selector = Client(site_directory), BlockSelector()
     try:
-        site, base_number = _Site(model, client, timeout), None
+        site, base_number = _Site(model, client, selector, timeout), None
         for _ in itertools.count() if round_count is None else range(round_count):
-            training_round = TrainingRound(site, site.load_version(after=base_number))
+            training_round = TrainingRound(site, base := site.load_version(after=base_number))
             base_number = training_round.base_version
             try:
                 yield training_round
@@ -65,8 +66,12 @@ def join_federation(
             finally:
                 training_round._base = None
             site.save_private_blocks(is_submitted=False)
+            if not training_round._has_completed_submit:
+                save_unsubmitted_training(site.binding, base, client.directory)
+            del base  # frees the version before the next one is fetched
         site.load_version(after=None)
     finally:
+        selector.close()
         _close_when_final(client, timeout)
 
 
@@ -78,6 +83,7 @@ class TrainingRound:
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._site = site
         self._base: Version | None = base  # None once the round has ended
+        self._has_completed_submit = False
         self._step_counter = StepCounter(site.binding.model)
         site.selector.start_round(site.binding)
 
@@ -114,6 +120,7 @@ class TrainingRound:
                 "join_federation has both a positive example count and trained values",
                 base.number,
             )
+            self._has_completed_submit = True
             return None
         with _log_refusal(base.number):
             submission = site.client.submit_update(
@@ -127,6 +134,7 @@ class TrainingRound:
                 timeout=site.timeout,
             )
             site.submissions.append(submission)
+            self._has_completed_submit = True
             return submission
         return None
 
@@ -151,10 +159,12 @@ class TrainingRound:
 class _Site:
     """The state that lasts from one round to the next."""
 
-    def __init__(self, model: nn.Module, client: Client, timeout: float | None) -> None:
+    def __init__(
+        self, model: nn.Module, client: Client, selector: BlockSelector, timeout: float | None
+    ) -> None:
         self.client = client
         self.timeout = timeout
-        self.selector = BlockSelector()
+        self.selector = selector
         self.submissions = list(client.pending_submissions)
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)

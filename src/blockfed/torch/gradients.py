@@ -7,6 +7,7 @@ does not see a step that is compiled, replayed from a CUDA graph or written by h
 
 import threading
 import weakref
+from typing import Protocol
 
 import torch
 from torch import Tensor, nn
@@ -22,8 +23,7 @@ class GradientLog:
         self._previously_stepped_ids: set[int] = set()
         self._step_count = 0
         self._has_seen_capture = False
-        with _lock:
-            _logs.add(self)
+        observe_steps(self)
 
     def start_round(self, model: nn.Module) -> None:
         with _lock:
@@ -68,15 +68,25 @@ def is_nonzero(gradient: Tensor) -> Tensor:
     return extremes.any() & extremes.isfinite().all()
 
 
-_logs: weakref.WeakSet[GradientLog] = weakref.WeakSet()
+class StepObserver(Protocol):
+    def record_step(self, optimizer: Optimizer) -> None: ...
+
+
+def observe_steps(observer: StepObserver) -> None:
+    """Report every eager optimizer step of the process to `observer`, for as long as it exists."""
+    with _lock:
+        _observers.add(observer)
+
+
+_observers: weakref.WeakSet[StepObserver] = weakref.WeakSet()
 _lock = threading.Lock()
 
 
 def _record_step(optimizer: Optimizer, *_: object) -> None:
     if not torch.compiler.is_compiling():
         with _lock:
-            for log in _logs:
-                log.record_step(optimizer)
+            for observer in _observers:
+                observer.record_step(optimizer)
 
 
 # Once, because a change of the hooks would break a step that another thread is running.

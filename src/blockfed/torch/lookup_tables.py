@@ -20,6 +20,7 @@ from blockfed.torch.binding import ModelBinding
 TABLE_TYPES = (nn.Embedding, nn.EmbeddingBag)
 # Attributes and methods of a tensor whose results do not depend on its values.
 METADATA_ACCESSORS = {"shape", "size", "dim", "ndim", "device", "dtype"}
+POINTER_NAMES = ("ptr", "pointer", "cursor", "write_index")
 
 logger = logging.getLogger(__name__)
 
@@ -73,8 +74,19 @@ def _find_memory_banks(tensors: Mapping[str, torch.Tensor]) -> LookupTables:
     return {
         name: IndexSource.EXAMPLE
         for name, tensor in tensors.items()
-        if not isinstance(tensor, nn.Parameter) and is_memory_bank(name, tuple(tensor.shape))
+        if not isinstance(tensor, nn.Parameter)
+        and (is_memory_bank(name, tuple(tensor.shape)) or _is_ring_buffer(name, tensors))
     }
+
+
+def _is_ring_buffer(name: str, tensors: Mapping[str, torch.Tensor]) -> bool:
+    """Return whether `name` is a matrix with a write pointer, as a queue of features has."""
+    prefix = name.removesuffix(name.rpartition(".")[2])
+    pointers = (
+        tensors.get(stem + suffix) for stem in (f"{name}_", prefix) for suffix in POINTER_NAMES
+    )
+    is_matrix = tensors[name].ndim > 1 and tensors[name].is_floating_point()
+    return is_matrix and any(pointer is not None and pointer.numel() == 1 for pointer in pointers)
 
 
 def _get_address(tensor: torch.Tensor) -> tuple[torch.device, int, int]:

@@ -1,5 +1,6 @@
-"""Finds, from the values, the blocks that were given zeros in place of a missing modality.
+"""Finds the blocks that were given zeros in place of a missing modality.
 
+`InputLog` has seen the zeros of an eager call. Otherwise the values must show them.
 A layer's weight gradient is a product with its input, and its bias gradient is not. With zero
 input, the first layer's bias trains and its weight does not, and the first batch norm measures a
 variance of 0. Later layers read a nonzero constant and train, so the question is whether any
@@ -17,6 +18,7 @@ from torch import Tensor, nn
 from blockfed.model.schema import TensorKind
 from blockfed.torch.changes import HALF_DTYPES, ChangeKind, classify_change, has_zero_variance
 from blockfed.torch.comparison import CONCLUSIVE_DECAY_BITS, Comparison
+from blockfed.torch.inputs import InputLog
 
 # Parts of the names of tables whose indexes are not the block's input.
 AUXILIARY_TABLE_NAMES = ("pos", "type")
@@ -44,12 +46,14 @@ class _Layer:
 
 
 class InputAnalysis:
-    def __init__(self, comparison: Comparison) -> None:
+    def __init__(self, comparison: Comparison, input_log: InputLog) -> None:
+        self._input_log = input_log
         self._comparison = comparison
         self._tensors = comparison.binding.tensors
         self._modules = dict(comparison.binding.model.named_modules())
         self._layers: dict[str, list[_Layer]] = defaultdict(list)  # by block, in module order
         self._index_layers()
+        self._zero_input_ids = self._find_zero_input_modules()
 
     def find_zero_input_blocks(self, blocks: Collection[str]) -> dict[str, bool | None]:
         """Return, for each of `blocks`, whether it saw no data, or None if that is undecidable."""
@@ -57,14 +61,41 @@ class InputAnalysis:
         configs = [config for config in self._comparison.binding.schema.blocks if config.modalities]
         for source in configs:
             if len(source.modalities) == 1 and results.get(source.name):
-                for config in configs:
-                    is_related = source.modalities[0] in config.modalities
-                    if is_related and config.name in blocks and not results[config.name]:
-                        results[config.name] = self._follows_block(config.name, source.name)
+                followers = {
+                    config.name: self._follows_block(config.name, source.name)
+                    for config in configs
+                    if source.modalities[0] in config.modalities
+                    if config.name in blocks and not results[config.name]
+                }
+                # A block may follow a second input of the modality, and not `source`.
+                if any(self._reads_data(block, source.name) for block in followers):
+                    followers = {block: self._reads_constant(block) for block in followers}
+                results |= followers
         return results
+
+    def _find_zero_input_modules(self) -> set[int]:
+        """Return the IDs of the modules that were called on zeros only, and of their submodules."""
+        # The gradient of a matrix that saw zeros only is from a call that was not recorded.
+        contradicted_ids = {
+            id(layer.module)
+            for layers in self._layers.values()
+            for layer in layers
+            if layer.weight and layer.input_width and self._input_log.has_zero_input(layer.module)
+            if isinstance(layer.module, nn.Linear) or self._is_convolution(layer)
+            if self._comparison.has_applied_gradient(layer.weight)
+        }
+        zero_input_ids: set[int] = set()
+        for path, module in self._modules.items():
+            if self._input_log.has_zero_input(module) and not _is_auxiliary_table(path, module):
+                module_ids = set(map(id, module.modules()))
+                if module_ids.isdisjoint(contradicted_ids):
+                    zero_input_ids |= module_ids
+        return zero_input_ids
 
     def _has_zero_input(self, block: str) -> bool | None:
         layers = self._layers[block]
+        if layers and all(id(layer.module) in self._zero_input_ids for layer in layers):
+            return True
         # Momentum from earlier rounds moves the first weight, but not the variance of its output.
         inputs = [_Input.ZERO] if self._has_constant_output(layers) else []
         has_untrained_matrix, is_undecidable = False, False
@@ -99,12 +130,14 @@ class InputAnalysis:
 
     def _classify_input(self, layer: _Layer, follows_untrained_matrix: bool) -> _Input:
         comparison = self._comparison
+        if id(layer.module) in self._zero_input_ids:
+            return _Input.ZERO
         if layer.variance and comparison.has_changed([layer.variance]):
             return _Input.ZERO if self._has_zero_variance(layer) else _Input.NONZERO
         if layer.weight is None:
             return _Input.UNKNOWN
         if isinstance(layer.module, nn.Embedding):
-            return self._classify_indexes(layer.path, layer.weight)
+            return self._classify_indexes(layer, layer.weight)
         if comparison.has_applied_gradient(layer.weight):
             return _Input.NONZERO if layer.input_width else _Input.UNKNOWN
         if self._has_bias_gradient_only(layer):
@@ -162,8 +195,8 @@ class InputAnalysis:
         is_exact = weight_kind <= ChangeKind.PROPORTIONAL_DECAY
         return len(scale) >= CONCLUSIVE_DECAY_BITS or (is_exact and bool(is_step_smaller))
 
-    def _classify_indexes(self, path: str, name: str) -> _Input:
-        is_auxiliary = any(part in path.rpartition(".")[2] for part in AUXILIARY_TABLE_NAMES)
+    def _classify_indexes(self, layer: _Layer, name: str) -> _Input:
+        is_auxiliary = _is_auxiliary_table(layer.path, layer.module)
         if is_auxiliary or not self._comparison.has_trained([name]):
             return _Input.UNKNOWN
         change = classify_change(self._comparison.read_reference(name)[1:], self._tensors[name][1:])
@@ -185,6 +218,8 @@ class InputAnalysis:
         """Return whether `layer` reads the output of `earlier_layers`, or None if undecidable."""
         if not layer.input_width or self._are_sequential(earlier_layers[-1].path, layer.path):
             return True
+        if self._input_log.has_constant_input(layer.module):
+            return True
         if isinstance(layer.module, nn.Embedding):
             return False
         widths = {earlier.output_width for earlier in earlier_layers if earlier.output_width}
@@ -199,12 +234,31 @@ class InputAnalysis:
 
     def _follows_block(self, block: str, source: str) -> bool:
         """Return False only if a trained layer of `block` is a second input of the modality."""
-        first_layer = next((layer for layer in self._layers[block] if layer.input_width), None)
-        if first_layer is None:
+        first_layer = self._find_first_layer(block)
+        if first_layer is None or self._reads_constant(block):
             return True
-        if first_layer.input_width == _get_input_width(self._layers[source]):
+        has_input_width = first_layer.input_width == _get_input_width(self._layers[source])
+        if has_input_width and not self._input_log.reads_activations(first_layer.module):
             return self._has_constant_input(first_layer) and self._is_produced(first_layer, block)
         return self._is_produced(first_layer, block)
+
+    def _reads_constant(self, block: str) -> bool:
+        layer = self._find_first_layer(block)
+        return layer is not None and self._input_log.has_constant_input(layer.module)
+
+    def _reads_data(self, block: str, source: str) -> bool:
+        """Return whether `block` was called on varying values that `source` did not compute."""
+        layer = self._find_first_layer(block)
+        source_tensors = self._comparison.binding.block_tensors[source].values()
+        return (
+            layer is not None
+            and any(tensor.requires_grad for tensor in source_tensors)
+            and self._input_log.reads_activations(layer.module) is False
+            and not self._reads_constant(block)
+        )
+
+    def _find_first_layer(self, block: str) -> _Layer | None:
+        return next((layer for layer in self._layers[block] if layer.input_width), None)
 
     def _is_produced(self, layer: _Layer, block: str) -> bool:
         others = (other for key, group in self._layers.items() if key != block for other in group)
@@ -237,10 +291,13 @@ class InputAnalysis:
 
     def _index_layers(self) -> None:
         binding = self._comparison.binding
+        tables = (module for module in self._modules.values() if isinstance(module, nn.Embedding))
+        table_ids = {id(parameter) for table in tables for parameter in table.parameters()}
         names_by_id = {
             id(tensor): name
             for name, tensor in binding.shared_tensors.items()
             if binding.schema.tensors[name].kind is not TensorKind.CONSTANT
+            or id(tensor) in table_ids
         }
         for path, module in self._modules.items():
             members = [
@@ -273,6 +330,11 @@ class InputAnalysis:
                     module, "out_channels", getattr(module, "hidden_size", shape[0])
                 )
         return layer
+
+
+def _is_auxiliary_table(path: str, module: nn.Module) -> bool:
+    has_auxiliary_name = any(part in path.rpartition(".")[2] for part in AUXILIARY_TABLE_NAMES)
+    return has_auxiliary_name and isinstance(module, nn.Embedding)
 
 
 def _get_input_width(layers: Sequence[_Layer]) -> int:
