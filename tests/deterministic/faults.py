@@ -104,6 +104,7 @@ class Injector:
             *self._random.sample(RECOVERY_STEPS, self._random.randint(0, 2)),
         ]
         self._triggers = []
+        self._exit_tasks = []
         self._old_images = {}  # by replica
         self._fabric.step_observers.append(self._observe_step)
 
@@ -297,7 +298,12 @@ class Injector:
 
         for site in self._workload.sites:
             if site.node.is_running and site.node.service:
-                site.node.loop.create_task(persist_and_exit(site.node))
+                self._exit_tasks.append(site.node.loop.create_task(persist_and_exit(site.node)))
+
+    def have_sites_restarted(self):
+        """Return whether every exit, which can outlast the other faults, has ended."""
+        have_exited = all(task.done() or task.get_loop().is_dead for task in self._exit_tasks)
+        return have_exited and all(site.node.is_running for site in self._workload.sites)
 
     def delay_message(self, *_):
         """`_observe_step` delays the message of the step."""

@@ -107,6 +107,7 @@ class Simulation:
             "every update has a final outcome",
         )
         await wait_until(lambda: not workload.operator.is_busy, "the operator's requests end")
+        await wait_until(self.injector.have_sites_restarted, "the exiting sites have restarted")
         queries = [site.node.loop.create_task(site.query_outcomes()) for site in workload.sites]
         await wait_until(lambda: all(query.done() for query in queries), "outcomes are repeated")
         for query in queries:

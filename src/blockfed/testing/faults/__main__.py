@@ -11,7 +11,7 @@ import typer
 from blockfed.client.operator import Operator
 from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
-from blockfed.testing.faults.catalog import FAULT_TYPES
+from blockfed.testing.faults.catalog import EXTENDED_FAULT_TYPES, FAULT_TYPES
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.runner import draw_schedule, run_faults
@@ -20,6 +20,7 @@ from blockfed.testing.history.events import OBSERVER, Fault, LatestRead
 from blockfed.testing.record import read_events
 
 INT8_ENCODINGS = EncodingConfig(upload=Encoding.INT8, download="int8")
+FAULT_NAMES = [*FAULT_TYPES, *EXTENDED_FAULT_TYPES]
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__)
 
@@ -33,10 +34,13 @@ def run_locally(
     chunk_bytes: int = 65536,
     round_seconds: float = 1,
     int8: bool = False,
-    only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_TYPES))] = None,
+    extended: Annotated[
+        bool, typer.Option(help="Add exits, evaluations, buffer-only updates, and their faults.")
+    ] = False,
+    only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_NAMES))] = None,
 ) -> None:
     """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
-    if unknown_names := set(only or ()) - FAULT_TYPES.keys():
+    if unknown_names := set(only or ()) - set(FAULT_NAMES):
         raise typer.BadParameter(f"unknown fault types {sorted(unknown_names)}")
     if directory.exists():
         raise typer.BadParameter(f"{directory} already exists")
@@ -44,8 +48,9 @@ def run_locally(
     logging.getLogger("blockfed.testing").setLevel(logging.INFO)
     encodings = INT8_ENCODINGS if int8 else EncodingConfig()
     probe = Probe(replica_count=replicas, chunk_bytes=chunk_bytes, encodings=encodings)
-    plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds)
-    run_faults(directory, plan, draw_schedule(seed, faults, only or ()))
+    plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds, is_extended=extended)
+    names = only or (FAULT_NAMES if extended else ())
+    run_faults(directory, plan, draw_schedule(seed, faults, names))
     check_record(directory)
 
 

@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager
 from functools import partial
 from typing import NamedTuple
 
-from blockfed.testing.faults import injectors, targets
+from blockfed.testing.faults import injectors, operations, targets
 from blockfed.testing.faults.experiment import Experiment
 from blockfed.testing.faults.targets import Nodes
 
@@ -68,6 +68,26 @@ FAULT_TYPES = {
     "drain_worker": FaultType(injectors.drain_workers, targets.select_worker),
     "add_worker": FaultType(injectors.add_worker, targets.select_nothing),
     "roll_back": FaultType(injectors.roll_back, targets.select_nothing),
+}
+# The further faults of an extended run. Most void a round that holds exited sites' updates.
+EXTENDED_FAULT_TYPES = {
+    "revoke_site": FaultType(operations.revoke_site, targets.select_nothing),
+    "revoke_site_and_kill_worker": FaultType(operations.revoke_site, targets.select_worker),
+    "send_outlier": FaultType(operations.send_outlier, targets.select_nothing),
+    "restart_all_paused": FaultType(
+        operations.restart_while_paused, targets.select_all, is_tolerated=False
+    ),
+    "restart_workers_paused": FaultType(
+        operations.restart_while_paused, targets.select_workers, is_tolerated=False
+    ),
+    "restart_leader_paused": FaultType(
+        operations.restart_while_paused, targets.select_leader, is_tolerated=False
+    ),
+    "set_threshold": FaultType(operations.set_threshold, targets.select_leader),
+    "kill_leader_of_lease": FaultType(operations.kill_during_lease, targets.select_leader),
+    "expose_old_disk": FaultType(
+        operations.expose_old_disk, targets.select_replicas, is_tolerated=False
+    ),
 }
 # One of these may be applied to any running node while another fault lasts.
 NESTED_FAULT_TYPES = {

@@ -20,6 +20,7 @@ class Plan(Record):
     seed: int = 0
     probe: Probe = Probe(chunk_bytes=65536)
     round_seconds: float = 1
+    is_extended: bool = False  # sites also exit, evaluate, and send buffer-only contributions
     retained_version_count: int = 60  # the observer must never fall further behind
     call_timeout_seconds: float = 180  # a site reports a call that takes longer as a hang
 

@@ -12,17 +12,20 @@ from typing import Literal
 from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
 from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.evaluation import GET_EVALUATION
+from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
 from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
-from blockfed.testing.faults.catalog import FAULT_TYPES, NESTED_FAULT_TYPES
-from blockfed.testing.faults.experiment import Experiment
+from blockfed.testing.faults.catalog import EXTENDED_FAULT_TYPES, FAULT_TYPES, NESTED_FAULT_TYPES
+from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
-from blockfed.testing.history.events import OBSERVER, OPERATOR, Fault, Scan
+from blockfed.testing.history.events import OBSERVER, OPERATOR, Fault, Report, Scan, Summary
+from blockfed.testing.record import read_events
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
 Mode = Literal["brief", "sustained", "nested"]
@@ -32,6 +35,7 @@ MODES: tuple[Mode, ...] = ("brief", "sustained", "sustained", "nested")
 OUTAGE_SECONDS = 8  # longer than the leader and worker timeouts
 SUSTAINED_VERSION_COUNT = 3
 UNENROLLED_SITE = "unenrolled"
+ALL_FAULT_TYPES = FAULT_TYPES | EXTENDED_FAULT_TYPES | NESTED_FAULT_TYPES
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +66,7 @@ def run_faults(
                 _audit_disks(experiment)
                 _fetch_as_unenrolled_site(experiment)
                 load.finish()
+                _read_summaries(experiment)
             except TimeoutError as error:
                 experiment.record_failure(str(error))
             _check_exits(experiment)
@@ -70,7 +75,7 @@ def run_faults(
 
 
 def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
-    is_progress_required = mode == "sustained" and FAULT_TYPES[name].is_tolerated
+    is_progress_required = mode == "sustained" and ALL_FAULT_TYPES[name].is_tolerated
     experiment.required_version_count = SUSTAINED_VERSION_COUNT if is_progress_required else 0
     with _inject_fault(experiment, name, mode):
         if is_progress_required:
@@ -88,7 +93,7 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
 
 @contextmanager
 def _inject_fault(experiment: Experiment, name: str, mode: Mode) -> Iterator[None]:
-    fault_type = (FAULT_TYPES | NESTED_FAULT_TYPES)[name]
+    fault_type = ALL_FAULT_TYPES[name]
     nodes = fault_type.select(experiment)
     started_at, targets = time.monotonic(), tuple(node.name for node in nodes)
     logger.info("%s (%s) %s", name, mode, " ".join(targets))
@@ -110,6 +115,14 @@ def _audit_disks(experiment: Experiment) -> None:
     for node in cluster.nodes:
         has_marker = disks.has_private_marker(node.directory)
         record(Scan(actor=OPERATOR, location=node.name, has_private_marker=has_marker))
+
+
+def _read_summaries(experiment: Experiment) -> None:
+    events = read_events(experiment.run_directory.record_directory, "site-*")
+    for number in sorted({event.number for event in events if isinstance(event, Report)}):
+        request = VersionNumber(number=number)
+        reply = experiment.cluster.operator.call(GET_EVALUATION, request, RECOVERY_TIMEOUT_SECONDS)
+        experiment.recorder.append(Summary(actor=OPERATOR, number=number, metrics=reply.metrics))
 
 
 def _fetch_as_unenrolled_site(experiment: Experiment) -> None:

@@ -2,21 +2,24 @@
 
 import io
 import json
+import logging
 import os
 import time
 from functools import partial
+from logging.handlers import BufferingHandler
 from typing import Self
 
 import numpy as np
 
 from blockfed.chunk_file import ChunkFile
+from blockfed.client import persistence
 from blockfed.client.client import Client, Submission
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.files import write_file_durably
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.testing.faults.plan import RunDirectory
-from blockfed.testing.history.events import Accept, Failure, Fetch, Outcome, Submit
+from blockfed.testing.history.events import Accept, Exit, Failure, Fetch, Outcome, Report, Submit
 from blockfed.testing.record import Recorder, read_events
 
 KEPT_VERSION_INTERVAL = 8  # a kept version is compared again this many versions later
@@ -31,6 +34,7 @@ class RecordingSite:
         self.earlier_events = read_events(run_directory.record_directory, name)
         self.recorder = Recorder(run_directory.record_directory, name)
         self._timeout = self.plan.call_timeout_seconds
+        self.record_directory = run_directory.record_directory
         self._directory = run_directory.sites_directory / name
         self._update_count = sum(isinstance(event, Submit) for event in self.earlier_events)
         self._kept_version: tuple[Version, Fetch] | None = None
@@ -79,7 +83,11 @@ class RecordingSite:
         return version
 
     def create_update(
-        self, base: Version, example_counts: dict[str, int], defect: RefusalReason | None = None
+        self,
+        base: Version,
+        example_counts: dict[str, int],
+        defect: RefusalReason | None = None,
+        buffer_only_blocks: frozenset[str] = frozenset(),
     ) -> Submit:
         """Record a new update, and save its base so that a later process can submit it again."""
         content = io.BytesIO()
@@ -94,6 +102,7 @@ class RecordingSite:
             sequence=self._update_count,
             base_version=base.number,
             example_counts=example_counts,
+            buffer_only_blocks=buffer_only_blocks,
             defect=defect,
         )
         self._update_count += 1
@@ -108,7 +117,12 @@ class RecordingSite:
         tensors = self.plan.probe.create_trained_tensors(base.tensors, update)
         try:
             submission = self.client.submit_update(
-                base, tensors, update.example_counts, timeout=self._timeout, on_progress=on_progress
+                base,
+                tensors,
+                update.example_counts,
+                buffer_only_blocks=update.buffer_only_blocks,
+                timeout=self._timeout,
+                on_progress=on_progress,
             )
         except UpdateRefusedError as error:
             self._record_refusal(update, error, started_at)
@@ -127,6 +141,38 @@ class RecordingSite:
         else:
             event = Outcome(actor=self.name, sequence=update.sequence, **outcome.model_dump())
             self.recorder.append(event, started_at)
+
+    def exit_client(self, update: Submit) -> None:
+        """Close the client as a batch job does, which persists the accepted `update`."""
+        started_at, handler = time.monotonic(), BufferingHandler(capacity=100)
+        handler.addFilter(lambda record: "is not persisted" in record.getMessage())
+        logger = logging.getLogger(persistence.__name__)
+        logger.addHandler(handler)
+        self.client.close()
+        logger.removeHandler(handler)
+        event = Exit(actor=self.name, sequence=update.sequence, is_persisted=not handler.buffer)
+        self.recorder.append(event, started_at)
+
+    def report_evaluation(self, version: Version, metric: str) -> None:
+        """Report a value that depends only on the site and `version`, so a repeat is a retry."""
+        index = self.plan.probe.site_names.index(self.name)
+        event = Report(
+            actor=self.name,
+            number=version.number,
+            metric=metric,
+            value=(index + version.number) % 10 / 10,
+            example_count=1 << index,
+        )
+        self.recorder.append(event)
+        try:
+            self.client.report_evaluation(
+                version, {metric: event.value}, event.example_count, timeout=self._timeout
+            )
+        except UpdateRefusedError as error:
+            if error.reason is not RefusalReason.STALE_BASE_VERSION:
+                raise
+        else:
+            self.recorder.append(event.replace(is_acknowledged=True))
 
     def resume_update(self, update: Submit) -> None:
         """Learn the last update's outcome in a new client: from the outbox, else by a retry."""

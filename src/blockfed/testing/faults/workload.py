@@ -17,6 +17,7 @@ from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history.events import OBSERVER, Failure, Fetch, LatestRead, Outcome, Submit
 from blockfed.testing.history.probe import PRIVATE_BLOCK
+from blockfed.testing.record import RecordReader
 
 # Relative frequencies. With "offline" the site closes its client once it is accepted. With
 # "prefetch" it waits for the next version before its outcome, and so is offered candidates.
@@ -31,6 +32,9 @@ BEHAVIOR_WEIGHTS = {
     "duplicate": 3,
     "crash": 2,
 }
+# With "exit" the site persists its update, and returns only when a resent one would be stale.
+EXTENDED_BEHAVIOR_WEIGHTS = BEHAVIOR_WEIGHTS | {"exit": 20, "buffer_only": 25, "evaluate": 25}
+METRICS = ("auc", "dice")
 DEFECTS = (
     RefusalReason.NON_FINITE_VALUE,
     RefusalReason.SCHEMA_MISMATCH,
@@ -45,6 +49,8 @@ class Trainer:
         self._plan = site.plan
         self._random = random.Random(f"{site.plan.seed}/{site.name}/{len(site.earlier_events)}")
         self._last_base_number = -1
+        self._observer_reader = RecordReader(site.record_directory, OBSERVER)
+        self._observed_number = -1
 
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
         updates = [event for event in self._site.earlier_events if isinstance(event, Submit)]
@@ -52,8 +58,9 @@ class Trainer:
         is_pending = bool(self._site.client.pending_submissions)
         if updates and (is_pending or updates[-1].sequence not in final_sequences):
             self._site.resume_update(updates[-1])
+        weights = EXTENDED_BEHAVIOR_WEIGHTS if self._plan.is_extended else BEHAVIOR_WEIGHTS
         while not is_stop_requested():
-            [behavior] = self._random.choices([*BEHAVIOR_WEIGHTS], [*BEHAVIOR_WEIGHTS.values()])
+            [behavior] = self._random.choices([*weights], [*weights.values()])
             self._run_update(behavior)
 
     def _run_update(self, behavior: str) -> None:
@@ -67,11 +74,20 @@ class Trainer:
         else:
             self._sleep_rounds(self._random.lognormvariate(-1.5, 1))
 
-        update = self._create_update(base, behavior == "defect")
+        if behavior == "evaluate":
+            for metric in self._random.choices(METRICS, k=2):
+                site.report_evaluation(base, metric)
+
+        update = self._create_update(base, behavior)
         submission = site.submit_update(update, base, self._build_callback(behavior))
         if submission and behavior == "offline":
             site.client.close(persist=False)
             self._sleep_rounds(self._random.uniform(1, 2 * max_staleness))
+            site.resume_update(update)
+            return
+        if submission and behavior == "exit":
+            site.exit_client(update)
+            self._wait_for_observed_version(base.number + max_staleness + 1)
             site.resume_update(update)
             return
         if submission and behavior == "prefetch":
@@ -79,21 +95,35 @@ class Trainer:
         site.wait_for_outcome(update, submission)
         if behavior in ("retry", "duplicate"):
             self._sleep_rounds(self._random.choice([0, 0, max_staleness + 1]))
-            update = update if behavior == "retry" else self._create_update(base, False)
+            update = update if behavior == "retry" else self._create_update(base, "normal")
             site.wait_for_outcome(update, site.submit_update(update, base))
 
-    def _create_update(self, base: Version, has_defect: bool) -> Submit:
+    def _create_update(self, base: Version, behavior: str) -> Submit:
         blocks = self._plan.probe.get_permitted_blocks(self._site.name)
         if self._random.random() < 0.25:
             blocks = self._random.sample(blocks, self._random.randint(1, len(blocks)))
         # The bounds keep the smallest weight far above float32 rounding.
         counts = {b: min(20 + int(self._random.lognormvariate(4, 1)), 500) for b in blocks}
-        defect = self._random.choice(DEFECTS) if has_defect else None
+        defect = self._random.choice(DEFECTS) if behavior == "defect" else None
         if defect is RefusalReason.BLOCK_NOT_PERMITTED:
             counts[PRIVATE_BLOCK] = 1
         elif defect is RefusalReason.INVALID_EXAMPLE_COUNT:
             counts[blocks[0]] = -1
-        return self._site.create_update(base, counts, defect)
+        frozen_blocks = (
+            b for b in blocks if behavior == "buffer_only" and self._random.random() < 0.7
+        )
+        return self._site.create_update(base, counts, defect, frozenset(frozen_blocks))
+
+    def _wait_for_observed_version(self, number: int) -> None:
+        """Follow the observer's record, because a client of this site would resend its update."""
+        deadline = time.monotonic() + self._plan.call_timeout_seconds
+        while self._observed_number < number:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the observer has not fetched version {number}")
+            self._sleep_rounds(0.25)
+            for event in self._observer_reader.read_new_events():
+                if isinstance(event, Fetch):
+                    self._observed_number = event.number
 
     def _build_callback(self, behavior: str) -> ProgressCallback | None:
         crash_fraction = self._random.random()

@@ -20,6 +20,7 @@ from blockfed.testing.history.events import (
 from blockfed.testing.history.index import History, Violation
 from blockfed.testing.history.outcomes import check_outcomes
 from blockfed.testing.history.probe import Probe
+from blockfed.testing.history.site_work import check_exits, check_reports
 from blockfed.testing.history.versions import (
     check_durability,
     check_fetches,
@@ -50,6 +51,8 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *check_rounds(history, contributions),
         *check_isolations(history, contributions),
         *check_outcomes(history, contributions),
+        *check_exits(history),
+        *check_reports(history),
         *_check_privacy(history),
         *(Violation("liveness", f"{e.actor}: {e.detail}") for e in history.get_events(Failure)),
     ]

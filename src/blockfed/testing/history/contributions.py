@@ -143,13 +143,13 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
         if outcome.version_number is not None and key in history.updates
     }
     rounds_by_site = defaultdict(list)
-    sites_by_block = defaultdict(set)
+    updates_by_block: dict[tuple[int, str], dict[str, Submit]] = defaultdict(dict)
     for number, key in sorted(members):
         update = history.updates[key]
         base = update.base_version
         rounds_by_site[key.site].append((number, base, key))
         for block in update.example_counts:
-            sites_by_block[number, block].add(key.site)
+            updates_by_block[number, block][key.site] = update
         if (staleness := number - 1 - base) > history.rules.max_staleness:
             yield Violation("P4", f"version {number} counts {key} with staleness {staleness}")
         if any(base < rollback <= number for rollback in history.rollbacks):
@@ -162,7 +162,20 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
                     f"{key} (base {base}) counts in version {number} and "
                     f"{next_key} (base {next_base}) in version {next_number}",
                 )
-    for (number, block), sites in sites_by_block.items():
-        is_held = block not in contributions.advanced_blocks.get(number, {block})
-        if is_held and len(sites) >= history.rules.get_min_contributors(block):
-            yield Violation("P4", f"version {number} holds {block} with {len(sites)} contributors")
+    for (number, block), updates in updates_by_block.items():
+        if number in contributions.advanced_blocks:
+            is_held = block not in contributions.advanced_blocks[number]
+            yield from _check_hold(history, number, block, list(updates.values()), is_held)
+
+
+def _check_hold(
+    history: History, number: int, block: str, updates: list[Submit], is_held: bool
+) -> Iterator[Violation]:
+    trainers = [update for update in updates if block not in update.buffer_only_blocks]
+    example_count = sum(sorted(update.example_counts[block] for update in trainers or updates)[:-1])
+    if example_count < history.get_min_examples(number, block):
+        if not is_held:
+            detail = f"version {number} advances {block} with {example_count} examples"
+            yield Violation("P4", detail)
+    elif is_held and len(updates) >= history.rules.get_min_contributors(block):
+        yield Violation("P4", f"version {number} holds {block} with {len(updates)} contributors")

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from pydantic import ConfigDict, Field
 
+from blockfed.model.evaluation import MetricSummary
 from blockfed.model.record import Record
 from blockfed.protocol.errors import RefusalReason
 
@@ -62,6 +63,33 @@ class Outcome(BaseEvent):
         return f"committed in version {self.version_number} ({blocks})"
 
 
+class Exit(BaseEvent):
+    """A site closed its client with an accepted update, and stays offline until that is stale."""
+
+    kind: Literal["exit"] = "exit"
+    sequence: int
+    is_persisted: bool  # the client logged no warning to the contrary
+
+
+class Report(BaseEvent):
+    """A site is about to send an evaluation, or has received the acknowledgement."""
+
+    kind: Literal["report"] = "report"
+    number: int
+    metric: str
+    value: float
+    example_count: int  # a power of two that is unique to the site
+    is_acknowledged: bool = False
+
+
+class Summary(BaseEvent):
+    """The evaluations of a version, as the operator read them after the last report."""
+
+    kind: Literal["summary"] = "summary"
+    number: int
+    metrics: dict[str, MetricSummary]
+
+
 class BlockObservation(Record):
     model_config = ConfigDict(ser_json_bytes="base64", val_json_bytes="base64")
 
@@ -87,6 +115,15 @@ class LatestRead(BaseEvent):
     number: int
     replica: str | None = None  # set if the request went to this replica only
     is_final: bool = False  # all sites had stopped, after waiting for their outcomes
+
+
+class Threshold(BaseEvent):
+    """From version `number` on, `block` needs `min_examples` beside its largest contributor's."""
+
+    kind: Literal["threshold"] = "threshold"
+    block: str
+    number: int
+    min_examples: int
 
 
 class Rollback(BaseEvent):
@@ -138,8 +175,12 @@ Event = Annotated[
     Submit
     | Accept
     | Outcome
+    | Exit
+    | Report
+    | Summary
     | Fetch
     | LatestRead
+    | Threshold
     | Rollback
     | Isolation
     | DiskAudit

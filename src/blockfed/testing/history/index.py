@@ -13,6 +13,7 @@ from blockfed.testing.history.events import (
     Outcome,
     Rollback,
     Submit,
+    Threshold,
 )
 
 EventType = TypeVar("EventType", bound=BaseEvent)
@@ -84,9 +85,14 @@ class History:
                 if known is None or (known.patterns is None and observation.patterns):
                     self.versions[fetch.number][name] = observation
         self.rollbacks = self._find_rollbacks()
+        self._thresholds = self.get_events(Threshold)
 
     def get_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]
+
+    def get_min_examples(self, number: int, block: str) -> int:
+        thresholds = (t for t in reversed(self._thresholds) if t.block == block)
+        return next((t.min_examples for t in thresholds if t.number <= number), 0)
 
     def get_digests(self, number: int) -> dict[str, str]:
         blocks = self.versions.get(number, {})

@@ -1,0 +1,67 @@
+"""The checker reports a lost persisted update, a miscounted evaluation and a missed threshold."""
+
+import pytest
+
+from blockfed.model.evaluation import MetricSummary
+from blockfed.protocol.errors import RefusalReason
+from blockfed.testing.history.events import OPERATOR, Exit, Report, Summary, Threshold
+from tests.faults.test_history_checker import ModelServer
+
+
+def list_promises(server):
+    return {violation.promise for violation in server.list_violations()}
+
+
+@pytest.mark.parametrize("is_persisted", [False, True])
+def test_only_a_persisted_update_must_not_become_stale(is_persisted):
+    server = ModelServer()
+    update = server.submit_update(0)
+    server.record_event(
+        Exit(actor=update.actor, sequence=update.sequence, is_persisted=is_persisted)
+    )
+    for _ in range(4):
+        server.commit_version([])
+    server.refuse_update(update, RefusalReason.STALE_BASE_VERSION)
+
+    assert list_promises(server) == ({"persistence"} if is_persisted else set())
+
+
+@pytest.mark.parametrize(
+    ("counted_indexes", "expected_promises"),
+    [
+        pytest.param([0, 1], set(), id="acknowledged"),
+        pytest.param([0, 1, 2], set(), id="unacknowledged"),
+        pytest.param([0, 2], {"evaluation"}, id="lost"),
+        pytest.param([], {"evaluation"}, id="all_lost"),
+        pytest.param([0, 0, 1], {"evaluation"}, id="counted_twice"),
+        pytest.param([0, 1, 3], {"evaluation"}, id="never_sent"),
+    ],
+)
+def test_summary_counts_each_acknowledged_report_once(counted_indexes, expected_promises):
+    server, summary = ModelServer(), MetricSummary()
+    for index in range(3):
+        fields = {"value": index / 4, "example_count": 1 << index, "is_acknowledged": index < 2}
+        server.record_event(Report(actor=f"site-{index}", number=0, metric="auc", **fields))
+    for index in counted_indexes:
+        summary = summary.add_value(index / 4, 1 << index)
+    metrics = {"auc": summary} if counted_indexes else {}
+    server.record_event(Summary(actor=OPERATOR, number=0, metrics=metrics))
+
+    assert list_promises(server) == expected_promises
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize(
+    ("first_number", "min_examples", "must_hold"), [(1, 27, False), (1, 28, True), (2, 28, False)]
+)
+def test_threshold_leaves_out_the_largest_contributor(
+    first_number, min_examples, must_hold, is_held
+):
+    server = ModelServer()
+    server.record_event(
+        Threshold(actor=OPERATOR, block="trunk", number=first_number, min_examples=min_examples)
+    )
+    updates = [server.submit_update(index, ["trunk"]) for index in range(3)]  # 10, 17, 24 examples
+    server.commit_version(updates, select=lambda _, members: [] if is_held else members)
+
+    assert list_promises(server) == (set() if is_held == must_hold else {"P4"})
