@@ -2,10 +2,10 @@ import subprocess
 import sys
 from contextlib import contextmanager
 
-import pytest
 from playwright.sync_api import expect
 
-from blockfed import UpdateRefusedError
+from blockfed import Client
+from tests.cluster.federation import RawSite
 from tests.control.harness import create_cluster, submit_increment
 
 MARKUP_NAME = '"><img src=x onerror=alert(1)>{{7*7}}'
@@ -28,8 +28,11 @@ def test_the_dashboard_follows_a_cluster_through_rounds_and_outages(tmp_path, br
         sites = {name: cluster.enroll_site(name, ["xray"]) for name in ("anne", "bert", "cleo")}
         submit_increment(sites["anne"], {"trunk": 1, "encoder.xray": 1}, {MARKUP_NAME: 0.25})
         submit_increment(sites["bert"], {"trunk": 1})
-        with pytest.raises(UpdateRefusedError):
-            submit_increment(sites["cleo"], {MARKUP_NAME: 1})
+        # `Client` sends no unknown block name, but the dashboard must not rely on that.
+        with Client(sites["cleo"]) as client, RawSite(sites["cleo"]) as raw_site:
+            base = client.fetch_version(timeout=60)
+            declaration = raw_site.build_declaration(base.id, {MARKUP_NAME: 1})
+            assert raw_site.submit_declaration(declaration).refusal
         page, request_urls, page_errors = browser.new_page(), [], []
         page.on("request", lambda request: request_urls.append(request.url))
         page.on("pageerror", lambda error: page_errors.append(error))
