@@ -162,7 +162,9 @@ def test_edited_attestation_has_no_effect(tmp_path):
         site = cluster.enroll_site("a")
         fetch_trunk_value(site)
         attestation = json.loads((site / "attestation.json").read_text())
-        attestation["version"]["number"] = 7
+        claims = json.loads(attestation["content"])
+        claims["version"]["number"] = 7
+        attestation["content"] = json.dumps(claims)
 
         for content in (json.dumps(attestation), "{"):
             (site / "attestation.json").write_text(content)

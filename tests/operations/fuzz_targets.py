@@ -29,11 +29,13 @@ from blockfed.protocol.rpc import Call, Download, Empty, Frame, Peer, Role, Rout
 from blockfed.security.authority import encode_public_key, generate_private_key
 from blockfed.transport.exchange import Exchange
 from blockfed.transport.framing import decode_message
+from blockfed.transport.versioning import VERSION_QUERY
 
 MESSAGE_TYPES = (
     *(sites.SubmitRequest, sites.VersionRequest, sites.ChunkRequest, sites.Grant),
     *(evaluation.EvaluationRequest, membership.SigningRequest),
 )
+QUERY = VERSION_QUERY.encode()
 DECLARATION = (
     b'{"update_id":"%b","base":{"number":1,"digest":"%b"},"example_counts":{"a":1},'
     b'"metrics":{"loss":0.5}}' % (b"0" * 32, b"0" * 64)
@@ -137,11 +139,11 @@ TARGETS = {
     "request": (
         fuzz_request,
         [
-            b"POST /call HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n{}",
-            b"POST /get HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
-            b"2\r\n{}\r\n0\r\n\r\n",
-            b"POST /put HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 15\r\n\r\n"
-            b"\2\0\0\0{}\0\0\0\0\1\0\0\0a",
+            b"POST /call?%b HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n{}" % QUERY,
+            b"POST /get?%b HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+            b"2\r\n{}\r\n0\r\n\r\n" % QUERY,
+            b"POST /put?%b HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\n"
+            b"Content-Length: 15\r\n\r\n\2\0\0\0{}\0\0\0\0\1\0\0\0a" % QUERY,
         ],
     ),
     "message": (

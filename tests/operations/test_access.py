@@ -21,6 +21,7 @@ from blockfed.protocol.rpc import Endpoint, Frame, Page, Peer, Role
 from blockfed.protocol.sites import LIST_STAGED_CHUNKS, STAGE_CHUNKS, SUBMIT_UPDATE, SubmitRequest
 from blockfed.security.authority import CertificateAuthority
 from blockfed.transport.tls import Credentials
+from blockfed.transport.versioning import VERSION_QUERY
 from tests.operations.harness import (
     build_declaration,
     capture_error,
@@ -83,7 +84,7 @@ def open_connection(node, credentials_directory):
 
 
 def send_request(connection, path, body=b"{}", headers=None, method="POST"):
-    connection.request(method, path, body, headers or {})
+    connection.request(method, f"{path}?{VERSION_QUERY}", body, headers or {})
     response = connection.getresponse()
     return response.status, response.read()
 

@@ -13,6 +13,7 @@ from blockfed.security.authority import CertificateAuthority
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials, get_server_name
+from blockfed.transport.versioning import VERSION_QUERY
 
 
 class Text(Record):
@@ -124,8 +125,9 @@ async def open_raw_connection(pair, context=None):
         writer.transport.abort()
 
 
-def encode_request(path, body, content_length=None):
-    head = f"POST {path} HTTP/1.1\r\nHost: a\r\nContent-Length: {content_length or len(body)}"
+def encode_request(path, body, content_length=None, query=VERSION_QUERY):
+    target = f"{path}?{query}"
+    head = f"POST {target} HTTP/1.1\r\nHost: a\r\nContent-Length: {content_length or len(body)}"
     return head.encode() + b"\r\n\r\n" + body
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.transport import server
+from blockfed.transport.versioning import VERSION_QUERY
 from tests.transport.harness import (
     EXPECTED_RESULTS,
     Text,
@@ -19,7 +20,9 @@ from tests.transport.harness import (
 )
 
 MESSAGE = struct.pack("<I", 2) + b"{}"
-CHUNKED_HEAD = b"POST /upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+CHUNKED_HEAD = (
+    f"POST /upload?{VERSION_QUERY} HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+).encode()
 
 
 def encode_frame(size, payload=b""):
@@ -29,6 +32,8 @@ def encode_frame(size, payload=b""):
 CASES = {
     "unknown_path": (encode_request("/other", b"{}"), 404, "POST /other"),
     "get": (b"GET /call HTTP/1.1\r\nHost: a\r\n\r\n", 404, "GET /call"),
+    "no_version": (encode_request("/call", b"{}", query=""), 400, "runs blockfed 0.1.0"),
+    "invalid_version": (encode_request("/call", b"{}", query="protocol=x"), 400, "invalid version"),
     "invalid_json": (encode_request("/call", b"{"), 400, "Invalid JSON"),
     "invalid_utf8": (encode_request("/call", b'{"text":"\xff"}'), 400, "Invalid JSON"),
     "deep_json": (encode_request("/call", b"[" * 999), 400, "Invalid JSON"),

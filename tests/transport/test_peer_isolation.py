@@ -21,6 +21,7 @@ from blockfed.transport.framing import ERROR_FRAME_INDEX, MAX_DETAIL_LENGTH, MAX
 from blockfed.transport.session import TlsSession
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import get_server_name
+from blockfed.transport.versioning import VERSION_QUERY
 from tests.transport.harness import (
     CALL,
     EXPECTED_RESULTS,
@@ -40,7 +41,9 @@ from tests.transport.harness import (
 
 UPLOAD_MESSAGE = struct.pack("<I2s", 2, b"{}")
 FLOOD_SECONDS = 2
-CHUNKED_HEAD = b"POST /upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+CHUNKED_HEAD = (
+    f"POST /upload?{VERSION_QUERY} HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+).encode()
 ENDLESS_UPLOAD = encode_request("/upload", UPLOAD_MESSAGE, 1 << 40)
 FLOODS = {  # the first bytes of each connection, and the bytes that repeat
     "empty frames": (ENDLESS_UPLOAD, bytes(1 << 16)),

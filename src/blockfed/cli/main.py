@@ -2,6 +2,7 @@
 
 import gc
 import sys
+from typing import Annotated
 
 import typer
 
@@ -26,6 +27,7 @@ from blockfed.cli import (
 )
 from blockfed.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.errors import BlockfedError
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 app = typer.Typer(
     help="Federated training that aggregates each block of a model from the sites that trained it.",
@@ -33,6 +35,24 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+
+
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"blockfed {RELEASE} (protocol version {PROTOCOL_VERSION})")
+        raise typer.Exit
+
+
+@app.callback()
+def read_global_options(
+    _: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=print_version, help="Show the release and its protocol version."
+        ),
+    ] = False,
+) -> None:
+    pass
 
 
 def add_group(name: str, description: str) -> typer.Typer:

@@ -13,7 +13,8 @@ FILE_NAME = "attestation.json"
 def read_attestation(directory: Path) -> Attestation | None:
     """Return None for a missing or corrupt file, which the next version's attestation replaces."""
     try:
-        return Attestation.decode((directory / FILE_NAME).read_bytes())
+        attestation = Attestation.decode((directory / FILE_NAME).read_bytes())
+        return attestation if attestation.claims else None  # `claims` validates the content
     except (FileNotFoundError, ValidationError):
         return None
 

@@ -14,7 +14,7 @@ from blockfed.client.threads import short_switch_interval
 from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
-from blockfed.model.manifest import Manifest, VersionId
+from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
@@ -44,7 +44,7 @@ class Profile:
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
     reply = await leader.call(GET_PROFILE, Empty())
-    layout = Layout(Schema.decode(reply.encoded_schema))
+    layout = Layout(Schema.decode_tolerantly(reply.encoded_schema))
     return Profile(layout, compute_digest(reply.encoded_schema.encode()), reply.modalities)
 
 
@@ -106,7 +106,7 @@ class _SourcePolicy:
 
 @functools.lru_cache(maxsize=1)  # one process may host many sites
 def _parse_manifest(manifest_json: str) -> tuple[VersionId, Manifest]:
-    manifest = Manifest.decode(manifest_json)
+    manifest = ReceivedManifest.decode(manifest_json)
     digest = compute_digest(manifest_json.encode())
     return VersionId(number=manifest.number, digest=digest), manifest
 

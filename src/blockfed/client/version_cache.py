@@ -23,7 +23,7 @@ from blockfed.files import create_directory
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
-from blockfed.model.manifest import Manifest, VersionId
+from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorKind
 
@@ -116,7 +116,7 @@ class VersionCache:
         with contextlib.suppress(FileNotFoundError):
             content = (self._directory / f"{version.digest}.manifest").read_bytes()
             if compute_digest(content) == version.digest:
-                return Manifest.decode(content)
+                return ReceivedManifest.decode(content)
         return None
 
     def _read_tensors(
@@ -213,7 +213,7 @@ class VersionCache:
 
     def _reuse_chunks(self, manifest_path: Path, chunks: list[Chunk]) -> list[Chunk]:
         """Copy another version's equal chunks, note its bases of steps, and return the rest."""
-        available = Manifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
+        available = ReceivedManifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
         file = ChunkFile(os.open(manifest_path.with_suffix(".chunks"), os.O_RDONLY))
         equal_chunks = []
         for chunk in chunks:

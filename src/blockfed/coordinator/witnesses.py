@@ -1,6 +1,5 @@
 """Issues attestations, and verifies those that workers, sites and other replicas return."""
 
-import hmac
 from collections.abc import Collection
 
 from blockfed.concurrency import Signal, get_monotonic_time
@@ -10,7 +9,7 @@ from blockfed.metadata.evidence import DiskEvidence
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.rpc import Peer, Role
-from blockfed.protocol.witnesses import Attestation
+from blockfed.protocol.witnesses import Attestation, AttestationClaims
 
 # A worker reports 2 s after its last contact with a leader, and a waiting site every second.
 REPORT_TIMEOUT_SECONDS = 3
@@ -32,25 +31,22 @@ class WitnessTable:
         self, state: ClusterState, version: VersionId | None = None
     ) -> Attestation:
         """Attest that `version`, by default the latest of `state`, is committed."""
-        attestation = Attestation.model_construct(
+        claims = AttestationClaims.model_construct(
             cluster_id=_compute_cluster_id(state),
             version=version or state.latest,
             disk_generations=self.disk_evidence.member_generations,
-            signature="",
         )
-        return attestation.replace(signature=self._compute_signature(attestation))
+        return Attestation.sign_claims(claims, self._key)
 
     def record_report(self, peer: Peer, attestation: Attestation | None) -> None:
         """Record what `peer` has seen. An attestation with an invalid signature has no effect."""
-        if attestation and hmac.compare_digest(
-            attestation.signature, self._compute_signature(attestation)
-        ):
+        if attestation and attestation.is_signed_with(self._key):
             if peer.role is Role.WORKER:
                 self._attesting_workers.add(peer.name)
             witness = f"{peer.role}/{peer.name}"
             if attestation.supersedes(self._attestations.get(witness)):
                 self._attestations[witness] = attestation
-            self.disk_evidence.record_generations(attestation.disk_generations, witness)
+            self.disk_evidence.record_generations(attestation.claims.disk_generations, witness)
             self.changed.notify()
 
     async def wait_for_witnesses(self, worker_names: Collection[str]) -> None:
@@ -69,23 +65,17 @@ class WitnessTable:
         self._attestations = {
             witness: attestation
             for witness, attestation in self._attestations.items()
-            if _is_missing(attestation, state, history)
+            if _is_missing(attestation.claims, state, history)
         }
-        return {witness: a.version.number for witness, a in self._attestations.items()}
-
-    def _compute_signature(self, attestation: Attestation) -> Digest:
-        version = attestation.version
-        fields = [attestation.cluster_id, str(version.number), version.digest]
-        fields += (f"{disk_id}={n}" for disk_id, n in sorted(attestation.disk_generations.items()))
-        return hmac.digest(self._key, " ".join(fields).encode(), "sha256").hex()
+        return {witness: a.claims.version.number for witness, a in self._attestations.items()}
 
 
-def _is_missing(attestation: Attestation, state: ClusterState, history: VersionHistory) -> bool:
-    number, digest = attestation.version.number, attestation.version.digest
+def _is_missing(claims: AttestationClaims, state: ClusterState, history: VersionHistory) -> bool:
+    number, digest = claims.version.number, claims.version.digest
     if number <= state.latest.number and history.get_digest(number) in (digest, None):
         return False
     is_loss_accepted = any(first <= number <= last for first, last in state.lost_versions)
-    return not is_loss_accepted and attestation.cluster_id == _compute_cluster_id(state)
+    return not is_loss_accepted and claims.cluster_id == _compute_cluster_id(state)
 
 
 def _compute_cluster_id(state: ClusterState) -> Digest:

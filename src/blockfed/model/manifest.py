@@ -2,9 +2,9 @@
 
 import operator
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, Self
 
-from pydantic import ConfigDict, Field
+from pydantic import ConfigDict, Field, PrivateAttr
 
 from blockfed.model.layout import Layout
 from blockfed.model.record import Count, Digest, Record
@@ -83,3 +83,18 @@ class Manifest(ManifestHeader):
                 layout.blocks[name].chunks, self.blocks[name].chunks, strict=True
             )
         }
+
+
+class ReceivedManifest(Manifest):
+    """A site's manifest. Its digest also covers the fields that this release does not know."""
+
+    _content: bytes = PrivateAttr()
+
+    @classmethod
+    def decode(cls, content: bytes | str) -> Self:
+        manifest = cls.decode_tolerantly(content)
+        manifest._content = content.encode() if isinstance(content, str) else content
+        return manifest
+
+    def encode(self) -> bytes:
+        return self._content

@@ -1,11 +1,20 @@
 """The base class and the constrained field types of everything that is stored or sent as JSON."""
 
+from collections.abc import Collection
 from typing import Annotated, Any, Self
 
 from blake3 import blake3
-from pydantic import BaseModel, ConfigDict, Field, StringConstraints, ValidationError
+from pydantic import (
+    BaseModel,
+    ConfigDict,
+    Field,
+    StringConstraints,
+    ValidationError,
+    ValidationInfo,
+)
 
 MAX_DESCRIBED_ERROR_COUNT = 1000
+TOLERANT_CONTEXT = "tolerant"
 
 Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
 # Safe as a file name, an etcd key segment and a certificate's common name.
@@ -29,9 +38,19 @@ class Record(BaseModel):
     def decode(cls, content: bytes | str) -> Self:
         return cls.model_validate_json(content)
 
+    @classmethod
+    def decode_tolerantly(cls, content: bytes | str) -> Self:
+        """Decode what a later release may have written: unknown keys are ignored at every depth."""
+        return cls.model_validate_json(content, extra="ignore", context=TOLERANT_CONTEXT)
+
     def replace(self, **changes: Any) -> Self:
         """Return a copy with `changes`, which are not validated."""
         return self.model_copy(update=changes)
+
+
+def is_unknown_code(value: object, codes: Collection[str], info: ValidationInfo) -> bool:
+    """Return whether `decode_tolerantly` has found a code that is not among `codes`."""
+    return info.context == TOLERANT_CONTEXT and isinstance(value, str) and value not in codes
 
 
 def compute_digest(content: bytes | memoryview) -> Digest:

@@ -1,9 +1,12 @@
 """Reason codes, and the errors that carry them."""
 
 from enum import StrEnum
+from typing import Any
+
+from pydantic import ValidationInfo, model_validator
 
 from blockfed.errors import BlockfedError
-from blockfed.model.record import Record
+from blockfed.model.record import Record, is_unknown_code
 
 
 class RefusalReason(StrEnum):
@@ -20,6 +23,7 @@ class RefusalReason(StrEnum):
     VALUE_OUT_OF_RANGE = "value_out_of_range"
     NORM_OUTLIER = "norm_outlier"
     SITE_REVOKED = "site_revoked"
+    UNRECOGNIZED = "unrecognized"  # a later release's reason, which the detail names
 
     @property
     def precedence(self) -> int:
@@ -77,6 +81,15 @@ class ErrorBody(Record):
     code: ErrorCode
     detail: str
     node: str | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def replace_unknown_code(cls, data: Any, info: ValidationInfo) -> Any:
+        """A later release adds only codes after which the caller may repeat the request."""
+        if isinstance(data, dict) and is_unknown_code(data.get("code"), list(ErrorCode), info):
+            detail = f"{data['code']}: {data.get('detail')}"
+            return data | {"code": ErrorCode.UNAVAILABLE, "detail": detail}
+        return data
 
 
 class RequestError(BlockfedError):

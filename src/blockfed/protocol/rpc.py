@@ -22,6 +22,7 @@ from blockfed.protocol.limits import (
     REQUESTS_PER_SECOND,
     RateLimiter,
 )
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 Request = TypeVar("Request", bound=Record)
 Reply = TypeVar("Reply", bound=Record)
@@ -48,6 +49,9 @@ class Peer:
     # Set by the server that verified the certificate:
     key_id: str = ""  # changes with each renewal
     expires_at: int = 0  # Unix time
+    # As claimed in the current request. They do not select another rate limit.
+    release: str = field(default=RELEASE, compare=False)
+    protocol_version: int = field(default=PROTOCOL_VERSION, compare=False)
 
     @property
     def is_external(self) -> bool:

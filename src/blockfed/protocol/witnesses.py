@@ -1,31 +1,41 @@
 """The evidence with which workers and sites expose a replica's outdated disk."""
 
+from functools import cached_property
 from typing import Annotated
 
-from pydantic import Field
+from pydantic import Field, StringConstraints
 
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Digest, Name, Record
 from blockfed.protocol.rpc import Call, Empty, Role
+from blockfed.protocol.signed import SignedRecord
 
 MAX_ATTESTED_DISK_COUNT = 64
+MAX_ATTESTATION_LENGTH = 16 << 10
 
 
-class Attestation(Record):
-    """A replica's signed statement of what the cluster had stored. Sites keep it on disk."""
-
+class AttestationClaims(Record):
     cluster_id: Digest  # new after each restore
     version: VersionId  # committed
     # By disk ID: a generation that the disk of a current etcd member has stored.
     disk_generations: Annotated[dict[Name, Count], Field(max_length=MAX_ATTESTED_DISK_COUNT)]
-    signature: Digest
+
+
+class Attestation(SignedRecord):
+    """A replica's signed statement of what the cluster had stored. Sites keep it on disk."""
+
+    content: Annotated[str, StringConstraints(max_length=MAX_ATTESTATION_LENGTH)]
+
+    @cached_property
+    def claims(self) -> AttestationClaims:
+        return AttestationClaims.decode_tolerantly(self.content)
 
     def supersedes(self, other: "Attestation | None") -> bool:
         """Return whether a witness that holds `other` should keep this one instead."""
         return (
             other is None
-            or other.cluster_id != self.cluster_id
-            or other.version.number <= self.version.number
+            or other.claims.cluster_id != self.claims.cluster_id
+            or other.claims.version.number <= self.claims.version.number
         )
 
 

@@ -27,6 +27,7 @@ from blockfed.transport.body import BodyReader, BodyWriter, Head, read_head
 from blockfed.transport.connector import open_stream, read_environment_proxy
 from blockfed.transport.stream import ConnectionLostError, TlsStream
 from blockfed.transport.tls import Credentials, get_server_name
+from blockfed.transport.versioning import VERSION_QUERY, check_server_version
 
 MAX_REPLY_BYTES = 1 << 30
 # The interim reply exposes a dead pooled connection before any frame is consumed.
@@ -71,7 +72,7 @@ class HttpNetwork:
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
         async with self._post_request(address, endpoint, request, None, timeout) as body:
-            return framing.decode_message(endpoint.reply_type, await _read_reply(body))
+            return await _read_reply(body, endpoint.reply_type)
 
     async def upload(
         self,
@@ -82,7 +83,7 @@ class HttpNetwork:
         timeout: float,
     ) -> Reply:
         async with self._post_request(address, endpoint, request, frames, timeout) as body:
-            return framing.decode_message(endpoint.reply_type, await _read_reply(body))
+            return await _read_reply(body, endpoint.reply_type)
 
     @asynccontextmanager
     async def download(
@@ -115,6 +116,7 @@ class HttpNetwork:
                     _send_upload(stream, message, frames), _detect_early_reply(stream)
                 )
                 head = await read_head(stream, parser)
+            check_server_version(address, head)
             body = BodyReader(stream, head, on_end=lambda: None)
             if not (isinstance(head, h11.Response) and head.status_code == 200):
                 content = await framing.read_whole_body(body, "an error", framing.MAX_ERROR_BYTES)
@@ -157,10 +159,10 @@ class HttpNetwork:
         is_upload = isinstance(endpoint, Upload)
         headers = [("Host", get_server_name(address))]
         headers += UPLOAD_HEADERS if is_upload else [("Content-Length", str(len(message)))]
-        parser = h11.Connection(h11.CLIENT)
+        parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
         self._active_streams.add(stream)
         try:
-            head = parser.send(h11.Request(method="POST", target=endpoint.path, headers=headers))
+            head = parser.send(h11.Request(method="POST", target=target, headers=headers))
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 await stream.write(head, b"" if is_upload else message)
             return stream, parser, await read_head(stream, parser)
@@ -198,5 +200,6 @@ async def _detect_early_reply(stream: TlsStream) -> bool:
     return False
 
 
-async def _read_reply(body: BodyReader) -> bytes:
-    return await framing.read_whole_body(body, "the reply", MAX_REPLY_BYTES)
+async def _read_reply(body: BodyReader, reply_type: type[Reply]) -> Reply:
+    content = await framing.read_whole_body(body, "the reply", MAX_REPLY_BYTES)
+    return framing.decode_message(reply_type, content, is_reply=True)

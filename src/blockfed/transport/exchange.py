@@ -13,14 +13,15 @@ from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, read_head
 from blockfed.transport.scheduling import CALL_QUEUE
 from blockfed.transport.stream import TlsStream
+from blockfed.transport.versioning import VERSION_HEADER, check_caller_version
 
 logger = logging.getLogger(__name__)
 
 CONTINUE_HEAD = b"HTTP/1.1 100 Continue\r\n\r\n"
 DOWNLOAD_HEAD = (
-    b"HTTP/1.1 200 OK\r\n"
-    b"Content-Type: application/octet-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
-)
+    f"HTTP/1.1 200 OK\r\n{VERSION_HEADER}"
+    "Content-Type: application/octet-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
+).encode()
 JSON_TYPE = "application/json"
 PAGE_TYPE = "text/plain; version=0.0.4; charset=utf-8"  # the version of Prometheus's text format
 HTTP_STATUSES = {
@@ -78,7 +79,7 @@ class Exchange:
         parser = h11.Connection(h11.SERVER)
         head = await read_head(self._stream, parser)
         assert isinstance(head, h11.Request)
-        self._path = head.target.decode()
+        self._path, _, query = head.target.decode().partition("?")
         if head.method == b"GET" and self._path in self._router.pages:
             page, render = self._router.pages[self._path]
             self._router.authorize_peer(self._peer, page)
@@ -89,6 +90,7 @@ class Exchange:
             raise RequestError(ErrorCode.NOT_FOUND, detail)
         endpoint, handler = self._router.routes[self._path]
         self._router.authorize_peer(self._peer, endpoint)
+        self._peer = check_caller_version(self._peer, query)
         is_site = self._peer.role == Role.SITE
         is_site_call = is_site and isinstance(endpoint, Call)
         if is_site_call:
@@ -142,7 +144,7 @@ def _encode_head(
     status: int, content_length: int, is_reusable: bool, content_type: str = JSON_TYPE
 ) -> bytes:
     return (
-        f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n"
+        f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{VERSION_HEADER}"
         f"Content-Type: {content_type}\r\nContent-Length: {content_length}\r\n"
         f"Connection: {'keep-alive' if is_reusable else 'close'}\r\n\r\n"
     ).encode()

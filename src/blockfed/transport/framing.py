@@ -21,9 +21,10 @@ MAX_ERROR_BYTES = 64 << 10
 MAX_DETAIL_LENGTH = 10_000  # JSON takes at most 6 bytes for each character
 
 
-def decode_message(message_type: type[Message], content: bytes) -> Message:
+def decode_message(message_type: type[Message], content: bytes, is_reply: bool = False) -> Message:
+    """An unknown key or code is an error in a request, but not in a reply."""
     try:
-        return message_type.decode(content)
+        return (message_type.decode_tolerantly if is_reply else message_type.decode)(content)
     except ValidationError as error:
         detail = f"invalid {message_type.__name__}: {describe_validation_error(error)}"
         raise RequestError(ErrorCode.BAD_REQUEST, detail) from None
@@ -35,7 +36,7 @@ def encode_error(error: RequestError) -> bytes:
 
 
 def decode_error(content: bytes) -> RequestError:
-    body = decode_message(ErrorBody, content)
+    body = decode_message(ErrorBody, content, is_reply=True)
     return RequestError(body.code, body.detail, body.node)
 
 

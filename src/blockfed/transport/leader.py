@@ -100,7 +100,7 @@ class LeaderClient:
                 raise
         relay_request = RelayRequest(path=endpoint.path, message_json=request.model_dump_json())
         reply = await self.network.call(address, RELAY, relay_request, timeout)
-        return decode_message(endpoint.reply_type, reply.message_json.encode())
+        return decode_message(endpoint.reply_type, reply.message_json.encode(), is_reply=True)
 
     async def _report_attestation(self, address: Address) -> None:
         """A replica without a quorum may be about to start from an outdated disk."""
