@@ -167,3 +167,33 @@ def test_training_metric_that_names_a_modality_has_the_weight_of_its_examples(tm
         metrics = cluster.operator.get_record(cluster.close_round()).ledger.metrics
 
     assert metrics == {"loss": 0.5, "xray_loss": 0.75, "train/XRay": 0.75, "xrays": 0.5}
+
+
+def test_inflated_example_count_decides_neither_a_mean_nor_the_best_version(tmp_path):
+    with create_cluster(tmp_path, replica_count=1, leader_timeout_seconds=2) as cluster:
+        sites = {name: cluster.enroll_site(name) for name in ("a", "b", "c", "faulty")}
+
+        def report(name, number, metrics, example_count):
+            with Client(sites[name]) as client:
+                version = cluster.operator.get_record(number, 60).id
+                client.report_evaluation(version, metrics, example_count, timeout=60)
+
+        cluster.close_round()
+        report("faulty", 1, {"auc": 1}, 10**12)  # the first report, so nothing exposes it yet
+        cluster.close_round()
+        cluster.close_round()
+        cluster.replicas[0].kill()
+        cluster.replicas[0].start()
+        for name, example_count in [("a", 100), ("b", 200), ("c", 700)]:
+            report(name, 1, {"auc": 0.5}, example_count)
+            report(name, 2, {"auc": 0.75}, example_count)
+        with pytest.raises(UpdateRefusedError, match=r"invalid_example_count.*'auc'.*limit of"):
+            report("faulty", 2, {"auc": 0, "dice": 1}, {"auc": 10**12, "dice": 5})
+        report("faulty", 2, {"auc": 0.75}, 1000)
+
+        for _ in range(2):  # before and after the commit
+            expected = {"mean": pytest.approx(0.5), "example_count": 1000, "site_count": 3}
+            assert show_evaluation(cluster, 1) == {"auc": expected}
+            assert list_counts(cluster, 2) == {"auc": (2000, 4), "dice": (5, 1)}
+            cluster.close_round()
+        assert cluster.operator.get_status(60).best_versions == (2,)

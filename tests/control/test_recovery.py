@@ -74,7 +74,10 @@ def test_sites_that_saw_lost_versions_continue_after_a_restore(tmp_path, uses_su
         replica = cluster.replicas[1]
         federation = read_record(replica.directory / "federation.json", Federation)
         survivor = survivor_directory if uses_survivor else None
-        numbers = restore_backup(backup_directory, federation, replica.data_directory, 4, survivor)
+        arguments = backup_directory, federation, replica.data_directory, 4, survivor
+        with pytest.raises(ConfigurationError, match=r"no sites \['C'\]"):
+            restore_backup(*arguments, revoked_sites=["C"])
+        numbers = restore_backup(*arguments, revoked_sites=[] if uses_survivor else ["c"])
         for node in (*cluster.workers, *cluster.replicas):
             node.start()
         cluster.wait_until_ready()
@@ -82,9 +85,8 @@ def test_sites_that_saw_lost_versions_continue_after_a_restore(tmp_path, uses_su
         restored_number = 3 if uses_survivor else 2
         assert numbers == (restored_number, 6)
         assert fetch_trunk_value(sites[0]) == (6, restored_number)
-        if uses_survivor:  # version 3 was committed after the revocation
-            with pytest.raises(RequestError, match="revoked"):
-                fetch_trunk_value(revoked_site)
+        with pytest.raises(RequestError, match="revoked"):
+            fetch_trunk_value(revoked_site)
         assert run_round(cluster, sites) == 7
         assert fetch_trunk_value(sites[1]) == (7, restored_number + 1)
         status = cluster.operator.get_status(60)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 from safetensors.numpy import load_file
@@ -173,6 +174,64 @@ def test_restore_keeps_pending_reports_and_archived_versions(
 
     summaries = cluster.operator.call(GET_EVALUATION, VersionNumber(number=3), 60).metrics
     assert {name: s.example_count for name, s in summaries.items()} == {"auc": 10, "loss": 20}
-    expected_numbers = [0, 1, 2, 3, 4, 5] if uses_survivor else [0, 1, 2, 3]
+    expected_numbers = [0, 1, 2, 3, 4, 5, 6] if uses_survivor else [0, 1, 2, 3]
     assert list_retained(cluster) == (*expected_numbers, 8, 9)
     assert [export_trunk_value(cluster, n, tmp_path) for n in expected_numbers] == expected_numbers
+
+
+def restore_cluster(cluster, tmp_path, highest_number, uses_survivor):
+    replica = cluster.replicas[0]
+    verify_history(cluster.operator, 60)
+    for node in cluster.nodes:
+        node.kill()
+    survivor = Path(shutil.move(replica.data_directory, tmp_path / "survivor"))
+    federation = read_record(replica.directory / "federation.json", Federation)
+    survivor = survivor if uses_survivor else None
+    restore_backup(
+        tmp_path / "backup", federation, replica.data_directory, highest_number, survivor
+    )
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+
+
+def test_only_a_retention_setting_shortens_retention(cluster, client, tmp_path):
+    change_settings(cluster, {"rounds.max_staleness": 500})  # corrected before any commit
+    change_settings(cluster, {"rounds.max_staleness": 4})
+    run_rounds(cluster, client, 2)
+    change_settings(cluster, {"rounds.max_staleness": 0})
+    run_rounds(cluster, client, 4)
+
+    assert list_retained(cluster) == (0, 2, 3, 4, 5, 6)
+    assert export_trunk_value(cluster, 2, tmp_path) == 2
+    change_settings(cluster, {"retention.recent_versions": None})
+    assert (cluster.close_round(), list_retained(cluster)) == (7, (0, 7))
+
+
+def test_survivor_keeps_its_recent_versions_and_its_settings(cluster, client, tmp_path):
+    write_backup(cluster.operator, tmp_path / "backup", 60)
+    change_settings(cluster, {"retention.recent_versions": 5})
+    run_rounds(cluster, client, 7)
+
+    restore_cluster(cluster, tmp_path, 100, uses_survivor=True)
+
+    assert list_retained(cluster) == (0, 3, 4, 5, 6, 7, 102)
+    assert [export_trunk_value(cluster, n, tmp_path) for n in range(3, 8)] == [3, 4, 5, 6, 7]
+    assert (cluster.close_round(), list_retained(cluster)) == (103, (0, 5, 6, 7, 102, 103))
+    for _ in range(4):
+        cluster.close_round()
+    assert list_retained(cluster) == (0, 103, 104, 105, 106, 107)
+
+
+def test_repeated_backup_keeps_the_tensors_of_earlier_backups(cluster, client, tmp_path):
+    for _ in range(4):  # versions 2, 4, 6 and 8
+        run_rounds(cluster, client, 2)
+        run_command(cluster, "backup", tmp_path / "backup", "--keep=2")
+    write_backup(cluster.operator, tmp_path / "backup", 60)
+    stored_digests = {path.name for path in (tmp_path / "backup" / "chunks").iterdir()}
+    assert not stored_digests >= cluster.operator.get_record(2, 60).chunk_digests
+
+    restore_cluster(cluster, tmp_path, 8, uses_survivor=False)
+
+    assert list_retained(cluster) == (0, 4, 6, 8, 10)
+    assert export_trunk_value(cluster, cluster.operator.roll_back(4, 60), tmp_path) == 4

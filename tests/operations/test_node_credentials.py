@@ -19,6 +19,7 @@ from blockfed.cluster.initialize import initialize_federation
 from blockfed.cluster.process import NodeProcess
 from blockfed.deployment.connection import read_record
 from blockfed.deployment.nodes import ReplicaConfig
+from blockfed.errors import ConfigurationError
 from blockfed.metadata.peers import MemberSpec
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
@@ -30,6 +31,7 @@ from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
 from tests.cluster.federation import write_inputs
+from tests.control.harness import create_cluster as create_control_cluster
 from tests.operations.harness import run_command, start_cluster, submit_delta
 from tests.support import wait_until
 
@@ -185,3 +187,22 @@ def test_reissue_keeps_the_credential_id_so_that_the_old_key_stays_revocable(tmp
     new = Credentials(directory / "nodes" / worker.node)
     assert new.peer == old.peer
     assert new.certificate.public_key() != old.certificate.public_key()
+
+
+def test_reissue_moves_old_data_out_of_the_directory_unless_the_node_runs(tmp_path):
+    with create_control_cluster(tmp_path, replica_count=1) as cluster:
+        for node in (*cluster.workers, *cluster.replicas):
+            credential = (node.directory / "credential.pem").read_bytes()
+            with pytest.raises(ConfigurationError, match="stop that node first"):
+                reissue_node(cluster.federation_directory, node.name, None, None)
+            assert (node.directory / "credential.pem").read_bytes() == credential
+            node.stop()
+
+            for index in (1, 2):
+                node.data_directory.mkdir(exist_ok=True)
+                (node.data_directory / "marker").write_text(str(index))
+                output = run_command(cluster, "node", "reissue", node.name)
+                old_directory = cluster.federation_directory / "old-data" / f"{node.name}-{index}"
+                assert f"old-data/{old_directory.name}" in output
+                assert (old_directory / "marker").read_text() == str(index)
+                assert not node.data_directory.exists()

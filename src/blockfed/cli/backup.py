@@ -16,7 +16,7 @@ from blockfed.cli.options import (
 )
 from blockfed.cli.output import print_result
 from blockfed.client.operator import Operator
-from blockfed.cluster.backup import restore_backup, write_backup
+from blockfed.cluster.backup import DEFAULT_KEPT_BACKUP_COUNT, restore_backup, write_backup
 from blockfed.deployment import nodes
 from blockfed.deployment.connection import read_record
 from blockfed.deployment.federation import Federation
@@ -24,13 +24,16 @@ from blockfed.deployment.federation import Federation
 
 def create_backup(
     backup_directory: Annotated[Path, typer.Argument(help="A new directory, or an old backup.")],
+    keep: Annotated[
+        int, typer.Option(min=0, help="The number of earlier backups whose tensors stay.")
+    ] = DEFAULT_KEPT_BACKUP_COUNT,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
     """Copy the history, the sites, and the latest, daily, initial, best and pinned tensors."""
     with Operator(directory) as operator:
-        version = write_backup(operator, backup_directory, timeout)
+        version = write_backup(operator, backup_directory, timeout, keep)
     print_result(
         {"version_number": version.number, "path": backup_directory},
         f"Backed up version {version.number} to {backup_directory}.",
@@ -50,6 +53,10 @@ def restore_replica(
     survivor: Annotated[
         Path | None, typer.Option(help="An old replica's data directory, with newer versions.")
     ] = None,
+    revoke: Annotated[
+        list[str] | None,
+        typer.Option(metavar="SITE", help="A site that was revoked since the backup. Repeatable."),
+    ] = None,
     data_directory: DataOption = None,
 ) -> None:
     """Put a backup on one replica of a stopped cluster whose data directories are all empty."""
@@ -60,8 +67,13 @@ def restore_replica(
         data_directory or node_directory / nodes.DATA_DIRECTORY_NAME,
         highest_version,
         survivor,
+        revoke or (),
     )
     print(
-        f"Version {new_number} has the content of version {restored_number}. Start every node, "
-        "repeat the revocations since the backup, then run `blockfed round resume`."
+        f"Version {new_number} has the content of version {restored_number}.\n"
+        f"A site that was revoked after version {restored_number} can fetch as soon as the nodes "
+        "start. If --revoke did not name each one, delete the new data directory and restore "
+        "again with `--revoke SITE`.\n"
+        "Then start every node, repeat the lost node revocations, enrollments and settings, and "
+        "run `blockfed round resume`."
     )

@@ -54,7 +54,12 @@ def reissue_node(
 ) -> None:
     """Give a node's directory new keys, for a replacement machine."""
     host, port = parse_host_and_port(address) if address else (None, None)
-    changed_paths = expansion.reissue_node(directory, name, host, port)
+    changed_paths, old_data_directory = expansion.reissue_node(directory, name, host, port)
+    if old_data_directory:
+        print(
+            f"Moved the node's data/ to {old_data_directory}, so that no old disk is copied. Move "
+            "it back only if the node has not run since, and the other nodes lack its data."
+        )
     print(f"Copy {directory / nodes.NODES_DIRECTORY_NAME / name} to the new machine and start it.")
     if changed_paths:
         print("These files name the new address. Copy them to their nodes and restart those first:")

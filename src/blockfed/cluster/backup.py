@@ -5,13 +5,16 @@ A backup has the layout of a replica's data directory, plus a snapshot of etcd.
 
 import asyncio
 import getpass
+import logging
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
+from blockfed.aggregation.evaluation_means import add_reports
 from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
+from blockfed.coordinator.api.control import apply_change
 from blockfed.coordinator.audit import build_action, list_new_actions
 from blockfed.coordinator.restore import build_successor
 from blockfed.coordinator.state import (
@@ -26,11 +29,12 @@ from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
 from blockfed.model.best_versions import select_best_versions
-from blockfed.model.evaluation import EvaluationReport, Summaries
+from blockfed.model.evaluation import Evaluations, Summaries
+from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Digest
+from blockfed.model.record import Digest, Record
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
+from blockfed.protocol.control import GET_SNAPSHOT, SettingsChange, Snapshot
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.replica.chunk_store import ChunkStore
@@ -40,7 +44,21 @@ from blockfed.security.grants import generate_grant_key
 
 SNAPSHOT_FILE_NAME = "snapshot.json"
 MARKER_FILE_NAME = "blockfed-backup"  # without it, no file in the directory is ever deleted
+EARLIER_BACKUPS_FILE_NAME = "earlier-backups.json"
+DEFAULT_KEPT_BACKUP_COUNT = 30
 MAX_LOST_VERSION_COUNT = 10_000
+
+logger = logging.getLogger(__name__)
+
+
+class EarlierBackups(Record):
+    """The versions whose tensors a directory keeps for the backups that its snapshot replaced."""
+
+    numbers_by_backup: dict[int, set[int]] = {}  # by each backup's latest version
+
+    @property
+    def numbers(self) -> set[int]:
+        return set[int]().union(*self.numbers_by_backup.values())
 
 
 class VersionDirectory:
@@ -66,8 +84,16 @@ class VersionDirectory:
         raise ConfigurationError(f"{self.path}: chunk {digest} is missing or corrupt")
 
 
-def write_backup(operator: Operator, directory: Path, timeout: float | None = None) -> VersionId:
-    """Create or update a backup. Until this returns, the previous one stays complete."""
+def write_backup(
+    operator: Operator,
+    directory: Path,
+    timeout: float | None = None,
+    kept_backup_count: int = DEFAULT_KEPT_BACKUP_COUNT,
+) -> VersionId:
+    """Create or update a backup. Until this returns, the previous one stays complete.
+
+    The tensors of the last `kept_backup_count` earlier backups stay in `directory`.
+    """
     marker_path = create_directory(directory) / MARKER_FILE_NAME
     if any(directory.iterdir()) and not marker_path.exists():
         raise ConfigurationError(f"{directory} is not empty and is not a backup")
@@ -75,12 +101,41 @@ def write_backup(operator: Operator, directory: Path, timeout: float | None = No
     while True:
         snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
         state = ClusterState.decode(snapshot.values[STATE_KEY])
-        numbers = {state.latest.number, *state.archived_versions}
-        numbers.update({0}.intersection(state.retained_versions))  # before the first commit
+        numbers = _list_saved_numbers(state)
         with operator.lease_versions(numbers, timeout) as leased_numbers:
             if leased_numbers == numbers:  # otherwise retention has advanced since the snapshot
                 _copy_cluster(operator, directory, snapshot, numbers, timeout)
-                return state.latest
+                break
+    _replace_snapshot(VersionDirectory(directory), snapshot, numbers, kept_backup_count)
+    return state.latest
+
+
+def _list_saved_numbers(state: ClusterState) -> set[int]:
+    initial_numbers = {0}.intersection(state.retained_versions)  # before the first commit
+    return {state.latest.number, *state.archived_versions, *initial_numbers}
+
+
+def _read_earlier_backups(directory: Path) -> EarlierBackups:
+    path = directory / EARLIER_BACKUPS_FILE_NAME
+    return read_record(path, EarlierBackups) if path.exists() else EarlierBackups()
+
+
+def _replace_snapshot(
+    backup: VersionDirectory, snapshot: Snapshot, numbers: set[int], kept_backup_count: int
+) -> None:
+    """Store `snapshot`, and delete the chunks that neither it nor a kept backup needs."""
+    snapshot_path = backup.path / SNAPSHOT_FILE_NAME
+    entries = dict(_read_earlier_backups(backup.path).numbers_by_backup)
+    if snapshot_path.exists():
+        state = ClusterState.decode(read_record(snapshot_path, Snapshot).values[STATE_KEY])
+        number = state.latest.number
+        entries[number] = entries.get(number, set()) | _list_saved_numbers(state)
+    kept_entries = sorted(entries.items(), reverse=True)[:kept_backup_count]
+    earlier_backups = EarlierBackups(numbers_by_backup=dict(kept_entries))
+    write_record(backup.path / EARLIER_BACKUPS_FILE_NAME, earlier_backups)
+    write_record(snapshot_path, snapshot)
+    records = (backup.read_record(backup.versions[n]) for n in numbers | earlier_backups.numbers)
+    backup.chunks.remove_except({digest for record in records for digest in record.chunk_digests})
 
 
 def _copy_cluster(
@@ -90,7 +145,7 @@ def _copy_cluster(
     numbers: set[int],
     timeout: float | None,
 ) -> None:
-    """Store `snapshot`, every record up to its latest version, and the chunks of `numbers`."""
+    """Store every record up to the latest version of `snapshot`, and the chunks of `numbers`."""
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
     if newest := backup.versions.get(max(backup.versions, default=0)):
         is_ancestor = newest.number <= state.latest.number and (
@@ -118,8 +173,6 @@ def _copy_cluster(
             break
         backup.records.commit_record(record)
     backup.records.sync_records()
-    write_record(directory / SNAPSHOT_FILE_NAME, snapshot)
-    backup.chunks.remove_except(digests)
 
 
 def restore_backup(
@@ -128,11 +181,13 @@ def restore_backup(
     data_directory: Path,
     highest_number: int,
     survivor_directory: Path | None = None,
+    revoked_sites: Collection[str] = (),
 ) -> tuple[int, int]:
     """Create `data_directory` whole or not at all. Returns the restored and the new number.
 
     Sites may have seen versions up to `highest_number`, so those numbers are not used again.
     With `survivor_directory`, an old replica's data, the versions come from there.
+    `revoked_sites` are revoked before the cluster can serve them.
     """
     if data_directory.exists() and any(data_directory.iterdir()):
         raise ConfigurationError(f"{data_directory} is not empty; move it aside first")
@@ -146,29 +201,41 @@ def restore_backup(
         )
     restored = source.read_record(latest)
     actor = Peer(Role.OPERATOR, getpass.getuser(), credential_id="")
-    action = build_action(actor, "restore", number=latest.number, highest_number=highest_number)
+    if unknown := sorted(n for n in revoked_sites if SITE_PREFIX + n not in snapshot.values):
+        detail = "a site that was added after the backup needs no revocation"
+        raise ConfigurationError(f"the backup has no sites {unknown}; {detail}")
+    new_actions = [build_action(actor, "site revoke", name=name) for name in revoked_sites]
     actions = list_new_actions(restored.ledger, snapshot.actions)
-    actions.append(action.replace(sequence=restored.ledger.action_count + len(actions)))
+    for action in (
+        *new_actions,
+        build_action(actor, "restore", number=latest.number, highest_number=highest_number),
+    ):
+        actions.append(action.replace(sequence=restored.ledger.action_count + len(actions)))
 
     with tempfile.TemporaryDirectory(dir=create_directory(data_directory.parent)) as temporary:
-        draft = VersionDirectory(Path(temporary, "data"))
-        values, state = _repeat_actions(source, latest, snapshot, state)
-        reports = _list_pending_reports(source, latest, snapshot, state)
-        state = _copy_versions(source, draft, latest, state, reports, federation)
+        draft, values = VersionDirectory(Path(temporary, "data")), dict(snapshot.values)
+        backup_number = state.latest.number
+        state = _repeat_history(source, latest, snapshot, values, state)
+        for action in new_actions:
+            state = _repeat_action(action, values, state)
+        evaluations = _build_evaluations(source, backup_number, snapshot, state)
+        state = state.mark_lost_versions(latest.number + 1, highest_number)
+        if survivor_directory is None:
+            numbers = state.recent_versions | _read_earlier_backups(backup_directory).numbers
+            state = state.replace(versions_before_loss=tuple(sorted(numbers)))
+        state = _copy_versions(source, draft, state, evaluations.summaries, federation)
+        record = build_successor(restored, latest.number, actions, evaluations)
+        draft.records.commit_record(record)
         # A site compares a new version's parent with the highest version that it has seen.
-        record = restored
         while record.manifest.number < highest_number + 2:
-            record = build_successor(record, latest.number, actions, reports)
-            actions, reports = [], []
+            record = build_successor(record, latest.number, ())
             draft.records.commit_record(record)
         draft.records.sync_records()
         state = state.replace(
             latest=record.id,
             grant_key=generate_grant_key(),
-            is_paused=True,  # until the operator has repeated the revocations since the backup
             min_base_version=record.manifest.number,
             voided_sites=(),
-            lost_versions=(*state.lost_versions, (latest.number + 1, highest_number)),
             oldest_recent_version=record.manifest.number,
             leases={},
         )
@@ -198,65 +265,89 @@ def _open_source(
     raise ConfigurationError(f"{survivor_directory} {detail}; restore without it")
 
 
-def _repeat_actions(
-    source: VersionDirectory, latest: VersionId, snapshot: Snapshot, state: ClusterState
-) -> tuple[dict[str, str], ClusterState]:
-    """Return the snapshot's values and state, with the revocations and pins up to `latest`.
+def _repeat_history(
+    source: VersionDirectory,
+    latest: VersionId,
+    snapshot: Snapshot,
+    values: dict[str, str],
+    state: ClusterState,
+) -> ClusterState:
+    """Return `state` as of `latest`, with the actions of every later ledger that `source` has.
 
-    Otherwise a site could fetch a version that was committed after its revocation.
+    Otherwise a site could fetch a version that was committed after its revocation, and retention
+    could delete what the operator had kept.
     """
-    values, credential_ids = dict(snapshot.values), set(state.revoked_credentials)
-    pinned_numbers = set(state.pinned_versions)
-    for number in range(state.latest.number + 1, latest.number + 1):
-        for action in source.read_record(source.versions[number]).ledger.actions:
-            key = f"{SITE_PREFIX}{action.arguments.get('name')}"
-            if action in snapshot.actions:
-                continue
-            if action.command == "node revoke":
-                credential_ids.add(str(action.arguments["credential_id"]))
-            elif action.command == RENEWAL_COMMAND:
-                arguments: dict[str, Any] = action.arguments
-                state = state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
-                credential_ids.add(arguments["key_id"])
-            elif action.command == "version pin":
-                pinned_numbers.add(int(str(action.arguments["number"])))
-            elif action.command == "version unpin":
-                pinned_numbers.discard(int(str(action.arguments["number"])))
-            elif action.command == "site revoke" and key in values:
-                site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
-                values[key] = site.model_dump_json()
-                credential_ids.add(site.credential_id)
-    return values, state.replace(
+    for number in sorted(n for n in source.versions if n > state.latest.number):
+        version = source.versions[number]
+        is_restored = number <= latest.number
+        record = source.read_record(version) if is_restored else source.records.read_record(version)
+        if record is None:
+            continue
+        for action in record.ledger.actions:
+            if action not in snapshot.actions:
+                state = _repeat_action(action, values, state)
+        if is_restored:
+            state = state.replace(has_recent_evaluations=bool(record.ledger.evaluations.summaries))
+            state = state.apply_commit(version, record.manifest, record.manifest.created_at)
+    return state
+
+
+def _repeat_action(action: Action, values: dict[str, str], state: ClusterState) -> ClusterState:
+    """Apply a revocation, a pin or a setting to `state`, and to the site records in `values`."""
+    arguments: dict[str, Any] = action.arguments
+    credential_ids, pinned_numbers = set(state.revoked_credentials), set(state.pinned_versions)
+    if action.command == RENEWAL_COMMAND:
+        return state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
+    if action.command == "config set":
+        return apply_change(state, SettingsChange.model_construct(values=arguments["values"]))
+    if action.command == "node revoke":
+        credential_ids.add(arguments["credential_id"])
+    elif action.command == "version pin":
+        pinned_numbers.add(arguments["number"])
+    elif action.command == "version unpin":
+        pinned_numbers.discard(arguments["number"])
+    elif action.command == "site revoke" and (key := SITE_PREFIX + arguments["name"]) in values:
+        site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
+        values[key] = site.model_dump_json()
+        credential_ids.add(site.credential_id)
+    return state.replace(
         revoked_credentials=tuple(sorted(credential_ids)),
         pinned_versions=tuple(sorted(pinned_numbers)),
     )
 
 
-def _list_pending_reports(
-    source: VersionDirectory, latest: VersionId, snapshot: Snapshot, state: ClusterState
-) -> list[EvaluationReport]:
-    """Return the snapshot's evaluation reports that no ledger up to `latest` holds."""
-    reports = list(snapshot.evaluations)
-    for number in range(state.latest.number + 1, latest.number + 1)[:2]:  # the longest delay
-        evaluations = source.read_record(source.versions[number]).ledger.evaluations
-        reports = evaluations.list_new_reports(reports)
-    return reports
+def _build_evaluations(
+    source: VersionDirectory, backup_number: int, snapshot: Snapshot, state: ClusterState
+) -> Evaluations:
+    """Return the evaluations of the next ledger, with the snapshot's reports that none holds."""
+
+    def read_evaluations(number: int) -> Evaluations:
+        return source.read_record(source.versions[number]).ledger.evaluations
+
+    reports, next_number = list(snapshot.evaluations), state.latest.number + 1
+    for number in range(backup_number + 1, next_number)[:2]:  # the longest delay
+        reports = read_evaluations(number).list_new_reports(reports)
+    first_number = min((report.version_number + 1 for report in reports), default=next_number)
+    return add_reports(
+        read_evaluations(state.latest.number).build_successor(next_number),
+        reports,
+        (r for n in range(first_number, next_number) for r in read_evaluations(n).reports),
+        state.settings.rounds.max_count_ratio,
+    )
 
 
 def _copy_versions(
     source: VersionDirectory,
     target: VersionDirectory,
-    latest: VersionId,
     state: ClusterState,
-    reports: Sequence[EvaluationReport],
+    latest_summaries: dict[int, Summaries],
     federation: Federation,
 ) -> ClusterState:
     """Copy the verified chain, and the chunks to retain. Returns `state` with what has chunks."""
-    version, stored_digests = latest, set(source.chunks.list_digests())
+    version, stored_digests = state.latest, set(source.chunks.list_digests())
     complete_versions: dict[int, VersionId] = {}
     daily_versions: dict[int, int] = {}
-    evaluations = source.read_record(latest).ledger.evaluations
-    summaries = evaluations.add_reports(latest.number, reports).summaries
+    summaries = dict(latest_summaries)
     metric_names = {name for value in summaries.values() for name in value}
     candidates: dict[int, Summaries] = {}  # of the complete versions
     while True:
@@ -283,9 +374,21 @@ def _copy_versions(
         pinned_versions=tuple(n for n in state.pinned_versions if n in complete_versions),
         best_versions=tuple(sorted(best_numbers)),
         has_initial_version=retention.initial_version and 0 in complete_versions,
+        versions_before_loss=tuple(n for n in state.versions_before_loss if n in complete_versions),
     )
-    versions = [latest, *(complete_versions[number] for number in state.archived_versions)]
-    for digest in {d for version in versions for d in source.read_record(version).chunk_digests}:
+    required_versions = [state.latest, *(complete_versions[n] for n in state.archived_versions)]
+    copied_digests = {d for v in required_versions for d in source.read_record(v).chunk_digests}
+    for digest in copied_digests:
         target.chunks.write_chunk(digest, source.read_chunk(digest))
+    intact_numbers = []
+    for number in state.versions_before_loss:  # a corrupt one must not prevent the restore
+        for digest in source.read_record(complete_versions[number]).chunk_digests - copied_digests:
+            if (payload := source.chunks.read_chunk(digest)) is None:
+                logger.warning("version %d is not restored: chunk %s is corrupt", number, digest)
+                break
+            target.chunks.write_chunk(digest, payload)
+            copied_digests.add(digest)
+        else:
+            intact_numbers.append(number)
     target.chunks.sync_chunks()
-    return state
+    return state.replace(versions_before_loss=tuple(intact_numbers))

@@ -2,7 +2,9 @@
 
 import itertools
 from pathlib import Path
+from typing import NamedTuple
 
+from blockfed.cluster.data_directory import move_data_directory
 from blockfed.cluster.initialize import get_listen_host, write_worker_directory
 from blockfed.cluster.keys import issue_node_credentials
 from blockfed.deployment import nodes
@@ -17,6 +19,13 @@ from blockfed.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.errors import ConfigurationError
 from blockfed.metadata.peers import MemberSpec
 from blockfed.protocol.rpc import Address
+
+OLD_DATA_DIRECTORY_NAME = "old-data"
+
+
+class ReissueResult(NamedTuple):
+    changed_paths: list[Path]  # the files of the other nodes and of the operator
+    old_data_directory: Path | None
 
 
 def read_worker_configs(directory: Path) -> dict[Path, WorkerConfig]:
@@ -40,10 +49,10 @@ def add_worker(directory: Path, host: str, port: int) -> Path:
     return write_worker_directory(directory, federation, replicas, address)
 
 
-def reissue_node(directory: Path, name: str, host: str | None, port: int | None) -> list[Path]:
-    """Give node `name` new keys, and any new `host` or `port`. Its data and settings are kept.
+def reissue_node(directory: Path, name: str, host: str | None, port: int | None) -> ReissueResult:
+    """Give node `name` new keys, and any new `host` or `port`. Its settings are kept.
 
-    Returns the files of the other nodes and of the operator that have changed.
+    Its data moves out of its directory, because a copy would be an old disk on the new machine.
     """
     configs = read_replica_configs(directory) | read_worker_configs(directory)
     paths = {config.address.node: path for path, config in configs.items()}
@@ -56,6 +65,9 @@ def reissue_node(directory: Path, name: str, host: str | None, port: int | None)
     new_configs = {path: _move_node(config, address) for path, config in configs.items()}
     if address.host != old_address.host:
         new_configs[path] = new_configs[path].replace(listen_host=get_listen_host(address.host))
+    old_data_directory = move_data_directory(
+        path.parent / nodes.DATA_DIRECTORY_NAME, directory / OLD_DATA_DIRECTORY_NAME, name
+    )
     issue_node_credentials(directory, new_configs[path], path.parent)
     changed_paths = [other for other in configs if new_configs[other] != configs[other]]
     for changed_path in changed_paths:
@@ -64,7 +76,7 @@ def reissue_node(directory: Path, name: str, host: str | None, port: int | None)
     if (replicas := _replace_address(connection.replicas, address)) != connection.replicas:
         write_record(directory / CONNECTION_FILE_NAME, connection.replace(replicas=replicas))
         changed_paths.append(directory / CONNECTION_FILE_NAME)
-    return [other for other in changed_paths if other != path]
+    return ReissueResult([other for other in changed_paths if other != path], old_data_directory)
 
 
 def _check_address(directory: Path, address: Address) -> None:

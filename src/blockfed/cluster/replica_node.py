@@ -1,12 +1,11 @@
 """Runs one replica, with its etcd member, from its directory."""
 
 import asyncio
-import fcntl
 import logging
-from collections.abc import Iterator
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack
 from pathlib import Path
 
+from blockfed.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
 from blockfed.cluster.keys import build_replica_renewers
 from blockfed.cluster.shutdown import wait_for_shutdown
 from blockfed.concurrency import run_until_first
@@ -15,7 +14,6 @@ from blockfed.deployment import nodes
 from blockfed.deployment.connection import read_record
 from blockfed.deployment.federation import Federation
 from blockfed.deployment.nodes import ReplicaConfig
-from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory
 from blockfed.metadata.binary import find_etcd_binary
 from blockfed.metadata.etcd import EtcdStore
@@ -40,7 +38,7 @@ def run_replica(directory: Path, data_directory: Path | None = None) -> None:
     binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
     tune_process()
-    with _lock_directory(data_directory):
+    with hold_lock(data_directory / REPLICA_LOCK_FILE_NAME):
         asyncio.run(_serve_replica(directory, data_directory, config, binary))
 
 
@@ -101,13 +99,3 @@ async def _serve_replica(
 async def _run_until_shutdown(replica: Replica) -> None:
     await run_until_first(wait_for_shutdown(), replica.run(), replica.disk.run_probes())
     await replica.coordinator.election.resign_leadership()  # while the etcd member still runs
-
-
-@contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    with (directory / "lock").open("ab") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConfigurationError(f"another replica is using {directory}") from None
-        yield

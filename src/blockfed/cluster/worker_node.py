@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from blockfed.aggregation.kernels import IS_NATIVE
+from blockfed.cluster.data_directory import WORKER_LOCK_FILE_NAME, hold_lock
 from blockfed.cluster.process import NodeProcess, supervise_processes
 from blockfed.cluster.shutdown import wait_for_shutdown
 from blockfed.concurrency import run_until_first
@@ -73,7 +74,8 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         weight=config.weight,
     )
     tune_process(memory_bytes)
-    asyncio.run(_serve_worker(Credentials(directory), data_directory, federation, config, info))
+    with hold_lock(data_directory / WORKER_LOCK_FILE_NAME, is_shared=True):
+        asyncio.run(_serve_worker(Credentials(directory), data_directory, federation, config, info))
 
 
 def resolve_staging_budgets(

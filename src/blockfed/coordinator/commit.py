@@ -53,12 +53,12 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
         ),
         bytes_per_worker=term.layout.size,  # they may all have to read it from one replica
     )
-    return _build_candidate(
+    return await _build_candidate(
         term, list(total_weights), list(parameter_weights), small_blocks, replies
     )
 
 
-def _build_candidate(
+async def _build_candidate(
     term: Term,
     quorate_blocks: Sequence[str],
     parameter_blocks: Sequence[str],
@@ -88,7 +88,7 @@ def _build_candidate(
     for name in sorted(non_finite_blocks):
         logger.error("block %s is held: its result is not finite", name)
     ledger = open_round.build_ledger(step_norms, non_finite_blocks, parameter_blocks)
-    return _build_record(term, entries, record_hold_reason(ledger, small_blocks))
+    return await _build_record(term, entries, record_hold_reason(ledger, small_blocks))
 
 
 async def build_rollback(term: Term, number: int) -> VersionRecord:
@@ -105,7 +105,7 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
         latest_norms=parent.ledger.latest_norms,
         latest_samples=parent.ledger.latest_samples,
     )
-    return _build_record(term, entries, ledger, rollback_of=number)
+    return await _build_record(term, entries, ledger, rollback_of=number)
 
 
 async def store_candidate(term: Term, record: VersionRecord) -> dict[str, str]:
@@ -147,13 +147,13 @@ def _offer_candidate(term: Term, record: VersionRecord) -> None:
     term.version_signal.notify()
 
 
-def _build_record(
+async def _build_record(
     term: Term, entries: dict[str, BlockEntry], ledger: Ledger, rollback_of: int | None = None
 ) -> VersionRecord:
     parent, schema_digest = term.recorder.state.latest, term.federation.schema_digest
-    committed = term.recorder.round.parent.ledger.evaluations
-    ledger = ledger.replace(
-        evaluations=committed.add_reports(parent.number + 1, term.recorder.evaluations)
+    evaluations = await term.recorder.evaluation_history.build_evaluations(
+        term.recorder.state, term.recorder.round.parent, term.recorder.evaluations
     )
+    ledger = ledger.replace(evaluations=evaluations)
     ledger = append_actions(ledger, term.recorder.round.parent, term.recorder.actions)
     return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)

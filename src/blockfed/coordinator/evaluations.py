@@ -3,13 +3,19 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+from blockfed.aggregation.evaluation_means import add_reports
 from blockfed.coordinator.history import VersionHistory
 from blockfed.coordinator.state import ClusterState
 from blockfed.model.best_versions import select_best_versions
-from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, EvaluationReport, Summaries
+from blockfed.model.evaluation import (
+    MAX_REPORT_DELAY_ROUNDS,
+    EvaluationReport,
+    Evaluations,
+    Summaries,
+)
 from blockfed.model.version import VersionRecord
 
-_ReportIndex = Mapping[tuple[str, int], Sequence[EvaluationReport]]  # by site and version
+_ReportIndex = Mapping[int, Sequence[EvaluationReport]]  # by evaluated version
 
 
 class EvaluationHistory:
@@ -20,11 +26,9 @@ class EvaluationHistory:
         self._report_indexes: dict[int, _ReportIndex] = {}  # by the ledger's version
         self._final_summaries: dict[int, Summaries] = {}  # of the best versions
 
-    async def list_reports(
-        self, site: str, number: int, latest: VersionRecord
-    ) -> list[EvaluationReport]:
-        """Return the reports of `site` on version `number` in the ledgers up to `latest`."""
-        if latest.ledger.evaluations.last_versions.get(site, -1) < number:
+    async def list_reports(self, number: int, latest: VersionRecord) -> list[EvaluationReport]:
+        """Return the reports on version `number` in the ledgers up to `latest`."""
+        if number not in latest.ledger.evaluations.summaries:
             return []
         reports: list[EvaluationReport] = []
         for ledger_number in range(number + 1, latest.manifest.number + 1):
@@ -32,10 +36,25 @@ class EvaluationHistory:
                 ledger = (await self._history.read_version(ledger_number)).ledger
                 index = defaultdict(list)
                 for report in ledger.evaluations.reports:
-                    index[report.site, report.version_number].append(report)
+                    index[report.version_number].append(report)
                 self._report_indexes[ledger_number] = index
-            reports += self._report_indexes[ledger_number].get((site, number), ())
+            reports += self._report_indexes[ledger_number].get(number, ())
         return reports
+
+    async def build_evaluations(
+        self, state: ClusterState, parent: VersionRecord, reports: Sequence[EvaluationReport]
+    ) -> Evaluations:
+        """Return the evaluations of the ledger after `parent`, with the pending `reports`."""
+        committed = parent.ledger.evaluations
+        new_reports, committed_reports = committed.list_new_reports(reports), []
+        for number in sorted({report.version_number for report in new_reports}):
+            committed_reports += await self.list_reports(number, parent)
+        return add_reports(
+            committed.build_successor(parent.manifest.number + 1),
+            new_reports,
+            committed_reports,
+            state.settings.rounds.max_count_ratio,
+        )
 
     async def read_final_summaries(self, number: int) -> Summaries:
         """Return the means of a version at least `MAX_REPORT_DELAY_ROUNDS` below the latest."""
@@ -50,7 +69,10 @@ class EvaluationHistory:
         """Return `state` with the best versions as of `record`, which is about to commit."""
         latest = record.manifest.number
         last_final = latest - MAX_REPORT_DELAY_ROUNDS
-        recent = record.ledger.evaluations.add_reports(latest, reports).summaries
+        recent = record.ledger.evaluations.summaries
+        if record.ledger.evaluations.list_new_reports(reports):  # they arrived during the vote
+            parent = await self._history.read_record(state.latest)
+            recent = (await self.build_evaluations(state, parent, reports)).summaries
         summaries = {n: recent[n] for n in state.retained_versions if n in recent}
         for number in state.best_versions:
             if number < last_final:

@@ -7,7 +7,7 @@ from blockfed.coordinator.audit import append_actions
 from blockfed.coordinator.state import STATE_KEY, ClusterState
 from blockfed.metadata.leadership import Leadership
 from blockfed.metadata.store import Transaction
-from blockfed.model.evaluation import EvaluationReport
+from blockfed.model.evaluation import Evaluations
 from blockfed.model.ledger import Action, Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
@@ -39,13 +39,13 @@ def build_successor(
     parent: VersionRecord,
     restored_number: int,
     actions: Sequence[Action],
-    reports: Sequence[EvaluationReport] = (),
+    evaluations: Evaluations | None = None,
 ) -> VersionRecord:
     """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
     manifest = parent.manifest
     blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
     ledger = Ledger(
-        evaluations=parent.ledger.evaluations.add_reports(manifest.number + 1, reports),
+        evaluations=evaluations or parent.ledger.evaluations.build_successor(manifest.number + 1),
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
         latest_samples=parent.ledger.latest_samples,

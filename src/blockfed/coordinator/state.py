@@ -63,6 +63,8 @@ class ClusterState(Record):
     key_replacements: dict[str, tuple[str, int]] = {}
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
+    versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count
+    peak_staleness: int = 0  # the largest S of any commit since `recent_versions` was last changed
     daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
     pinned_versions: tuple[int, ...] = ()
     best_versions: tuple[int, ...] = ()
@@ -78,10 +80,14 @@ class ClusterState(Record):
         return {*initial_versions, *daily_versions, *self.best_versions, *self.pinned_versions}
 
     @property
+    def recent_versions(self) -> set[int]:
+        numbers = range(self.oldest_recent_version, self.latest.number + 1)
+        return {*self.versions_before_loss, *numbers}
+
+    @property
     def retained_versions(self) -> list[int]:
-        recent_versions = range(self.oldest_recent_version, self.latest.number + 1)
         leased_versions = (lease.numbers for lease in self.leases.values())
-        return sorted(self.archived_versions.union(recent_versions, *leased_versions))
+        return sorted(self.archived_versions.union(self.recent_versions, *leased_versions))
 
     def check_retained(self, number: int) -> None:
         if number not in self.retained_versions:
@@ -103,6 +109,14 @@ class ClusterState(Record):
             },
         )
 
+    def mark_lost_versions(self, first_number: int, last_number: int) -> Self:
+        """Return the paused state that skips the numbers up to `last_number`."""
+        return self.replace(
+            is_paused=True,  # until the operator has repeated the lost revocations
+            lost_versions=(*self.lost_versions, (first_number, last_number)),
+            versions_before_loss=tuple(sorted(self.recent_versions)),
+        )
+
     def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""
         rounds, retention = self.settings.rounds, self.settings.retention
@@ -112,7 +126,10 @@ class ClusterState(Record):
             overdue_seconds -= rounds.duration_seconds
         # A version can become the best one for as long as it accepts reports.
         evaluated_count = MAX_REPORT_DELAY_ROUNDS if self.has_recent_evaluations else 0
-        recent_count = retention.recent_versions or max(rounds.max_staleness + 1, evaluated_count)
+        peak_staleness = max(self.peak_staleness, rounds.max_staleness)
+        recent_count = retention.recent_versions or max(peak_staleness + 1, evaluated_count)
+        last_skipped_number = self.lost_versions[-1][1] + 1 if self.lost_versions else 0
+        free_count = max(0, recent_count - max(0, version.number - last_skipped_number))
         daily_versions = {int(now // SECONDS_PER_DAY): version.number} | self.daily_versions
         kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
         is_rollback = manifest.rollback_of is not None
@@ -124,6 +141,8 @@ class ClusterState(Record):
             oldest_recent_version=max(
                 self.oldest_recent_version, version.number - recent_count + 1
             ),
+            versions_before_loss=self.versions_before_loss[-free_count:] if free_count else (),
+            peak_staleness=peak_staleness,
             daily_versions={day: daily_versions[day] for day in kept_days},
             has_initial_version=retention.initial_version and 0 in self.retained_versions,
             leases={key: lease for key, lease in self.leases.items() if lease.expires_at > now},

@@ -111,8 +111,7 @@ class LossGuard:
     async def _store_acceptance(self, highest_number: int, action: Action) -> None:
         def mark_lost(state: ClusterState) -> ClusterState:
             # The version at which the histories diverge is unknown, so the range starts at 1.
-            lost_versions = (*state.lost_versions, (1, highest_number))
-            return state.replace(lost_versions=lost_versions, is_paused=True)
+            return state.mark_lost_versions(1, highest_number)
 
         await self._recorder.change_state(mark_lost, action)
 
@@ -123,8 +122,11 @@ class LossGuard:
         # At least one commit: it refuses the bases of both histories, and logs the acceptance.
         target_number = max(latest_number + 1, recorder.state.lost_versions[-1][1] + 2)
         while (number := recorder.round.number) <= target_number:
+            evaluations = await recorder.evaluation_history.build_evaluations(
+                recorder.state, recorder.round.parent, recorder.evaluations
+            )
             record = build_successor(
-                recorder.round.parent, latest_number, recorder.actions, recorder.evaluations
+                recorder.round.parent, latest_number, recorder.actions, evaluations
             )
             # The term's own sequence numbers are positive, and a bootstrap precedes any loss.
             stamp = Stamp(self._leadership.epoch, number - (1 << 62))

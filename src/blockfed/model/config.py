@@ -40,7 +40,7 @@ class ModalityConfig(Record):
 
 
 class RetentionConfig(Record):
-    recent_versions: PositiveCount | None = None  # None: those that accept updates or reports
+    recent_versions: PositiveCount | None = None  # None: see ClusterState.apply_commit
     daily_versions: Count = 30
     best_versions: Count = 16
     initial_version: bool = True

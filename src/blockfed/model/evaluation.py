@@ -26,7 +26,7 @@ class EvaluationReport(Record):
 
 
 class MetricSummary(Record):
-    mean: float = 0  # weighted by example count
+    mean: float = 0  # weighted by example count; a report with an inflated count is left out
     example_count: int = 0
     site_count: int = 0
 
@@ -44,29 +44,18 @@ class Evaluations(Record):
     reports: tuple[EvaluationReport, ...] = ()  # received since those of the parent ledger
     # Cumulative, so the ledger of version v + MAX_REPORT_DELAY_ROUNDS has the final means of v.
     summaries: dict[int, Summaries] = {}  # by evaluated version
-    last_versions: dict[str, int] = {}  # by site: its highest evaluated version
+    last_versions: dict[str, int] = {}  # only in the ledgers of release 0.1.0
 
     def list_new_reports(self, reports: Iterable[EvaluationReport]) -> list[EvaluationReport]:
         """Return the `reports` that this ledger lacks, sorted. No earlier one may hold any."""
         recorded_ids = {report.id for report in self.reports}
         return sorted((r for r in reports if r.id not in recorded_ids), key=lambda r: r.id)
 
-    def add_reports(self, number: int, reports: Iterable[EvaluationReport]) -> Self:
-        """Return the evaluations of the ledger of version `number`, which includes `reports`."""
-        new_reports = self.list_new_reports(reports)
+    def build_successor(self, number: int) -> Self:
+        """Return the evaluations of the next ledger, that of version `number`, without reports."""
         summaries = {
-            version: dict(summary)
+            version: summary
             for version, summary in self.summaries.items()
             if number - version <= MAX_REPORT_DELAY_ROUNDS
         }
-        for report in new_reports:
-            summary = summaries.setdefault(report.version_number, {})
-            for name, value in report.metrics.items():
-                previous = summary.get(name, MetricSummary())
-                summary[name] = previous.add_value(value, report.example_count)
-        last_versions = self.last_versions | {
-            r.site: max(r.version_number, self.last_versions.get(r.site, 0)) for r in new_reports
-        }
-        return self.replace(
-            reports=tuple(new_reports), summaries=summaries, last_versions=last_versions
-        )
+        return type(self)(summaries=summaries)

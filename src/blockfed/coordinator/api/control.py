@@ -62,7 +62,8 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
     known_modalities = list_modalities(term.layout.schema.blocks)
 
     def replace_settings(state: ClusterState) -> ClusterState:
-        old, new = state.settings, apply_change(state.settings, request)
+        old, state = state.settings, apply_change(state, request)
+        new = state.settings
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
@@ -71,7 +72,7 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
         ):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
-        return state.replace(settings=new, deadline=state.deadline + added_seconds)
+        return state.replace(deadline=state.deadline + added_seconds)
 
     async def apply_settings() -> None:
         action = build_action(peer, "config set", values=request.values)
@@ -83,7 +84,18 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
     return term.recorder.state.settings
 
 
-def apply_change(settings: Settings, change: SettingsChange) -> Settings:
+def apply_change(state: ClusterState, change: SettingsChange) -> ClusterState:
+    """Return `state` with the new settings. Only a key in `[retention]` shortens retention."""
+    peak_staleness = 0
+    if "retention.recent_versions" not in change.values:
+        # Release 0.1.0 did not store the peak.
+        age = state.latest.number - state.oldest_recent_version
+        peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
+    settings = _build_settings(state.settings, change)
+    return state.replace(settings=settings, peak_staleness=peak_staleness)
+
+
+def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
     document: dict[str, Any] = settings.model_dump()
     for key, value in change.values.items():
         # Only the name of a modality or a block can contain a dot.

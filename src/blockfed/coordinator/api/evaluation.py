@@ -2,8 +2,9 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
+from blockfed.aggregation.evaluation_means import compute_count_limits, group_by_metric
 from blockfed.coordinator.recorder import Recorder, serialize_calls
 from blockfed.coordinator.term import Term
 from blockfed.model.evaluation import (
@@ -16,6 +17,7 @@ from blockfed.model.evaluation import (
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, EvaluationSummary
+from blockfed.protocol.membership import SiteState
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
@@ -39,8 +41,11 @@ async def get_evaluation(term: Term, _: Peer, request: VersionNumber) -> Evaluat
     if number + MAX_REPORT_DELAY_ROUNDS < recorder.round.number:
         summaries = await recorder.evaluation_history.read_final_summaries(number)
         return EvaluationSummary(metrics=summaries)
-    committed = recorder.round.parent.ledger.evaluations
-    evaluations = committed.add_reports(recorder.round.number, recorder.evaluations)
+    evaluations = await recorder.evaluation_history.build_evaluations(
+        recorder.state,
+        recorder.round.parent,
+        [report for report in recorder.evaluations if report.version_number == number],
+    )
     return EvaluationSummary(metrics=evaluations.summaries.get(number, {}))
 
 
@@ -56,14 +61,27 @@ async def _record_report(
     if latest - number >= EVALUATION_WINDOW:
         detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
-    reports = await recorder.evaluation_history.list_reports(site, number, recorder.round.parent)
-    reports += [r for r in recorder.evaluations if r.site == site and r.version_number == number]
+    all_reports = await recorder.evaluation_history.list_reports(number, recorder.round.parent)
+    all_reports += [report for report in recorder.evaluations if report.version_number == number]
+    reports = [report for report in all_reports if report.site == site]
     reported_names = {name for report in reports for name in report.metrics}
     new_names = [name for name in request.metrics if name not in reported_names]
+    new_counts = {name: request.example_counts[name] for name in new_names}
+    if count_limits := _find_inflated_counts(recorder, new_counts, all_reports):
+        new_names = [name for name in new_names if name not in count_limits]
     names = _limit_names(recorder, number, new_names)[: MAX_METRICS_PER_SITE - len(reported_names)]
     if names:
         _check_rate(recorder, site, len(names))
         await recorder.write_evaluations(_build_reports(site, request, names))
+    if count_limits:
+        name, limit = min(count_limits.items())
+        detail = (
+            f"metric {name!r} has example count {new_counts[name]}, above the limit of {limit:.0f} "
+            "from the other sites' counts and "
+            f"max_count_ratio={recorder.state.settings.rounds.max_count_ratio:g}; it would decide "
+            f"the mean alone. Version {number} did not record {format_names(count_limits)}"
+        )
+        return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
     if excess_names := set(new_names).difference(names):
         detail = (
             f"a version has at most {MAX_METRICS_PER_VERSION} metric names, and "
@@ -72,6 +90,24 @@ async def _record_report(
         )
         return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
     return _find_conflict(request, reports)
+
+
+def _find_inflated_counts(
+    recorder: Recorder, counts: Mapping[str, int], reports: Sequence[EvaluationReport]
+) -> dict[str, float]:
+    """Return the limit of each metric whose count is inflated, whichever sites report later.
+
+    A count that only later reports expose is recorded, and then left out of the mean.
+    """
+    max_ratio = recorder.state.settings.rounds.max_count_ratio
+    site_count = sum(site.state is not SiteState.REVOKED for site in recorder.registry.values())
+    groups, limits = group_by_metric(reports), {}
+    for name in counts.keys() & groups.keys():
+        samples = [counts[name], *(report.example_count for report in groups[name])]
+        unreported_count = max(0, site_count - len(samples))
+        if limit := compute_count_limits(samples, max_ratio, unreported_count).get(counts[name]):
+            limits[name] = limit
+    return limits
 
 
 def _limit_names(recorder: Recorder, number: int, names: Sequence[str]) -> list[str]:
