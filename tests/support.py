@@ -6,6 +6,8 @@ import time
 
 from safetensors.numpy import save_file
 
+from blockfed.protocol.sites import Grant
+
 
 def write_init_inputs(directory, config_text, tensors, metadata=None):
     """Write the two inputs of `blockfed init`, and return their paths."""
@@ -31,3 +33,9 @@ def wait_until(condition, timeout=30):
     while not condition():
         assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
         time.sleep(0.05)
+
+
+def edit_grant(grant, **changes):
+    """Return `grant` with other claims and its original signature."""
+    content = grant.claims.replace(**changes).model_dump_json()
+    return Grant(content=content, signature=grant.signature)

@@ -7,7 +7,14 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.rpc import Address
-from blockfed.protocol.sites import Declaration, Grant, Routing, UpdateStatus, UploadPlan
+from blockfed.protocol.sites import (
+    Declaration,
+    GrantClaims,
+    Routing,
+    UpdateStatus,
+    UploadPlan,
+)
+from blockfed.security.grants import sign_grant
 from blockfed.transport.leader import LeaderClient
 
 SILENT, REPLACEMENT, REPLICA = (Address(node=name, host=name, port=1) for name in "abc")
@@ -22,7 +29,8 @@ class ReplacingNetwork:
     async def call(self, address, endpoint, request, timeout):
         if request.completion:
             return UpdateStatus(state="accepted")
-        grant = Grant(upload_id=(1, 1), site="site", declaration=request.declaration)
+        claims = GrantClaims(upload_id=(1, 1), site="site", declaration=request.declaration)
+        grant = sign_grant(claims, "key")
         routing = Routing(addresses=(REPLACEMENT if self.receivers else SILENT,), owners=(0,))
         return UpdateStatus(
             state="uploading", plan=UploadPlan(grant=grant, routing=routing, is_resumed=False)

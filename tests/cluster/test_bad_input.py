@@ -10,6 +10,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import UpdateState
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
+from tests.support import edit_grant
 
 FUSION = {"fusion": 5}
 NAN_BIAS = np.full(70, np.nan, np.float32)
@@ -123,8 +124,8 @@ def test_raw_bad_chunks_are_rejected(federation, base):
     index, payload = site.build_frames(declaration, 0.01)[0]
     owner = plan.routing.get_address(index)
     undeclared_index = site.layout.blocks["encoder.xray"].trainable_chunks[0].index
-    wider_grant = plan.grant.replace(
-        declaration=site.build_declaration(base.id, {"encoder.xray": 1})
+    wider_grant = edit_grant(
+        plan.grant, declaration=site.build_declaration(base.id, {"encoder.xray": 1})
     )
     cases = [
         (site, plan, Frame(index, payload[:-4]), "has 4092 bytes; expected 4096"),

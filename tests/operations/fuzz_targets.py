@@ -151,7 +151,7 @@ TARGETS = {
         [
             b'{"declaration":%b,"completion":{"upload_id":[1,2],"checksum":3},"wait_while":'
             b'["waiting"],"unreachable_workers":[{"node":"a","host":"b","port":1}]}' % DECLARATION,
-            b'{"upload_id":[1,2],"site":"a","declaration":%b,"signature":"b"}' % DECLARATION,
+            b'{"content":"{}","signature":"%b"}' % (b"0" * 64),
             b'{"number":1,"after":0}',
         ],
     ),

@@ -31,7 +31,7 @@ from tests.operations.harness import (
     run_as,
     start_cluster,
 )
-from tests.support import wait_until
+from tests.support import edit_grant, wait_until
 
 SITE_PATHS = {
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
@@ -224,7 +224,7 @@ def test_site_writes_only_its_own_update_and_its_own_modalities(cluster, site):
         base = client.fetch_version().id
     plan = run_as(site, lambda leader: request_plan(leader, build_declaration(base)))
     other_site = cluster.enroll_site("other", ["report"])
-    widened_grant = plan.grant.replace(declaration=build_declaration(base, "encoder.xray"))
+    widened_grant = edit_grant(plan.grant, declaration=build_declaration(base, "encoder.xray"))
     xray_chunk = get_layout(cluster).blocks["encoder.xray"].chunks[0]
 
     def list_codes(directory, grant, frames=()):
@@ -242,7 +242,7 @@ def test_site_writes_only_its_own_update_and_its_own_modalities(cluster, site):
 
     assert list_codes(site, plan.grant) == {None}
     assert list_codes(other_site, plan.grant) == {ErrorCode.FORBIDDEN}
-    assert list_codes(other_site, plan.grant.replace(site="other")) == {ErrorCode.FORBIDDEN}
+    assert list_codes(other_site, edit_grant(plan.grant, site="other")) == {ErrorCode.FORBIDDEN}
     assert list_codes(site, widened_grant) == {ErrorCode.FORBIDDEN}
     xray_frame = Frame(xray_chunk.index, memoryview(bytes(xray_chunk.size)))
     assert list_codes(site, plan.grant, [xray_frame]) == {ErrorCode.BAD_REQUEST}

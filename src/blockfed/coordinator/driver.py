@@ -21,7 +21,7 @@ from blockfed.coordinator.voiding import refuse_early_outliers, refuse_revoked_s
 from blockfed.metadata.leadership import LeadershipLostError
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.sites import Grant
+from blockfed.protocol.sites import GrantClaims
 from blockfed.security.grants import sign_grant
 from blockfed.transport.leader import Backoff
 
@@ -215,10 +215,10 @@ class Driver:
         for upload in assignment.admission.select_uploads(
             uploads, now, term.schedule.deadline - now, reports, use_disks=use_disks
         ):
-            grant = Grant(
+            claims = GrantClaims(
                 upload_id=term.issue_stamp(), site=upload.site, declaration=upload.declaration
             )
-            upload.set_grant(sign_grant(grant, state.grant_key), now, is_resumed=False)
+            upload.set_grant(sign_grant(claims, state.grant_key), now, is_resumed=False)
             term.uploads.add_upload(upload)
             term.site_signals[upload.site].notify()
         stall_seconds = term.federation.cluster.upload_stall_seconds

@@ -2,16 +2,26 @@
 
 from collections.abc import Sequence
 from enum import StrEnum
-from typing import Annotated, NamedTuple
+from functools import cached_property
+from typing import Annotated, Any, NamedTuple
 
-from pydantic import Field, FiniteFloat, StrictInt, StringConstraints
+from pydantic import (
+    Field,
+    FiniteFloat,
+    StrictInt,
+    StringConstraints,
+    ValidationInfo,
+    field_validator,
+    model_validator,
+)
 
 from blockfed.model.codec import Encoding
 from blockfed.model.config import MAX_BLOCK_COUNT
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Count, Digest, PositiveNumber, Record
+from blockfed.model.record import Count, Digest, PositiveNumber, Record, is_unknown_code
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
+from blockfed.protocol.signed import SignedRecord
 from blockfed.protocol.witnesses import Attestation, WitnessReport
 
 MAX_EXAMPLE_COUNT = 10**12
@@ -44,18 +54,45 @@ class Declaration(Record):
     encoding: Encoding | None = None  # of the parameters; None: the schema's upload encoding
 
 
-class Grant(Record):
-    """The coordinator's permission for one site to stage one update."""
-
+class GrantClaims(Record):
     upload_id: Stamp
     site: str
     declaration: Declaration
-    signature: str = ""
+
+
+class Grant(SignedRecord):
+    """The coordinator's permission for one site to stage one update."""
+
+    @cached_property
+    def claims(self) -> GrantClaims:
+        return GrantClaims.decode_tolerantly(self.content)
+
+    @property
+    def upload_id(self) -> Stamp:
+        return self.claims.upload_id
+
+    @property
+    def site(self) -> str:
+        return self.claims.site
+
+    @property
+    def declaration(self) -> Declaration:
+        return self.claims.declaration
 
 
 class Refusal(Record):
     reason: RefusalReason
     detail: Annotated[str, StringConstraints(max_length=MAX_DETAIL_LENGTH)]
+
+    @model_validator(mode="before")
+    @classmethod
+    def replace_unknown_reason(cls, data: Any, info: ValidationInfo) -> Any:
+        if isinstance(data, dict) and is_unknown_code(
+            data.get("reason"), list(RefusalReason), info
+        ):
+            detail = f"{data['reason']}: {data.get('detail')}"[:MAX_DETAIL_LENGTH]
+            return {"reason": RefusalReason.UNRECOGNIZED, "detail": detail}
+        return data
 
 
 def build_refusal(reason: RefusalReason, detail: str) -> Refusal:
@@ -122,6 +159,11 @@ class UpdateStatus(Record):
     plan: UploadPlan | None = None  # if uploading
     outcome: Outcome | None = None  # if committed
     refusal: Refusal | None = None  # if refused
+
+    @field_validator("state", mode="before")
+    @classmethod
+    def replace_unknown_state(cls, state: Any, info: ValidationInfo) -> Any:
+        return UpdateState.WAITING if is_unknown_code(state, list(UpdateState), info) else state
 
 
 class ChunkIndexes(Record):

@@ -1,19 +1,17 @@
 """Signatures on upload grants, under a key that only the coordinator and the workers know."""
 
-import hmac
 import secrets
 
-from blockfed.protocol.sites import Grant
+from blockfed.protocol.sites import Grant, GrantClaims
 
 
 def generate_grant_key() -> str:
     return secrets.token_hex(32)
 
 
-def sign_grant(grant: Grant, key: str) -> Grant:
-    content = grant.replace(signature="").encode()
-    return grant.replace(signature=hmac.digest(key.encode(), content, "sha256").hex())
+def sign_grant(claims: GrantClaims, key: str) -> Grant:
+    return Grant.sign_claims(claims, key.encode())
 
 
 def is_grant_authentic(grant: Grant, key: str) -> bool:
-    return hmac.compare_digest(grant.signature.encode(), sign_grant(grant, key).signature.encode())
+    return grant.is_signed_with(key.encode())

@@ -5,7 +5,7 @@ from blockfed.coordinator.term import Term
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
-from blockfed.protocol.sites import Grant, UpdateState, UploadPlan
+from blockfed.protocol.sites import GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 
 MAX_UNACCEPTED_UPDATES_PER_SITE = 2
@@ -40,6 +40,8 @@ async def persist_update(term: Term, peer: Peer, request: PersistRequest) -> Per
         return PersistStatus(is_durable=recorded is not None and recorded.checksum is not None)
     if update.checksum is not None or term.routing is None:
         return PersistStatus(is_durable=update.checksum is not None)
-    grant = Grant(upload_id=update.persisted_id, site=site.name, declaration=update.declaration)
-    grant = sign_grant(grant, recorder.state.grant_key)
+    claims = GrantClaims(
+        upload_id=update.persisted_id, site=site.name, declaration=update.declaration
+    )
+    grant = sign_grant(claims, recorder.state.grant_key)
     return PersistStatus(plan=UploadPlan(grant=grant, routing=term.routing, is_resumed=False))
