@@ -153,6 +153,20 @@ head over the trained one. An exclusive lock would refuse a legitimate evaluatio
 now compares with the values that it last loaded or saved, under a file lock. Nothing is written at
 the start, since an evaluator's random head would become the trainer's initial one.
 
+## Sharded modules
+
+Every DTensor reports the address 0, so FSDP2's tensors of equal size were reported as tied.
+
+| Option | Verdict |
+|---|---|
+| Refuse with a clear error | Leaves the gathering and the loop's control flow to each site |
+| Compare and upload each rank's shards | Needs a collective in every step of the declaration rule, and a client on each rank |
+| **Run the ordinary loop on an unsharded copy at rank 0** | Chosen. It costs one copy in host memory, and the copy has no gradients as evidence. |
+
+These options were reasoned about, not measured. The other ranks wait in a Gloo group of their own,
+since a round outlasts a process group's usual timeout. After `break` they meet in a second group with a
+timeout of 30 s, because an exception on one rank looks the same and the others then never arrive.
+
 ## When does the next round start?
 
 After a submission, the loop waits for the update's outcome and only then loads the latest version.

@@ -1,6 +1,7 @@
 """The loop of rounds around a site's own training code."""
 
 import contextlib
+import functools
 import itertools
 import logging
 import math
@@ -24,6 +25,8 @@ from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import ModelBinding, TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
+from blockfed.torch.naming import is_sharded_module
+from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.steps import StepCounter
 from blockfed.torch.storage import PrivateStore
 from blockfed.torch.unsubmitted import save_unsubmitted_training
@@ -49,9 +52,17 @@ def join_federation(
 
     Each wait for the cluster retries through outages, and raises TimeoutError after `timeout`
     seconds. That includes the wait for a round to close.
+
+    If FSDP2 has sharded `model`, every rank must run the loop and make each call in it.
     """
     if round_count is not None and round_count < 0:
         raise ValueError(f"{round_count=} must not be negative")
+    if is_sharded_module(model):
+        run_rounds = functools.partial(
+            join_federation, site_directory=site_directory, round_count=round_count, timeout=timeout
+        )
+        yield from run_sharded_rounds(model, run_rounds)
+        return
     client, selector = Client(site_directory), BlockSelector()
     try:
         site, base_number = _Site(model, client, selector, timeout), None

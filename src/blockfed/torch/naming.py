@@ -13,6 +13,8 @@ from blockfed.model.schema import format_names
 
 COMPILED_COMPONENT = "_orig_mod"  # added by torch.compile
 PARALLEL_COMPONENT = "module"  # added by DataParallel and DistributedDataParallel
+OPACUS_COMPONENT = "_module"  # added by GradSampleModule
+WRAPPER_COMPONENTS = (COMPILED_COMPONENT, PARALLEL_COMPONENT, OPACUS_COMPONENT)
 
 
 def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
@@ -35,15 +37,30 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
             f"tensors {format_names(sparse_names)} are sparse, which safetensors cannot store; "
             "make them dense, or register them as buffers with persistent=False"
         )
+    if sharded_names := [name for name, value in tensors.items() if is_sharded_tensor(value)]:
+        raise ConfigurationError(
+            f"tensors {format_names(sharded_names)} are sharded (DTensor); call "
+            "write_initial_model before fully_shard, and join_federation after it"
+        )
     return tensors
+
+
+def is_sharded_tensor(value: object) -> bool:
+    """Return whether `value` is a DTensor, without the slow import of that class."""
+    return isinstance(value, torch.Tensor) and hasattr(value, "device_mesh")
+
+
+def is_sharded_module(model: nn.Module) -> bool:
+    return any(map(is_sharded_tensor, model.state_dict(keep_vars=True).values()))
 
 
 def get_unwrapped_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
     """Return the state tensors by the names that they would have without wrapper modules."""
-    parallel_paths = {
+    wrapper_paths = {
         path
         for path, module in model.named_modules(remove_duplicate=False)
         if isinstance(module, nn.DataParallel | nn.parallel.DistributedDataParallel)
+        or type(module).__module__.startswith("opacus.")
     }
 
     def unwrap_name(name: str) -> str:
@@ -52,7 +69,9 @@ def get_unwrapped_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
             component
             for index, component in enumerate(components)
             if component != COMPILED_COMPONENT
-            and ".".join(components[:index]) not in parallel_paths
+            and not (
+                component in WRAPPER_COMPONENTS and ".".join(components[:index]) in wrapper_paths
+            )
         )
 
     return {unwrap_name(name): tensor for name, tensor in get_state_tensors(model).items()}
@@ -61,7 +80,7 @@ def get_unwrapped_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
 def normalize_name(name: str) -> str:
     """Return `name` without the components that a wrapper module may have added."""
     *path, attribute = name.split(".")
-    path = [part for part in path if part not in (COMPILED_COMPONENT, PARALLEL_COMPONENT)]
+    path = [part for part in path if part not in WRAPPER_COMPONENTS]
     return ".".join([*path, attribute])
 
 
