@@ -18,6 +18,7 @@ from blockfed.cluster.initialize import initialize_federation
 from blockfed.deployment import nodes
 from blockfed.errors import ConfigurationError
 from blockfed.metadata.peers import MemberSpec
+from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
 from blockfed.model.config import Settings
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.model.table_readers import compute_min_examples
@@ -44,6 +45,10 @@ def create_federation(
             help="Repeat for each worker machine. It uses one port for each core from PORT on.",
         ),
     ] = None,
+    sites: Annotated[
+        int,
+        typer.Option(min=1, help="Refuse a model that has too many blocks for this many sites."),
+    ] = DEFAULT_PLANNED_SITE_COUNT,
 ) -> None:
     """Create the certificate authority, the nodes' directories and version 0."""
     replicas = _parse_addresses("replica", replica or LOCAL_REPLICAS, REPLICA_PORT)
@@ -54,7 +59,7 @@ def create_federation(
         MemberSpec(address=a, etcd_peer_port=a.port + 1, etcd_client_port=a.port + 2)
         for a in replicas
     ]
-    federation = initialize_federation(config, model, directory, members, workers)
+    federation = initialize_federation(config, model, directory, members, workers, sites)
     layout = federation.layout
     print(
         f"Created {federation.name!r} in {directory}: {len(layout.blocks)} shared blocks, "

@@ -19,6 +19,12 @@ from blockfed.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.errors import ConfigurationError
 from blockfed.files import create_directory, sync_directory
 from blockfed.metadata.peers import MemberSpec
+from blockfed.model.capacity import (
+    DEFAULT_PLANNED_SITE_COUNT,
+    MAX_CONTRIBUTION_COUNT,
+    MAX_SITE_COUNT,
+    find_capacity_fault,
+)
 from blockfed.model.config import FederationConfig, parse_config
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
 from blockfed.model.layout import Chunk, Layout, get_storage_dtype
@@ -49,6 +55,7 @@ def initialize_federation(
     directory: Path,
     members: Sequence[MemberSpec],
     workers: Sequence[Address],
+    planned_site_count: int = DEFAULT_PLANNED_SITE_COUNT,
 ) -> Federation:
     """Create `directory` whole or not at all. It must not exist, or be empty."""
     if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
@@ -61,6 +68,13 @@ def initialize_federation(
         raise ConfigurationError(
             f"the model has {len(layout.chunks)} chunks, above the limit of {MAX_CHUNK_COUNT}; "
             f"raise cluster.chunk_bytes={config.cluster.chunk_bytes}"
+        )
+    block_count = len(layout.blocks)
+    if fault := find_capacity_fault(planned_site_count, planned_site_count * block_count):
+        max_site_count = min(MAX_SITE_COUNT, MAX_CONTRIBUTION_COUNT // block_count)
+        raise ConfigurationError(
+            f"with {block_count:,} shared blocks, {fault}; merge blocks, or pass --sites "
+            f"{max_site_count} if no more sites than that will train every block"
         )
 
     directory = directory.absolute()

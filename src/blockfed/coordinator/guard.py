@@ -25,6 +25,16 @@ class _Reference(NamedTuple):
     medians: dict[Quantity, float]
     count_limit: norm_guard.CountLimit | None
     unreported_site_count: int  # of the sites that can still report in this round
+    min_limits: tuple[float, float, float]  # of the norm, the buffer norm and the example count
+
+    def is_ordinary(self, update: AcceptedUpdate, block: str) -> bool:
+        """Return whether `update` is within the limits without any allowance."""
+        norm_limit, buffer_norm_limit, count_limit = self.min_limits
+        return (
+            update.norms.get(block, 0) < norm_limit
+            and update.buffer_norms.get(block, 0) < buffer_norm_limit
+            and update.example_counts[block] < count_limit
+        )
 
 
 class Guard:
@@ -110,10 +120,13 @@ class Guard:
         for site, update in updates.items():
             is_final = is_closing or site in self.restarting_sites
             for block in update.example_counts:
+                key = (block, is_final, block in update.norms)
+                if key in references and references[key].is_ordinary(update, block):
+                    continue  # a full check of a large round would outlast the leader timeout
                 quantities = self._list_unsettled(site, block) if is_review else list(Quantity)
                 if not quantities:
                     continue
-                if (key := (block, is_final, block in update.norms)) not in references:
+                if key not in references:
                     references[key] = self._build_reference(settings, *key)
                 if refusal := self._check_block(
                     update, block, quantities, references[key], settings
@@ -158,7 +171,12 @@ class Guard:
             count_limit = norm_guard.CountLimit.from_counts(
                 counts.values(), median_count, max_ratio
             )
-        return _Reference(medians, count_limit, unreported_count)
+        min_limits = (
+            settings.rounds.max_norm_ratio * medians.get(Quantity.NORM, math.inf),
+            settings.rounds.max_norm_ratio * medians.get(Quantity.BUFFER_NORM, math.inf),
+            count_limit.ordinary_limit if count_limit else math.inf,
+        )
+        return _Reference(medians, count_limit, unreported_count, min_limits)
 
     def _check_block(
         self,

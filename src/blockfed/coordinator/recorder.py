@@ -89,6 +89,7 @@ class Recorder:
         open_round = OpenRound(layout, await history.read_record(state.latest))
         for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
             open_round.append_batch(BatchRecord.decode(value))
+            await asyncio.sleep(0)  # a large round takes longer than the leader timeout
         recorder = cls(leadership, history, state, open_round)
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
         recorder._index_sites([SiteRecord.decode(value) for value in site_values])

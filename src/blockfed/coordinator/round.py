@@ -1,13 +1,17 @@
 """The open round, and every decision about it, as pure functions of recorded state."""
 
+import logging
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
+
+from pydantic_core import to_json
 
 from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.coordinator.guard import Guard
 from blockfed.coordinator.metrics import average_training_metrics
 from blockfed.coordinator.state import BatchRecord, ClusterState
+from blockfed.model.capacity import MAX_METRIC_BYTES
 from blockfed.model.config import Settings
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger, Quantity
@@ -20,6 +24,8 @@ from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, bui
 from blockfed.protocol.workers import Heads
 
 Norms = Mapping[str, float]  # by block
+
+logger = logging.getLogger(__name__)
 
 
 class OpenRound:
@@ -34,6 +40,7 @@ class OpenRound:
         self.heads: Heads = {}
         self.contributor_counts: Counter[str] = Counter()
         self.guard = Guard(layout, parent.ledger)
+        self._metric_bytes = 0
 
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1
@@ -42,6 +49,7 @@ class OpenRound:
             self.contributor_counts.update(update.example_counts.keys())
             self.heads = self.heads | dict.fromkeys(update.example_counts, batch.batch_id)
             self.guard.add_update(update)
+            self._metric_bytes += len(to_json(update.metrics))
         for site, norms in batch.refused_norms.items():
             self.guard.add_norms(site, norms)
 
@@ -63,6 +71,15 @@ class OpenRound:
         self, site: SiteRecord, declaration: Declaration, norms: Norms, buffer_norms: Norms
     ) -> AcceptedUpdate:
         staleness = self.number - 1 - declaration.base.number
+        metrics = declaration.metrics
+        if metrics and self._metric_bytes >= MAX_METRIC_BYTES:
+            logger.warning(
+                "the update of site %s counts without its metrics: round %d has %d bytes of them",
+                site.name,
+                self.number,
+                self._metric_bytes,
+            )
+            metrics = {}
         return AcceptedUpdate(
             site=site.name,
             update_id=declaration.update_id,
@@ -70,7 +87,7 @@ class OpenRound:
             example_counts=declaration.example_counts,
             weight_factor=compute_weight_factor(site.weight_multiplier, staleness),
             norms=dict(norms),
-            metrics=declaration.metrics,
+            metrics=metrics,
             buffer_norms=dict(buffer_norms),
             step_count=declaration.step_count,
             buffer_only_blocks=declaration.buffer_only_blocks,

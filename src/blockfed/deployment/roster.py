@@ -9,11 +9,11 @@ from pathlib import Path
 from pydantic import ValidationError
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.record import Name, Record, describe_validation_error
 from blockfed.protocol.membership import WeightMultiplier
 
 MAX_ROSTER_BYTES = 16 << 20
-MAX_SITE_COUNT = 50_000
 MAX_COLUMN_COUNT = 1000
 DELIMITERS = ",;\t|"
 FIELDS_BY_HEADING = {

@@ -1,5 +1,6 @@
 """What replicas exchange with the coordinator and with each other."""
 
+from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import PositiveCount, Record
 from blockfed.model.version import VersionRecord
@@ -55,6 +56,6 @@ class ReplicaStatus(Record):
 
 _REPLICAS = {Role.REPLICA}
 
-VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=256 << 20)
+VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=MAX_RECORD_BYTES)
 READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

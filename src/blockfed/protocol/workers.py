@@ -2,6 +2,7 @@
 
 from typing import TypeVar
 
+from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
@@ -135,7 +136,8 @@ def define_command(
     name: str, request_type: type[AnyCommand], reply_type: type[Reply]
 ) -> Call[AnyCommand, Reply]:
     path = f"/v1/worker/{name}"
-    return Call(path, {Role.REPLICA}, request_type, reply_type, max_request_bytes=64 << 20)
+    # One worker may own every chunk of a manifest.
+    return Call(path, {Role.REPLICA}, request_type, reply_type, max_request_bytes=MAX_RECORD_BYTES)
 
 
 # Served by the coordinator.

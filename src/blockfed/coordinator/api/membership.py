@@ -1,9 +1,14 @@
 """The handlers for the registry of sites, and for revocations."""
 
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
 from blockfed.coordinator.audit import build_action
 from blockfed.coordinator.state import ClusterState
 from blockfed.coordinator.term import Term
+from blockfed.model.capacity import find_capacity_fault
 from blockfed.model.config import list_modalities
+from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
     Registry,
@@ -42,6 +47,7 @@ async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
                 _check_replacement(term, old_site, site)
                 sites_by_lowercase[site.name.lower()] = site
                 new_sites.append(site)
+        _check_capacity(term, new_sites)
         return new_sites
 
     fields = {"name", "modalities", "weight_multiplier", "state"}
@@ -60,6 +66,7 @@ async def update_site(term: Term, peer: Peer, request: SiteChange) -> SiteRecord
         if site.state is SiteState.REVOKED:
             raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
         _check_modalities(term, site)
+        _check_capacity(term, [site])
         return [site]
 
     await term.confirm_leadership()
@@ -144,6 +151,26 @@ def _check_modalities(term: Term, site: SiteRecord) -> None:
     known_names = list_modalities(term.layout.schema.blocks)
     if unknown_names := sorted(set(site.modalities).difference(known_names)):
         detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+def _check_capacity(term: Term, changed_sites: Sequence[SiteRecord]) -> None:
+    """Refuse growth beyond what one round can commit. An invitation reserves its site's share."""
+
+    def count_load(sites: Iterable[SiteRecord]) -> tuple[int, int]:
+        groups = Counter(site.modalities for site in sites if site.state is not SiteState.REVOKED)
+        get_blocks = term.layout.get_permitted_blocks
+        return groups.total(), sum(n * len(get_blocks(key)) for key, n in groups.items())
+
+    registry = term.recorder.registry
+    old_load = count_load(registry.values())
+    new_load = count_load((registry | {site.name: site for site in changed_sites}).values())
+    has_grown = any(new > old for new, old in zip(new_load, old_load, strict=True))
+    if has_grown and (fault := find_capacity_fault(*new_load)):
+        detail = (
+            f"with {format_names([site.name for site in changed_sites])}, {fault}; revoke unused "
+            "sites and invitations, or give sites fewer modalities"
+        )
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 

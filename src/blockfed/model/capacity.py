@@ -1,0 +1,22 @@
+"""The limits that together keep a version's record small enough to commit."""
+
+DEFAULT_PLANNED_SITE_COUNT = 400
+# A contribution is one block of one site. It takes up to 0.8 kB of a ledger, and the leader
+# processes a ledger between two renewals of its leadership. See journal/capacity.md.
+MAX_CONTRIBUTION_COUNT = 300_000
+MAX_SITE_COUNT = 50_000
+# In one ledger, as JSON:
+MAX_METRIC_BYTES = 16 << 20
+MAX_EVALUATION_BYTES = 32 << 20
+MAX_RECORD_BYTES = 512 << 20  # all of the above, and a manifest with the most chunks
+
+
+def find_capacity_fault(site_count: int, contribution_count: int) -> str | None:
+    if site_count > MAX_SITE_COUNT:
+        return f"{site_count:,} sites are above the limit of {MAX_SITE_COUNT:,}"
+    if contribution_count > MAX_CONTRIBUTION_COUNT:
+        return (
+            f"{site_count:,} sites could make {contribution_count:,} contributions to blocks in "
+            f"one round, above the limit of {MAX_CONTRIBUTION_COUNT:,}"
+        )
+    return None
