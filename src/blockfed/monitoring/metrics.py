@@ -36,7 +36,8 @@ def monitor_replica(replica: Replica, credentials: Credentials) -> None:
 
 def monitor_worker(worker: Worker, credentials: Credentials) -> None:
     def list_faults() -> list[str]:
-        return [] if worker.has_leader() else ["no contact with a leader"]
+        faults = [] if worker.has_leader() else ["no contact with a leader"]
+        return [*faults, alert] if (alert := worker.disk.find_alert()) else faults
 
     _add_routes(worker.router, credentials, lambda: _collect_worker(worker), list_faults)
     add_usage_route(worker.router, worker.staging)

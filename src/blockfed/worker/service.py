@@ -10,6 +10,7 @@ from typing import NoReturn
 from blockfed.aggregation.kernels import view_bytes, view_values
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.deployment.federation import Federation
+from blockfed.disk_monitor import DiskMonitor
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
@@ -61,7 +62,8 @@ class Worker:
         self._replicas = replicas
         self._network = network
         self._timeout = federation.cluster.worker_timeout_seconds
-        self.staging = Staging(info.memory_bytes, info.disk_bytes, spill_directory)
+        self.disk = DiskMonitor(spill_directory)
+        self.staging = Staging(info.memory_bytes, info.disk_bytes, self.disk)
         self._accumulators = Accumulators(self._layout)
         self._persisted = PersistedChunks(self._layout, spill_directory / PERSISTED_DIRECTORY_NAME)
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
@@ -347,6 +349,8 @@ class Worker:
             served_bytes=served_bytes,
             staged_memory_bytes=self.staging.memory_bytes,
             staged_disk_bytes=self.staging.disk_bytes,
+            is_disk_usable=self.disk.find_fault() is None,
+            disk_alert=self.disk.find_alert(),
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:

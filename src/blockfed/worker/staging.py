@@ -1,15 +1,18 @@
 """The chunks of uploads that are not folded yet, in memory up to a budget and then on disk."""
 
-import asyncio
+import contextlib
 import math
+import threading
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from blockfed.aggregation.kernels import compute_payload_squared_norm
 from blockfed.aggregation.value_range import describe_range_fault
 from blockfed.chunk_file import ChunkFile
+from blockfed.disk_monitor import DiskMonitor
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
@@ -39,6 +42,13 @@ class StagedUpload:
         self.spilling_indexes: set[int] = set()
         self.spill_file: ChunkFile | None = None
         self.stream_count = 0
+        self._spill_file_lock = threading.Lock()
+
+    def write_spilled_chunk(self, directory: Path, chunk: Chunk, payload: memoryview) -> None:
+        """Runs in a thread, because even the creation of a file can block on a slow disk."""
+        with self._spill_file_lock:
+            self.spill_file = self.spill_file or ChunkFile.create_anonymous(directory)
+        self.spill_file.write_chunk(chunk, payload)
 
     def summarize_chunks(self) -> StagedSummary:
         squared_norms: dict[str, float] = defaultdict(float)
@@ -64,14 +74,14 @@ class StagedUpload:
 
 
 class Staging:
-    def __init__(self, memory_budget: int, disk_budget: int, spill_directory: Path) -> None:
+    def __init__(self, memory_budget: int, disk_budget: int, disk: DiskMonitor) -> None:
         self.uploads: dict[Stamp, StagedUpload] = {}
         self.memory_bytes = 0
         self.disk_bytes = 0
         self.peak_disk_bytes = 0
         self._memory_budget = memory_budget
         self._disk_budget = disk_budget
-        self._spill_directory = spill_directory
+        self._disk = disk
 
     def open_upload(self, grant: Grant) -> StagedUpload:
         if grant.upload_id not in self.uploads:
@@ -110,10 +120,12 @@ class Staging:
             if staged.content is not None:
                 return Payload(staged.encoding, chunk.value_count, staged.content)
             if upload.spill_file:
-                content = await asyncio.to_thread(upload.spill_file.read_upload, chunk, staged.size)
-                if compute_chunk_checksum(chunk.index, content) == staged.checksum:
-                    return Payload(staged.encoding, chunk.value_count, content)
-            self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt
+                read = partial(upload.spill_file.read_upload, chunk, staged.size)
+                with contextlib.suppress(OSError):
+                    content = await self._disk.run_access(read, staged.size)
+                    if compute_chunk_checksum(chunk.index, content) == staged.checksum:
+                        return Payload(staged.encoding, chunk.value_count, content)
+            self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt or unreadable
         detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
         raise RequestError(ErrorCode.MISSING_STATE, detail)
 
@@ -142,10 +154,8 @@ class Staging:
         self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)
         upload.spilling_indexes.add(chunk.index)
         try:
-            upload.spill_file = upload.spill_file or ChunkFile.create_anonymous(
-                self._spill_directory
-            )
-            await asyncio.to_thread(upload.spill_file.write_chunk, chunk, payload)
+            write = partial(upload.write_spilled_chunk, self._disk.directory, chunk, payload)
+            await self._disk.run_access(write, len(payload))
         except OSError as error:
             raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
         finally:
