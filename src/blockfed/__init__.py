@@ -1,5 +1,6 @@
 """Federated training that aggregates each block of a model from the sites that trained it."""
 
+from blockfed import platform_check  # noqa: F401 (it must run before the other imports)
 from blockfed.client.client import Client, Submission
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.operator import Operator

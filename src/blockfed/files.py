@@ -69,7 +69,8 @@ def stage_file(path: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(TEMPORARY_SUFFIX, prefix, path.parent) as directory:
         staged_path = Path(directory, path.name)
         yield staged_path
-        staged_path.chmod(0o600)
+        with contextlib.suppress(OSError):  # on SMB and FAT, the mount options set every mode
+            staged_path.chmod(0o600)
         with staged_path.open("rb") as file:
             os.fsync(file.fileno())
         staged_path.replace(path)

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 from datetime import UTC, datetime
 from pathlib import Path
 
+from blockfed.client.directory_check import check_site_directory
 from blockfed.client.handshake import CheckError, check_identity, check_validity, fetch_certificate
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.deployment.connection import open_network
@@ -62,6 +63,8 @@ class Diagnosis:
 
     async def run_checks(self) -> list[Finding]:
         async with self._network:
+            with self._record_failure("directory"):
+                check_site_directory(self._directory)
             with self._record_failure("key"):
                 self._check_key_mode()
             with self._record_failure("certificate"):
@@ -86,7 +89,8 @@ class Diagnosis:
     def _check_key_mode(self) -> None:
         path = self._directory / CREDENTIAL_FILE_NAME
         if path.stat().st_mode & 0o077:
-            raise CheckError("other users may read the private key", f"Run `chmod 600 {path}`.")
+            remedy = f"Run `chmod 600 {path}`; on SMB, mount the share with file_mode=0600."
+            raise CheckError("other users may read the private key", remedy)
 
     async def _check_clock_and_certificate(self) -> None:
         """Check both against the replicas. If none is reachable, `_check_nodes` reports why."""

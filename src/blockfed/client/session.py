@@ -22,7 +22,7 @@ Result = TypeVar("Result")
 
 class Session:
     def __init__(self, directory: str | os.PathLike[str]) -> None:
-        self.directory = Path(directory)
+        self.directory = Path(directory).absolute()  # the caller may change directory
         self._network, self.connection = open_network(self.directory)
         self._leader = LeaderClient(self._network, self.connection.replicas)
         self._stop_requested = asyncio.Event()
