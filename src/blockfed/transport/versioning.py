@@ -1,5 +1,7 @@
 """The release and the protocol version in the heads of requests and replies."""
 
+import functools
+import logging
 import re
 from dataclasses import replace
 
@@ -18,6 +20,9 @@ from blockfed.transport.body import Head
 VERSION_QUERY = f"protocol={PROTOCOL_VERSION}&release={RELEASE}"
 VERSION_HEADER = f"Blockfed-Version: {VERSION_QUERY}\r\n"  # of a reply
 VERSION_PATTERN = re.compile(r"protocol=([0-9]{1,9})&release=([0-9A-Za-z.+!-]{1,40})(&.*)?")
+MAX_LOGGED_CALLERS = 10_000
+
+logger = logging.getLogger(__name__)
 
 
 def parse_version(text: str) -> tuple[str, int]:
@@ -33,11 +38,22 @@ def parse_version(text: str) -> tuple[str, int]:
 def check_caller_version(peer: Peer, query: str) -> Peer:
     """Return `peer` with the versions in its request's `query`, or raise if they are too old."""
     release, version = parse_version(query)
-    check_protocol_version(f"{peer.role} {peer.name}", release, version)
-    return replace(peer, release=release, protocol_version=version)
+    peer = replace(peer, release=release, protocol_version=version)
+    try:
+        check_protocol_version(f"{peer.role} {peer.name}", release, version)
+    except RequestError:
+        _log_refusal_once(peer)
+        raise
+    return peer
 
 
 def check_server_version(address: Address, head: Head) -> None:
     """Raise if the reply with `head` comes from a server that is too old."""
     value = dict(head.headers).get(b"blockfed-version", b"")
     check_protocol_version(f"server {address}", *parse_version(value.decode("latin-1")))
+
+
+@functools.lru_cache(maxsize=MAX_LOGGED_CALLERS)
+def _log_refusal_once(peer: Peer) -> None:
+    """An outdated node retries silently, so only this log names it."""
+    logger.warning("%s %s runs blockfed %s; upgrade it", peer.role, peer.name, peer.release)
