@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from blockfed import Client
@@ -82,3 +83,28 @@ def test_platform_without_fcntl_is_named(tmp_path, arguments, expected_start):
 
     assert result.returncode == 1
     assert result.stderr.splitlines()[-1].startswith(f"{expected_start}blockfed needs a POSIX")
+
+
+def test_fetch_leaves_the_files_that_nfs_cannot_delete(federation):
+    [client] = federation.add_clients(1)
+    client.fetch_version(timeout=TIMEOUT)
+    (busy_path := client.directory / "cache" / ".nfs000000000123").mkdir()  # `unlink` fails
+    number = federation.close_round()
+
+    assert client.fetch_version(timeout=TIMEOUT).number == number
+    assert busy_path.exists()
+
+
+def test_failed_fetch_keeps_no_cache_file_open(federation):
+    [client] = federation.add_clients(1)
+
+    def interrupt_fetch(completed_bytes, _total_bytes):
+        if completed_bytes:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError) as raised:
+        client.fetch_version(timeout=TIMEOUT, on_progress=interrupt_fetch)
+
+    assert raised.traceback  # it refers to the cache
+    open_paths = [file.path for file in psutil.Process().open_files()]
+    assert not [path for path in open_paths if path.startswith(str(client.directory / "cache"))]

@@ -1,7 +1,6 @@
 """Whatever `init` and enrollment allow fits one vote."""
 
 import asyncio
-import shutil
 from unittest import mock
 
 import numpy as np
@@ -9,12 +8,13 @@ import pytest
 
 from blockfed import ConfigurationError, RequestError
 from blockfed.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
-from blockfed.coordinator.api import membership
+from blockfed.coordinator.api import evaluation, membership
 from blockfed.coordinator.round import OpenRound
 from blockfed.coordinator.uploads import MAX_BATCH_BYTES
 from blockfed.metadata.peers import MemberSpec
 from blockfed.model import capacity
 from blockfed.model.config import parse_config
+from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.schema import TensorHeader, build_schema
@@ -100,7 +100,6 @@ def test_init_refuses_too_many_blocks_for_the_planned_sites(tmp_path):
     with pytest.raises(ConfigurationError, match=r"751 shared blocks.*300,000.*--sites 399 "):
         initialize_federation(*inputs, tmp_path / "out", members, [])
     initialize_federation(*inputs, tmp_path / "out", members, [], planned_site_count=399)
-    shutil.rmtree(tmp_path / "out")
 
 
 def test_enrollment_stops_at_the_capacity(monkeypatch):
@@ -141,3 +140,12 @@ def test_update_counts_without_its_metrics_once_the_round_has_too_many(monkeypat
 
     assert [len(update.metrics) for update in recorder.round.updates.values()] == [1, 1, 0]
     assert "counts without its metrics" in caplog.text
+
+
+def test_evaluations_wait_for_the_next_round_once_this_one_has_too_many(monkeypatch):
+    report = EvaluationReport(site="a", version_number=0, example_count=1, metrics={"loss": 1})
+    monkeypatch.setattr(evaluation, "MAX_EVALUATION_BYTES", 2 * len(report.encode()))
+
+    evaluation._check_rate(mock.Mock(evaluations=[report]), "b", 1)
+    with pytest.raises(RequestError, match=r"rate_limited.* bytes of evaluations"):
+        evaluation._check_rate(mock.Mock(evaluations=[report] * 2), "b", 1)

@@ -118,9 +118,13 @@ class Site:
                 block_names = layout.get_permitted_blocks(profile.modalities)
             fetcher.highest_seen = self._read_highest_seen()
             cache = VersionCache(self._directory / "cache", layout)
-            version, manifest = await fetcher.fetch_version(
-                cache, block_names, number=number, after=after, on_progress=on_progress
-            )
+            try:
+                version, manifest = await fetcher.fetch_version(
+                    cache, block_names, number=number, after=after, on_progress=on_progress
+                )
+            except BaseException:
+                cache.close_files()
+                raise
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue

@@ -73,6 +73,7 @@ class VersionCache:
         self._layout = layout
         self._version: VersionId | None = None
         self._missing: dict[int, Chunk] = {}
+        self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
         self._eviction_lock = threading.Lock()
 
     async def begin_version(
@@ -103,13 +104,18 @@ class VersionCache:
         self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
     ) -> Version:
         """Read the fetched version, and remove the files of the others."""
-        for path in self._directory.iterdir():
-            if path.stem != version.digest:
-                _delete_in_background(path)
+        for path in self._list_other_files(version.digest):
+            _delete_in_background(path)
         blocks = [self._layout.blocks[name] for name in block_names]
         tensors, checksums = self._read_tensors(blocks)
         revisions = {name: manifest.blocks[name].revision for name in block_names}
         return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
+
+    def close_files(self) -> None:
+        """A traceback may keep this cache alive, and its open files would keep their disk space."""
+        self._version, self._step_bases = None, {}
+        with contextlib.suppress(AttributeError):
+            del self._file
 
     def find_manifest(self, version: VersionId) -> Manifest | None:
         """Return the manifest of `version` if this cache holds an intact copy."""
@@ -158,7 +164,7 @@ class VersionCache:
     ) -> list[Chunk]:
         """Fill the version's file from the local ones, and return the chunks that remain."""
         self._expected = manifest.index_chunks(self._layout)
-        self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
+        self._step_bases = {}
         missing = list(chunks)
         self._path = path = self._directory / f"{version.digest}.chunks"
         is_new = not path.exists()
@@ -179,6 +185,11 @@ class VersionCache:
                 other_path.with_suffix(".chunks").unlink(missing_ok=True)
                 other_path.unlink(missing_ok=True)
         return missing
+
+    def _list_other_files(self, digest: str) -> list[Path]:
+        """NFS keeps a deleted file that is still open as `.nfs*`, which cannot be deleted."""
+        paths = self._directory.iterdir()
+        return [path for path in paths if path.stem != digest and not path.name.startswith(".")]
 
     def _list_other_manifests(self) -> list[Path]:
         """Return the manifests of the other versions, in the order in which they were written."""
@@ -207,9 +218,8 @@ class VersionCache:
                     raise OSError(error.errno, detail) from None
             with self._eviction_lock:  # another thread's retry waits until the space is free
                 self._step_bases.clear()
-                for path in self._directory.iterdir():
-                    if path.stem != self._path.stem:
-                        path.unlink(missing_ok=True)
+                for path in self._list_other_files(self._path.stem):
+                    path.unlink(missing_ok=True)
 
     def _reuse_chunks(self, manifest_path: Path, chunks: list[Chunk]) -> list[Chunk]:
         """Copy another version's equal chunks, note its bases of steps, and return the rest."""

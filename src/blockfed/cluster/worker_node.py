@@ -123,4 +123,6 @@ async def _serve_worker(
             logger.info("serving as %s", config.address)
             if not IS_NATIVE:
                 logger.warning("folding with NumPy, which is slower; reinstall with a C compiler")
-            await run_until_first(drain_at_shutdown(), worker.run(), renewer.run())
+            await run_until_first(
+                drain_at_shutdown(), worker.run(), worker.disk.run_probes(), renewer.run()
+            )

@@ -20,6 +20,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
 
+LARGE_LEDGER_BYTES = 16 << 20
 PREFETCH_DELAY_SECONDS = 0.1  # a quicker vote is not worth a second request from every site
 
 logger = logging.getLogger(__name__)
@@ -110,6 +111,8 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
 
 async def store_candidate(term: Term, record: VersionRecord) -> dict[str, str]:
     """Have a majority store `record`, and return the votes."""
+    if len(record.ledger_json) > LARGE_LEDGER_BYTES:
+        await term.confirm_leadership()  # building and sending it together may outlast the timeout
     request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=term.routing)
     return await collect_votes(term.network, term.replicas, request)
 

@@ -1,6 +1,7 @@
 """The sites' evaluations of committed versions, as the ledgers keep them."""
 
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Self
 
 from blockfed.model.record import Record
@@ -23,6 +24,10 @@ class EvaluationReport(Record):
     @property
     def id(self) -> tuple[int, str, str]:
         return self.version_number, self.site, min(self.metrics)
+
+    @cached_property
+    def encoded_size(self) -> int:
+        return len(self.encode())
 
 
 class MetricSummary(Record):

@@ -1,5 +1,7 @@
 """What replicas exchange with the coordinator and with each other."""
 
+from functools import cached_property
+
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import PositiveCount, Record
@@ -12,6 +14,14 @@ class VoteRequest(Record):
     stamp: Stamp
     record: VersionRecord
     routing: Routing | None  # where the new chunks are
+
+    def encode(self) -> bytes:
+        """Every replica and every poll get the same message, which may take a second to encode."""
+        return self._content
+
+    @cached_property
+    def _content(self) -> bytes:
+        return super().encode()
 
 
 class Vote(Record):

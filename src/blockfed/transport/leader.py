@@ -14,6 +14,7 @@ from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role
 from blockfed.protocol.sites import POLL_SECONDS
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.transport.framing import decode_message
+from blockfed.transport.outage import OutageLog
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
 CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
@@ -43,6 +44,7 @@ class LeaderClient:
         self.attestation: Attestation | None = None  # of the highest version that a site has seen
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
+        self._outage_log = OutageLog()
         self._relayed_until: dict[str, float] = {}  # by replica that led but was unreachable
 
     @property
@@ -75,6 +77,7 @@ class LeaderClient:
                         await self._report_attestation(address)
                 else:
                     self._errors.clear()
+                    self._outage_log.record_success()
                     return reply
             await backoff.sleep()
 
@@ -113,6 +116,7 @@ class LeaderClient:
         if error.code in CONNECTION_ERROR_CODES and address.node in named_leaders:
             self._relayed_until[address.node] = get_monotonic_time() + RELAY_SECONDS
         self._errors[address.node] = error
+        self._outage_log.record_failure(self.describe_errors())
 
     def _select_next_replica(self, error: RequestError) -> None:
         """Move to the leader that `error` names, unless it just failed; else to the next one."""

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from blockfed.aggregation.evaluation_means import compute_count_limits, group_by_metric
 from blockfed.coordinator.recorder import Recorder, serialize_calls
 from blockfed.coordinator.term import Term
+from blockfed.model.capacity import MAX_EVALUATION_BYTES
 from blockfed.model.evaluation import (
     EVALUATION_WINDOW,
     MAX_METRICS_PER_SITE,
@@ -125,6 +126,9 @@ def _check_rate(recorder: Recorder, site: str, new_value_count: int) -> None:
     value_count = sum(len(report.metrics) for report in recorder.evaluations if report.site == site)
     if value_count + new_value_count > MAX_VALUES_PER_ROUND:
         detail = f"site {site!r} can report {MAX_VALUES_PER_ROUND} metric values in one round"
+        raise RequestError(ErrorCode.RATE_LIMITED, detail)
+    if sum(report.encoded_size for report in recorder.evaluations) >= MAX_EVALUATION_BYTES:
+        detail = f"the open round holds its limit of {MAX_EVALUATION_BYTES:,} bytes of evaluations"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
 
 
