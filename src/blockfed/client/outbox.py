@@ -126,8 +126,10 @@ class Outbox:
             os.fsync(entry.file.descriptor)
             with draft_path.open("rb") as file:
                 os.fsync(file.fileno())
-            temporary_path.replace(path.with_suffix(".chunks"))
-            draft_path.replace(path)
+            # A crash between the two renames would leave one encoding's record on another's chunks.
+            if not _is_stored_in_other_encoding(entry, path):
+                temporary_path.replace(path.with_suffix(".chunks"))
+                draft_path.replace(path)
         finally:
             _delete_draft(temporary_path)
         sync_directory(self._directory)
@@ -174,6 +176,13 @@ class Outbox:
 
     def _get_path(self, entry: OutboxEntry) -> Path:
         return self._directory / f"{entry.declaration.update_id}.json"
+
+
+def _is_stored_in_other_encoding(entry: OutboxEntry, path: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError, ConfigurationError):
+        if path.with_suffix(".chunks").exists():
+            return read_record(path, OutboxRecord).checksums != entry.record.checksums
+    return False
 
 
 def _delete_draft(temporary_path: Path) -> None:
