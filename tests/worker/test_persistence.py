@@ -1,9 +1,11 @@
 import asyncio
 import shutil
+import threading
 from types import SimpleNamespace
 
 import pytest
 
+from blockfed.concurrency import cancel_tasks
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import Stamp
@@ -81,3 +83,32 @@ def test_files_leave_most_of_the_free_space_to_staging(persisted, frame, monkeyp
 
     with pytest.raises(RequestError, match=r"storage_full.*free_bytes"):
         write_frames(persisted, [frame])
+
+
+def test_file_of_a_stream_that_is_cancelled_during_its_creation_is_removed(
+    persisted, frame, tmp_path, monkeypatch
+):
+    is_creating, may_create, disk_usage = threading.Event(), threading.Event(), shutil.disk_usage
+
+    def delay_disk_usage(path):
+        is_creating.set()
+        may_create.wait(60)
+        return disk_usage(path)
+
+    async def generate_frames():
+        yield frame
+
+    async def cancel_stream():
+        await persisted.remove_files(lambda _: True)
+        task = asyncio.ensure_future(anext(persisted.write_frames(PERSISTED_ID, generate_frames())))
+        await asyncio.to_thread(is_creating.wait, 60)
+        await cancel_tasks([task])
+        await asyncio.sleep(0.1)  # the stream's own removal finds no file yet
+        may_create.set()
+
+    monkeypatch.setattr(shutil, "disk_usage", delay_disk_usage)
+    asyncio.run(cancel_stream())
+
+    assert persisted.has_files  # the worker's condition for a removal
+    asyncio.run(persisted.remove_files(lambda _: True))
+    assert not list(tmp_path.iterdir())

@@ -67,7 +67,6 @@ class PersistedChunks:
                 sizes[index] = len(payload)
                 write_counts[index] += 1
                 file = file or await asyncio.to_thread(self._create_file, path)
-                self.has_files = True
                 await asyncio.to_thread(file.write_chunk, self._layout.chunks[index], payload)
                 yield Frame(index, payload)
             if file:
@@ -122,7 +121,9 @@ class PersistedChunks:
         free_bytes = shutil.disk_usage(create_directory(self._directory)).free
         if used_bytes >= MAX_DISK_FRACTION * (used_bytes + free_bytes):
             raise OSError(errno.ENOSPC, f"{self._directory} has {used_bytes=} and {free_bytes=}")
-        return ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600))
+        file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600))
+        self.has_files = True  # in this thread, which outlives a cancelled stream
+        return file
 
     def _sync_file(self, file: ChunkFile, footer: _Footer) -> None:
         content = footer.encode()
