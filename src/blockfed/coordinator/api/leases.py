@@ -15,8 +15,6 @@ MAX_SITE_LEASED_VERSIONS = 8
 
 async def set_lease(term: Term, peer: Peer, request: LeaseRequest) -> LeasedVersions:
     site = (await term.get_enrolled_site(peer)).name if peer.role is Role.SITE else None
-    if site:
-        term.lease_limiter.acquire_units(site)
     await term.confirm_leadership()
     key = f"{peer.role}/{peer.name}/{request.lease_id}"
 
@@ -29,6 +27,9 @@ async def set_lease(term: Term, peer: Peer, request: LeaseRequest) -> LeasedVers
         # An explicit `recent_versions` is a disk budget, which sites cannot extend.
         elif numbers and state.settings.retention.recent_versions is None:
             leases = add_site_lease(leases, key, lease)
+        # The limit bounds the writes to etcd. A release needs a grant, and the rest write nothing.
+        if site and key in leases:
+            term.lease_limiter.acquire_units(site)
         return state.replace(leases=leases)
 
     await term.recorder.change_state(replace_lease, None)
