@@ -16,6 +16,7 @@ from blockfed.cli.options import (
 from blockfed.cli.output import console, print_json, print_table
 from blockfed.client.operator import Operator
 from blockfed.errors import BlockfedError
+from blockfed.model.schema import format_names
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS
 from blockfed.protocol.rpc import Address, Empty
@@ -90,12 +91,17 @@ def _print_status(status: ClusterStatus) -> None:
         ),
     )
     console.print()
-    print_table(("node", "state", ""), _list_node_rows(status))
+    print_table(("node", "release", "state", ""), _list_node_rows(status))
+    console.print(f"\nThe feature level is {status.feature_level}.")
+    if status.sites_by_release:
+        groups = sorted(status.sites_by_release.items())
+        rows = ((release, len(names), format_names(names)) for release, names in groups)
+        print_table(("release", "sites", ""), rows)
     for alert in status.alerts:
         console.print(f"ALERT: {alert}", style="red")
 
 
-def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str]]:
+def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:
     rows = []
     for name, replica in status.replicas.items():
         role = "leader" if name == status.leader else "follower"
@@ -103,11 +109,18 @@ def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str]]:
         if replica:
             free_gigabytes = replica.free_disk_bytes / 1e9
             detail = f"stores version {replica.stored_version}, {free_gigabytes:,.1f} GB free"
-        rows.append((name, role, detail))
+        rows.append((name, replica.release if replica else "", role, detail))
     for worker in status.workers:
         staged_megabytes = (worker.staged_memory_bytes + worker.staged_disk_bytes) / 1e6
         detail = f"owns {worker.chunk_count} chunks, {staged_megabytes:,.0f} MB staged"
-        rows.append((str(worker.address), "active" if worker.is_assigned else "standby", detail))
+        rows.append(
+            (
+                str(worker.address),
+                worker.release,
+                "active" if worker.is_assigned else "standby",
+                detail,
+            )
+        )
     return rows
 
 

@@ -9,6 +9,7 @@ from typing import NoReturn
 from blockfed.concurrency import Signal, run_until_first
 from blockfed.coordinator import api
 from blockfed.coordinator.driver import Driver
+from blockfed.coordinator.feature_level import maintain_feature_level
 from blockfed.coordinator.history import VersionHistory
 from blockfed.coordinator.persisted import PersistedTable
 from blockfed.coordinator.recorder import Recorder, encode_votes
@@ -26,8 +27,9 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
-from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Router
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import Stamp
+from blockfed.protocol.versioning import check_protocol_version
 from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.transport.leader import Backoff
@@ -101,7 +103,9 @@ class Coordinator:
             if isinstance(request, WitnessReport):  # whether or not this replica leads
                 self._witnesses.record_report(peer, request.attestation)
             try:
-                return await handler(await self._get_term(), peer, request)
+                term = await self._get_term()
+                _admit_release(term, peer)
+                return await handler(term, peer, request)
             except LeadershipLostError as error:
                 raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
@@ -153,7 +157,9 @@ class Coordinator:
             self._witnesses,
         )
         self._term_started.notify()
-        await run_until_first(Driver(self.term).run(), guard.detect_loss())
+        await run_until_first(
+            Driver(self.term).run(), guard.detect_loss(), maintain_feature_level(self.term)
+        )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
         """Commit the initial or a restored version, which one replica holds, by the usual vote."""
@@ -204,8 +210,24 @@ async def _get_attested_version(
     return offer.replace(attestation=term.witnesses.issue_attestation(term.recorder.state))
 
 
+def _admit_release(term: Term, peer: Peer) -> None:
+    """Record a site's release. Workers and operators must support the feature level."""
+    if peer.role is Role.SITE:
+        term.site_releases[peer.name] = peer.release
+    elif not peer.is_external:
+        level = term.recorder.state.feature_level
+        check_protocol_version(
+            f"{peer.role} {peer.name}", peer.release, peer.protocol_version, level
+        )
+
+
 async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:
     if worker.address.node != peer.name:
         raise RequestError(ErrorCode.FORBIDDEN, f"{peer.name} cannot register {worker.address}")
-    term.pool.register_workers([worker.replace(credential_id=peer.credential_id)])
+    worker = worker.replace(
+        credential_id=peer.credential_id,
+        release=peer.release,
+        protocol_version=peer.protocol_version,
+    )
+    term.pool.register_workers([worker])
     return Empty()

@@ -3,6 +3,7 @@
 from typing import Literal, Self
 
 from blockfed.coordinator.schedule import MIN_ROUND_FRACTION
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import AcceptedUpdate
@@ -10,6 +11,7 @@ from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import Refusal, Stamp
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 STATE_KEY = "state"  # ClusterState
 PLACEMENT_KEY = "placement"  # Placement
@@ -48,8 +50,13 @@ class Lease(Record):
     site: str | None  # None: an operator
 
 
-class ClusterState(Record):
+class _StateHeader(Record):
     format_version: Literal[1] = 1
+    # The protocol version that every replica and worker supports. It never decreases.
+    feature_level: int = 1
+
+
+class ClusterState(_StateHeader):
     latest: VersionId
     deadline: float  # of the open round, in Unix time
     settings: Settings
@@ -71,6 +78,16 @@ class ClusterState(Record):
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
     has_recent_evaluations: bool = False
     leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
+
+    @classmethod
+    def decode(cls, content: bytes | str) -> Self:
+        """Refuse a later release's state, whose new fields this release would erase or ignore."""
+        if (level := _StateHeader.decode_tolerantly(content).feature_level) > PROTOCOL_VERSION:
+            raise ConfigurationError(
+                f"the cluster's state has feature level {level}, but blockfed {RELEASE} supports "
+                f"only {PROTOCOL_VERSION}; upgrade blockfed on this machine"
+            )
+        return super().decode(content)
 
     @property
     def archived_versions(self) -> set[int]:

@@ -79,6 +79,7 @@ class Term:
         )
         self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
         self.contact_times: dict[str, float] = {}  # by site: its last request
+        self.site_releases: dict[str, str] = {}  # by site: as of that request
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
         self.open_batch_id: Stamp | None = None

@@ -21,6 +21,7 @@ class BlockStatus(Record):
 class WorkerStatus(Record):
     address: Address
     machine: str
+    release: str
     is_assigned: bool  # False while it is suspended or draining
     chunk_count: int
     staged_memory_bytes: int
@@ -43,6 +44,8 @@ class ClusterStatus(Record):
     workers: tuple[WorkerStatus, ...]
     replicas: dict[str, ReplicaStatus | None]  # None: no answer
     alerts: tuple[str, ...]
+    feature_level: int
+    sites_by_release: dict[str, list[str]]  # "unknown": no request since this leader's term began
 
 
 class VersionNumber(Record):

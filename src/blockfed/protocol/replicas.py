@@ -8,6 +8,7 @@ from blockfed.model.record import PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import Routing, Stamp
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 
 class VoteRequest(Record):
@@ -51,6 +52,8 @@ class ReplicaStatus(Record):
     etcd_state: str | None  # of its own member; None with an external etcd
     corrupt_chunk_count: int  # found since the process started
     alerts: tuple[str, ...]
+    release: str = RELEASE  # of the replica, which builds this record
+    protocol_version: int = PROTOCOL_VERSION
 
     def list_faults(self) -> list[str]:
         """Return why this replica could not replace another one now. Empty: it is healthy."""

@@ -7,6 +7,7 @@ from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, Stamp
+from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
 from blockfed.protocol.witnesses import Attestation
 
 # By block: the last recorded batch that contributed to it. A block without one is absent.
@@ -21,6 +22,8 @@ class WorkerInfo(Record):
     disk_bytes: int
     weight: PositiveNumber = 1  # its relative share of the load, until its speed is measured
     credential_id: str = ""  # set by the coordinator, from the certificate that registered it
+    release: str = UNVERSIONED_RELEASE  # likewise, from that request
+    protocol_version: int = UNVERSIONED_PROTOCOL
 
 
 class Command(Record):

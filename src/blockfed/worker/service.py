@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
@@ -46,6 +47,8 @@ PERSISTED_DIRECTORY_NAME = "persisted"
 REMOVAL_INTERVAL_SECONDS = 1
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
 
+logger = logging.getLogger(__name__)
+
 
 class Worker:
     def __init__(
@@ -84,6 +87,7 @@ class Worker:
         self._reported_cpu_seconds = 0.0
         self._reported_at = -math.inf
         self._is_draining = False
+        self._logged_refusals: set[str] = set()
         self._changed = Signal()
 
         self.router = router = Router(self._check_peer)
@@ -139,6 +143,9 @@ class Worker:
         except RequestError as error:
             if error.code is ErrorCode.UNREACHABLE:
                 return
+            if error.is_permanent and error.detail not in self._logged_refusals:
+                logger.error("cannot register with %s: %s", replica, error)
+                self._logged_refusals.add(error.detail)
         self._downloader.unresponsive_replicas.discard(replica)
 
     async def _warm_cache(self) -> NoReturn:

@@ -39,6 +39,8 @@ async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
         blocks=blocks,
         workers=_describe_workers(term),
         replicas=replicas,
+        feature_level=state.feature_level,
+        sites_by_release=_group_sites_by_release(term),
         alerts=tuple(_list_alerts(term, blocks, replicas)),
     )
 
@@ -89,6 +91,13 @@ def describe_blocks(term: Term) -> dict[str, BlockStatus]:
     }
 
 
+def _group_sites_by_release(term: Term) -> dict[str, list[str]]:
+    groups: dict[str, list[str]] = {}
+    for name in sorted(term.recorder.sites):
+        groups.setdefault(term.site_releases.get(name, "unknown"), []).append(name)
+    return groups
+
+
 def _describe_workers(term: Term) -> tuple[WorkerStatus, ...]:
     chunk_counts = {}
     if term.assignment:
@@ -99,6 +108,7 @@ def _describe_workers(term: Term) -> tuple[WorkerStatus, ...]:
         WorkerStatus(
             address=member.info.address,
             machine=member.info.machine,
+            release=member.info.release,
             is_assigned=worker_id in chunk_counts,
             chunk_count=chunk_counts.get(worker_id, 0),
             staged_memory_bytes=member.report.staged_memory_bytes,
