@@ -238,14 +238,14 @@ def test_forked_child_closes_its_sockets_and_leaves_those_of_the_parent(tmp_path
     async def scenario():
         async with start_pair(tmp_path) as pair:
             await send_request(pair.network, pair.address, "call")
-            (stream,) = pair.network._idle_streams[pair.address]
+            (stream,) = pair.network.pool._idle_streams[pair.address]
             if (process_id := os.fork()) == 0:
                 stream.close()
                 os._exit(stream._socket.fileno() + 1)
             assert os.waitpid(process_id, 0)[1] == 0
             reply = await send_request(pair.network, pair.address, "call")
             assert reply == EXPECTED_RESULTS["call"]
-            assert pair.network._idle_streams[pair.address] == [stream]
+            assert pair.network.pool._idle_streams[pair.address] == [stream]
 
     asyncio.run(scenario())
 

@@ -25,6 +25,8 @@ from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 REQUEST_TIMEOUT_SECONDS = 15
 MAX_CLOCK_OFFSET_SECONDS = 3600  # certificates tolerate a day
+MAX_REPEATED_FAILURES = 2
+REPEAT_DELAY_SECONDS = 0.2  # for a firewall to notice that the last connection is closed
 MAX_PARALLEL_HANDSHAKES = 64
 PROBE_STREAM_COUNT = 4
 PROBE_SECONDS = 2  # in each direction
@@ -126,7 +128,8 @@ class Diagnosis:
         """Add one finding for each distinct failure, and return the reachable `addresses`."""
         semaphore, proxy = asyncio.Semaphore(MAX_PARALLEL_HANDSHAKES), read_environment_proxy()
         now = datetime.fromtimestamp(time.time() - self._clock_offset_seconds, UTC)
-        failures: dict[tuple[str, str], list[str]] = defaultdict(list)
+        errors: dict[Address, CheckError] = {}
+        await self._network.close()  # pooled connections count against a firewall's limit
 
         async def is_reachable(address: Address) -> bool:
             try:
@@ -135,12 +138,22 @@ class Diagnosis:
                 check_identity(certificate, self._authority, address.node)
                 check_validity(certificate, now)
             except CheckError as error:
-                failures[error.problem, error.remedy].append(str(address))
+                errors[address] = error
                 return False
+            errors.pop(address, None)
             return True
 
-        results = await run_all(map(is_reachable, addresses))
-        reachable = [address for address, result in zip(addresses, results, strict=True) if result]
+        await run_all(map(is_reachable, addresses))
+        # A firewall may limit concurrent connections, so repeat the failed checks one at a time.
+        failure_count = 0
+        for address in list(errors):
+            if len(addresses) > 1 and failure_count < MAX_REPEATED_FAILURES:
+                await asyncio.sleep(REPEAT_DELAY_SECONDS)
+                failure_count += not await is_reachable(address)
+        failures: dict[tuple[str, str], list[str]] = defaultdict(list)
+        for address, error in errors.items():
+            failures[error.problem, error.remedy].append(str(address))
+        reachable = [address for address in addresses if address not in errors]
         if reachable:
             self._add_finding(role, f"{len(reachable)} of {len(addresses)} are reachable")
         for (problem, remedy), names in failures.items():

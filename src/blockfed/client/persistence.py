@@ -3,16 +3,14 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable
-from functools import partial
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 from blockfed.client.fetch import Profile
 from blockfed.client.outbox import OutboxEntry
-from blockfed.concurrency import get_monotonic_time, run_all, run_until_first
+from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.errors import BlockfedError
 from blockfed.model.checksum import add_checksums
 from blockfed.model.layout import Chunk
-from blockfed.protocol.errors import RequestError
 from blockfed.protocol.persistence import (
     PERSIST_CHUNKS,
     PERSIST_UPDATE,
@@ -21,9 +19,8 @@ from blockfed.protocol.persistence import (
 )
 from blockfed.protocol.rpc import Address, Frame, Network
 from blockfed.protocol.sites import Completion, Grant, Stamp, UploadPlan
-from blockfed.transport.download import MAX_PARALLEL_STREAMS
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.threaded import run_transfer
+from blockfed.transport.transfers import run_transfers
 
 OUTAGE_TIMEOUT_SECONDS = 30
 FIRST_CONTACT_TIMEOUT_SECONDS = 5  # for an update that the cluster has not accepted in this process
@@ -105,23 +102,20 @@ class UpdatePersister:
         for chunk in chunks:
             if chunk.index not in synced_indexes:
                 groups[plan.routing.get_address(chunk.index)].append(chunk)
-        streams = asyncio.Semaphore(MAX_PARALLEL_STREAMS)
 
-        async def send_group(address: Address, group: list[Chunk]) -> None:
-            try:
-                async with streams:
-                    send = partial(self._send_chunks, address, plan.grant, group)
-                    await run_transfer(self._leader.network, address, send)
-            except RequestError as error:
-                if not self._has_warned:
-                    logger.warning(
-                        "waiting until the update is persisted or final; %s: %s", address, error
-                    )
-                self._has_warned = True
-            else:
-                synced_indexes.update(chunk.index for chunk in group)
+        async def send_batch(address: Address, batch: Iterator[Chunk], network: Network) -> None:
+            group = list(batch)
+            await self._send_chunks(address, plan.grant, group, network)
+            synced_indexes.update(chunk.index for chunk in group)
 
-        await run_all(send_group(*item) for item in groups.items())
+        # Each request ends with a sync on two workers, so the batches are as large as possible.
+        errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
+        for address, error in errors.items():
+            if not self._has_warned:
+                logger.warning(
+                    "waiting until the update is persisted or final; %s: %s", address, error
+                )
+            self._has_warned = True
         return len(synced_indexes) == len(chunks)
 
     async def _send_chunks(

@@ -2,15 +2,14 @@
 
 import asyncio
 import logging
-import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from functools import partial
 from typing import Protocol
 
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
-from blockfed.concurrency import get_monotonic_time, run_all, run_until_first
+from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.layout import Chunk, Layout
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
@@ -26,11 +25,11 @@ from blockfed.protocol.sites import (
     UpdateState,
     UploadPlan,
 )
-from blockfed.transport.download import MAX_PARALLEL_STREAMS
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.threaded import run_transfer
+from blockfed.transport.transfers import run_transfers
 
 TRANSFER_TIMEOUT_SECONDS = 10  # without progress
+MIN_STREAM_BYTES = 256 << 10  # a smaller upload gains nothing from a further stream
 STALL_CHECK_SECONDS = 2
 STALL_CHECK_TIMEOUT_SECONDS = 3
 
@@ -120,29 +119,23 @@ class UpdateSender:
         self, plan: UploadPlan, unreachable: list[Address]
     ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
-        groups: dict[int, list[Chunk]] = defaultdict(list)
+        groups: dict[Address, list[Chunk]] = defaultdict(list)
         for chunk in self._chunks:
-            groups[plan.routing.owners[chunk.index]].append(chunk)
-        streams = asyncio.Semaphore(MAX_PARALLEL_STREAMS)
-
-        async def send_group(owner: int) -> bool:
-            address = plan.routing.addresses[owner]
-            try:
-                async with streams:
-                    send = partial(self._send_chunks, address, plan, groups[owner])
-                    await run_transfer(self._leader.network, address, send)
-            except RequestError as error:
-                if error.is_permanent:
-                    raise
-                logger.info("upload to %s failed: %s", address, error)
-                self.last_error = error
-                if error.code in (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED):
-                    unreachable.append(address)
-                return False
-            return True
-
+            groups[plan.routing.get_address(chunk.index)].append(chunk)
         self._progress.completed_bytes, started_at = 0, get_monotonic_time()
-        if not all(await run_all(map(send_group, random.sample(list(groups), len(groups))))):
+        errors = await run_transfers(
+            self._leader.network,
+            groups,
+            partial(self._send_chunks, plan, set()),
+            is_streamed=True,
+            streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,
+        )
+        for address, error in errors.items():
+            logger.info("upload to %s failed: %s", address, error)
+            self.last_error = error
+            if error.code in (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED):
+                unreachable.append(address)
+        if errors:
             return None
         self.last_error = None
         elapsed_seconds = get_monotonic_time() - started_at
@@ -171,7 +164,12 @@ class UpdateSender:
                     return
 
     async def _send_chunks(
-        self, address: Address, plan: UploadPlan, chunks: list[Chunk], network: Network
+        self,
+        plan: UploadPlan,
+        counted_indexes: set[int],  # in the progress; a failed stream's chunks come again
+        address: Address,
+        chunks: Iterator[Chunk],
+        network: Network,
     ) -> None:
         staged_indexes: set[int] = set()
         if plan.is_resumed:
@@ -179,16 +177,15 @@ class UpdateSender:
                 address, LIST_STAGED_CHUNKS, plan.grant, TRANSFER_TIMEOUT_SECONDS
             )
             staged_indexes.update(reply.chunk_indexes)
-        for chunk in chunks:
-            if chunk.index in staged_indexes:
-                if chunk.index not in self._checksums:  # staged by an earlier process
-                    await self._read_chunk(chunk)
-                self._progress.add_bytes(chunk.upload_size)
 
         async def generate_frames() -> AsyncIterator[Frame]:
             for chunk in chunks:
                 if chunk.index not in staged_indexes:
                     yield Frame(chunk.index, await self._read_chunk(chunk))
+                elif chunk.index not in self._checksums:  # staged by an earlier process
+                    await self._read_chunk(chunk)
+                if chunk.index not in counted_indexes:
+                    counted_indexes.add(chunk.index)
                     self._progress.add_bytes(chunk.upload_size)
 
         await network.upload(

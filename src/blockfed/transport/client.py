@@ -1,8 +1,8 @@
 """The `Network` that speaks HTTPS with mutual TLS."""
 
-from collections import defaultdict
+import asyncio
 from collections.abc import AsyncIterable, AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from typing import Self
 
 import h11
@@ -25,11 +25,15 @@ from blockfed.protocol.rpc import (
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, Head, read_head
 from blockfed.transport.connector import open_stream, read_environment_proxy
+from blockfed.transport.pool import ConnectionPool, PollEvictedError
+from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
 from blockfed.transport.stream import ConnectionLostError, TlsStream
 from blockfed.transport.tls import Credentials, get_server_name
 from blockfed.transport.versioning import VERSION_QUERY, check_server_version
 
 MAX_REPLY_BYTES = 1 << 30
+MIN_POLL_DELAY_SECONDS = 0.25  # after an eviction; it doubles with each further one
+MAX_POLL_DELAY_SECONDS = 4
 # The interim reply exposes a dead pooled connection before any frame is consumed.
 UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
 
@@ -51,8 +55,8 @@ class HttpNetwork:
         self.credentials = credentials
         self._gateway = gateway
         self._proxy = read_environment_proxy() if use_environment_proxy else None
-        self._idle_streams: defaultdict[Address, list[TlsStream]] = defaultdict(list)
-        self._active_streams: set[TlsStream] = set()
+        is_node = credentials.peer.role in (Role.REPLICA, Role.WORKER)
+        self.pool = ConnectionPool(self._open_stream, discovers_limit=not is_node)
 
     async def __aenter__(self) -> Self:
         return self
@@ -62,17 +66,25 @@ class HttpNetwork:
 
     async def close(self) -> None:
         """Close every connection. Requests in progress fail."""
-        while self._idle_streams:
-            for stream in self._idle_streams.popitem()[1]:
-                stream.close()
-        while self._active_streams:
-            self._active_streams.pop().shut_down()
+        self.pool.close()
+
+    def has_long_path(self) -> bool:
+        """Return whether the servers may be outside this machine's datacenter."""
+        seconds = self.pool.path.round_trip_seconds
+        return self._proxy is not None or (
+            seconds is not None and seconds > LONG_ROUND_TRIP_SECONDS
+        )
 
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
-        async with self._post_request(address, endpoint, request, None, timeout) as body:
-            return await _read_reply(body, endpoint.reply_type)
+        delay_seconds = MIN_POLL_DELAY_SECONDS
+        while True:
+            with suppress(PollEvictedError):
+                async with self._post_request(address, endpoint, request, None, timeout) as body:
+                    return await _read_reply(body, endpoint.reply_type)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, MAX_POLL_DELAY_SECONDS)
 
     async def upload(
         self,
@@ -105,7 +117,10 @@ class HttpNetwork:
         message = request.encode()
         description = f"the message for {endpoint.path}"
         framing.check_size(description, len(message), endpoint.max_request_bytes)
-        stream, parser, head = await self._start_request(address, endpoint, message, timeout)
+        is_poll = "poll_seconds" in type(request).model_fields
+        stream, parser, head = await self._start_request(
+            address, endpoint, message, timeout, is_poll
+        )
         body = None
         try:
             is_site = self.credentials.peer.role == Role.SITE
@@ -129,55 +144,55 @@ class HttpNetwork:
         finally:
             is_finished = body is not None and body.is_finished and is_sent
             is_closing = (b"connection", b"close") in head.headers
-            self._release_stream(address, stream, is_finished and not is_closing)
+            self.pool.release_stream(address, stream, is_finished and not is_closing)
 
     async def _start_request(
-        self, address: Address, endpoint: Endpoint[Request], message: bytes, timeout: float
+        self,
+        address: Address,
+        endpoint: Endpoint[Request],
+        message: bytes,
+        timeout: float,
+        is_poll: bool,
     ) -> tuple[TlsStream, h11.Connection, Head]:
         """Send all but an upload's body, and read the first head of the reply.
 
         A pooled connection may have died while idle. Then the request goes to a new one.
         """
-        idle_streams = self._idle_streams.get(address)
-        while idle_streams and idle_streams[-1].context is not self.credentials.context:
-            idle_streams.pop().close()  # a renewal has replaced its key
-        if idle_streams:
-            stream = idle_streams.pop()
-            stream.stop_watching()
+        close_count = self.pool.close_count
+        if stream := self.pool.take_idle_stream(address, self.credentials.context):
             stream.timeout, stream.is_low_priority = timeout, False
             try:
-                return await self._send_head(stream, address, endpoint, message)
+                return await self._send_head(stream, address, endpoint, message, is_poll)
             except ConnectionLostError:
-                if self._idle_streams.get(address) is not idle_streams:  # `close` ended it
+                if self.pool.close_count != close_count:  # `close` ended it
                     raise
-        stream = await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)
-        return await self._send_head(stream, address, endpoint, message)
+        stream = await self.pool.open_stream(address, timeout)
+        return await self._send_head(stream, address, endpoint, message, is_poll)
+
+    async def _open_stream(self, address: Address, timeout: float) -> TlsStream:
+        return await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)
 
     async def _send_head(
-        self, stream: TlsStream, address: Address, endpoint: Endpoint[Request], message: bytes
+        self,
+        stream: TlsStream,
+        address: Address,
+        endpoint: Endpoint[Request],
+        message: bytes,
+        is_poll: bool,
     ) -> tuple[TlsStream, h11.Connection, Head]:
         is_upload = isinstance(endpoint, Upload)
         headers = [("Host", get_server_name(address))]
         headers += UPLOAD_HEADERS if is_upload else [("Content-Length", str(len(message)))]
         parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
-        self._active_streams.add(stream)
         try:
             head = parser.send(h11.Request(method="POST", target=target, headers=headers))
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 await stream.write(head, b"" if is_upload else message)
-            return stream, parser, await read_head(stream, parser)
+            with self.pool.allow_poll_eviction(stream) if is_poll else nullcontext():
+                return stream, parser, await read_head(stream, parser)
         except BaseException:
-            self._release_stream(address, stream, is_reusable=False)
+            self.pool.release_stream(address, stream, is_reusable=False)
             raise
-
-    def _release_stream(self, address: Address, stream: TlsStream, is_reusable: bool) -> None:
-        if is_reusable and stream in self._active_streams:
-            idle_streams = self._idle_streams[address]
-            idle_streams.append(stream)
-            stream.start_watching(lambda: idle_streams.pop(idle_streams.index(stream)).close())
-        else:
-            stream.close()
-        self._active_streams.discard(stream)
 
 
 async def _send_upload(stream: TlsStream, message: bytes, frames: AsyncIterable[Frame]) -> bool:

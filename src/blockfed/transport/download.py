@@ -1,19 +1,14 @@
 """Verified downloads of committed chunks, for sites, workers and replicas alike."""
 
-import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from functools import partial
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 
-from blockfed.concurrency import run_all
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network
 from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest
-from blockfed.transport.threaded import run_transfer
-
-MAX_PARALLEL_STREAMS = 8
+from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
 
@@ -50,16 +45,15 @@ class ChunkDownloader:
         for digest, address in sources.items():
             if address:
                 groups[address].append(digest)
-        streams = asyncio.Semaphore(self._stream_count)
 
-        async def read_group(address: Address) -> RequestError | None:
-            async with streams:
-                read = partial(self._read_chunks, address, groups[address], remaining, store)
-                return await run_transfer(self._network, address, read)
+        async def read_batch(address: Address, batch: Iterator[Digest], network: Network) -> None:
+            digests = [digest for digest in batch if digest in remaining]
+            await self._read_chunks(address, digests, remaining, store, network)
 
-        # A random order spreads simultaneous downloads evenly over the workers.
-        errors = await run_all(map(read_group, random.sample(list(groups), len(groups))))
-        last_error = next(filter(None, errors), None)
+        errors = await run_transfers(
+            self._network, groups, read_batch, stream_count=self._stream_count
+        )
+        last_error = next(iter(errors.values()), None)
         if use_replicas:
             last_error = await self._read_replicas(remaining, store)
         if remaining:
@@ -71,8 +65,9 @@ class ChunkDownloader:
     ) -> RequestError | None:
         last_error = None
         for address in sorted(self._replicas, key=self.unresponsive_replicas.__contains__):
-            digests = list(remaining)
-            if error := await self._read_chunks(address, digests, remaining, store, self._network):
+            try:
+                await self._read_chunks(address, list(remaining), remaining, store, self._network)
+            except RequestError as error:
                 last_error = error
                 self._replicas.remove(address)
                 self._replicas.append(address)
@@ -85,18 +80,13 @@ class ChunkDownloader:
         remaining: dict[Digest, None],
         store: StoreChunk,
         network: Network,
-    ) -> RequestError | None:
+    ) -> None:
         """Read `digests` from `address`, and remove the intact ones from `remaining`."""
-        try:
-            for start in range(0, len(digests), MAX_DIGESTS_PER_READ):
-                request = ChunkRequest(digests=tuple(digests[start : start + MAX_DIGESTS_PER_READ]))
-                stream = network.download(address, READ_CHUNKS, request, self._timeout)
-                async with stream as frames:
-                    while await frames.read_header():
-                        payload = await frames.read_payload()
-                        if (digest := compute_digest(payload)) in remaining:
-                            await store(digest, payload)
-                            del remaining[digest]
-        except RequestError as error:
-            return error
-        return None
+        for start in range(0, len(digests), MAX_DIGESTS_PER_READ):
+            request = ChunkRequest(digests=tuple(digests[start : start + MAX_DIGESTS_PER_READ]))
+            async with network.download(address, READ_CHUNKS, request, self._timeout) as frames:
+                while await frames.read_header():
+                    payload = await frames.read_payload()
+                    if (digest := compute_digest(payload)) in remaining:
+                        await store(digest, payload)
+                        del remaining[digest]

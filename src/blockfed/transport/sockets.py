@@ -21,11 +21,13 @@ SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
 SEND_FLAGS: int = getattr(socket, "MSG_NOSIGNAL", 0)
 RECEIVE_WINDOW_BYTES = 1200 << 10  # so that a default frame passes in one turn
 SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least 600 MB/s
+LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
 
 # From Linux's asm-generic/socket.h, linux/socket.h and linux/tcp.h.
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
+TCP_INFO_MIN_ROUND_TRIP = struct.Struct("148xI")
 
 _process_sockets: WeakSet[socket.socket] = WeakSet()
 
@@ -52,6 +54,18 @@ def select_congestion_control(connection: socket.socket) -> None:
     """
     with contextlib.suppress(AttributeError, OSError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+
+
+def read_round_trip_seconds(connection: socket.socket) -> float | None:
+    """Return the lowest round trip of `connection`, or None if the kernel does not report it."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError, struct.error):
+            size = TCP_INFO_MIN_ROUND_TRIP.size
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size)
+            (microseconds,) = TCP_INFO_MIN_ROUND_TRIP.unpack(info)
+            if microseconds != 0xFFFFFFFF:  # no sample yet
+                return float(microseconds / 1e6)
+    return None
 
 
 def configure_socket(connection: socket.socket) -> None:

@@ -36,7 +36,7 @@ class TransferThread(threading.Thread):
 
 
 class ThreadedNetwork(HttpNetwork):
-    """Assigns each server to one thread, so an upload and a download share a connection."""
+    """Gives each stream of a server a fixed thread, so that transfers reuse its connection."""
 
     threads: tuple[TransferThread, ...] = ()
 
@@ -45,9 +45,9 @@ class ThreadedNetwork(HttpNetwork):
             self._thread_indexes: dict[Address, int] = {}
             self.threads = tuple(TransferThread(self._copy_settings()) for _ in range(count))
 
-    def select_thread(self, address: Address) -> TransferThread:
+    def select_thread(self, address: Address, stream_index: int) -> TransferThread:
         index = self._thread_indexes.setdefault(address, len(self._thread_indexes))
-        return self.threads[index % len(self.threads)]
+        return self.threads[(index + stream_index) % len(self.threads)]
 
     async def close(self) -> None:
         threads, self.threads = self.threads, ()
@@ -57,18 +57,23 @@ class ThreadedNetwork(HttpNetwork):
 
     def _copy_settings(self) -> HttpNetwork:
         has_proxy = self._proxy is not None
-        return HttpNetwork(self.credentials, gateway=self._gateway, use_environment_proxy=has_proxy)
+        copy = HttpNetwork(self.credentials, gateway=self._gateway, use_environment_proxy=has_proxy)
+        copy.pool.limiter, copy.pool.path = self.pool.limiter, self.pool.path
+        return copy
 
 
 async def run_transfer(
-    network: Network, address: Address, transfer: Callable[[Network], Coroutine[Any, Any, Result]]
+    network: Network,
+    address: Address,
+    transfer: Callable[[Network], Coroutine[Any, Any, Result]],
+    stream_index: int = 0,
 ) -> Result:
-    """Run `transfer` on the thread for `address`, if `network` has threads.
+    """Run `transfer` on the thread for `address` and `stream_index`, if `network` has threads.
 
     After a cancellation, it may still process one frame there.
     """
     if not (isinstance(network, ThreadedNetwork) and network.threads):
         return await transfer(network)
-    thread = network.select_thread(address)
+    thread = network.select_thread(address, stream_index)
     future = asyncio.run_coroutine_threadsafe(transfer(thread.network), thread.loop)
     return await asyncio.wrap_future(future)

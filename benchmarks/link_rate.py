@@ -1,0 +1,94 @@
+"""Compares a real client's fetch and submit with bare sockets on the same link, in Mbit/s.
+
+Run it as root on the server's side of a link whose other side is a network namespace.
+"""
+
+import argparse
+import json
+import socket
+import socketserver
+import subprocess
+import sys
+import tempfile
+import threading
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+from safetensors.numpy import save_file
+
+from benchmarks.link_site import (
+    DELTA_SEED,
+    REQUEST,
+    TIMEOUT_SECONDS,
+    generate_values,
+    transfer_bytes,
+)
+from blockfed import Client
+from blockfed.testing import LocalCluster
+
+# With float32, the bytes on the wire equal the model's size.
+CONFIG = """
+name = "link"
+[rounds]
+duration_seconds = 3600
+min_contributors = 1
+[encodings]
+upload = "float32"
+[[blocks]]
+name = "model"
+tensors = ["*"]
+"""
+
+
+class BareHandler(socketserver.BaseRequestHandler):
+    def handle(self) -> None:
+        request = self.request.recv(REQUEST.size, socket.MSG_WAITALL)
+        is_upload, byte_count, algorithm = REQUEST.unpack(request)
+        self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+        transfer_bytes(self.request, not is_upload, byte_count)
+
+
+class BareServer(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+    request_queue_size = 128
+
+
+def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, float]:
+    host, initial = arguments.server_address, generate_values(0, arguments.megabytes * 250_000)
+    paths = directory / "config", directory / "model", directory / "cluster"
+    paths[0].write_text(CONFIG)
+    save_file({"weight": initial}, paths[1])
+    with (
+        mock.patch("blockfed.testing.cluster.HOST", host),
+        LocalCluster(*paths, 1, arguments.workers, partitionable=False) as cluster,
+        BareServer((host, 0), BareHandler) as server,
+    ):
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with Client(cluster.enroll_site("observer")) as observer:
+            observer.fetch_version(timeout=TIMEOUT_SECONDS)  # fills the workers' caches
+            command = ["ip", "netns", "exec", arguments.site_namespace, sys.executable, "-m"]
+            command += ["benchmarks.link_site", str(cluster.enroll_site("site")), host]
+            command += [str(server.server_address[1]), str(initial.nbytes), *arguments.bare]
+            rates = json.loads(subprocess.check_output(command))
+            cluster.close_round(TIMEOUT_SECONDS)
+            actual = observer.fetch_version(timeout=TIMEOUT_SECONDS).tensors["weight"]
+            expected = initial + generate_values(DELTA_SEED, initial.size)
+            np.testing.assert_allclose(actual, expected, rtol=0, atol=1e-5)
+        server.shutdown()
+    return rates
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("server_address", help="this side's IP address")
+    parser.add_argument("site_namespace")
+    parser.add_argument("--megabytes", type=int, default=100)
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--bare", nargs="*", default=["bbr:1", "bbr:8"], metavar="ALGORITHM:COUNT")
+    with tempfile.TemporaryDirectory() as name:
+        print(json.dumps(measure_rates(parser.parse_args(), Path(name))))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,91 @@
+"""The site's side of `link_rate.py`, and the bare sockets that it is compared with."""
+
+import contextlib
+import json
+import socket
+import struct
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from blockfed import Client
+
+TIMEOUT_SECONDS = 600
+REQUEST = struct.Struct("<?Q8s")  # whether the site sends, the byte count, the congestion control
+BUFFER_BYTES = 1 << 20
+DELTA_SEED = 1
+
+
+def generate_values(seed: int, count: int) -> np.ndarray:
+    return np.random.default_rng(seed).standard_normal(count, np.float32)
+
+
+def transfer_bytes(connection: socket.socket, is_sender: bool, byte_count: int) -> None:
+    """Send or receive `byte_count` bytes, and return once the receiver has them all."""
+    buffer = memoryview(bytearray(BUFFER_BYTES))
+    move = connection.send if is_sender else connection.recv_into
+    while byte_count:
+        if not (size := move(buffer[:byte_count])):
+            raise ConnectionError(f"the peer closed with {byte_count} bytes left")
+        byte_count -= size
+    if is_sender:
+        connection.recv(1)
+    else:
+        connection.sendall(b"1")
+
+
+def measure_bare_rate(
+    address: tuple[str, int], is_upload: bool, byte_count: int, algorithm: str, stream_count: int
+) -> float:
+    """Return the Mbit/s of `stream_count` open connections that share `byte_count` equally."""
+    share = byte_count // stream_count
+
+    def run_stream(connection: socket.socket) -> None:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm.encode())
+        connection.sendall(REQUEST.pack(is_upload, share, algorithm.encode()))
+        transfer_bytes(connection, is_upload, share)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(stream_count) as executor:
+        connections = list(executor.map(socket.create_connection, [address] * stream_count))
+        for connection in connections:
+            stack.enter_context(connection)
+        started_at = time.monotonic()
+        list(executor.map(run_stream, connections))
+        return round(share * stream_count * 8e-6 / (time.monotonic() - started_at), 1)
+
+
+def measure_client_rates(directory: str) -> dict[str, float]:
+    with Client(directory) as client:
+        client.get_schema(TIMEOUT_SECONDS)
+        started_at = time.monotonic()
+        base = client.fetch_version(timeout=TIMEOUT_SECONDS)
+        fetch_seconds = time.monotonic() - started_at
+        weight = base.tensors["weight"]
+        trained = {"weight": weight + generate_values(DELTA_SEED, weight.size)}
+        started_at = time.monotonic()
+        client.submit_update(base, trained, {"model": 1}, timeout=TIMEOUT_SECONDS)
+        submit_seconds = time.monotonic() - started_at
+        client.close(persist=False)
+    megabits = weight.nbytes * 8e-6
+    return {
+        "fetch": round(megabits / fetch_seconds, 1),
+        "submit": round(megabits / submit_seconds, 1),
+    }
+
+
+def main() -> None:
+    directory, host, port, byte_count, *bare_settings = sys.argv[1:]
+    rates = measure_client_rates(directory)
+    for setting in bare_settings:
+        algorithm, stream_count = setting.split(":")
+        for direction in ("down", "up"):
+            rates[f"{setting} {direction}"] = measure_bare_rate(
+                (host, int(port)), direction == "up", int(byte_count), algorithm, int(stream_count)
+            )
+    print(json.dumps(rates))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,21 @@
+"""What a client's connections have measured of the network path to the servers."""
+
+import math
+from dataclasses import dataclass
+
+
+@dataclass
+class PathEstimate:
+    """Holds minima, because queues and busy servers only add to a measurement."""
+
+    round_trip_seconds: float | None = None  # of TCP, so only up to a proxy or a gateway
+    handshake_seconds: float = math.inf  # to open a verified connection
+
+    def record_connection(self, handshake_seconds: float, round_trip_seconds: float | None) -> None:
+        self.handshake_seconds = min(self.handshake_seconds, handshake_seconds)
+        seconds = round_trip_seconds or handshake_seconds / 2  # where the kernel does not tell
+        self.round_trip_seconds = min(self.round_trip_seconds or math.inf, seconds)
+
+    def scale_handshake_seconds(self, factor: float) -> float:
+        """Return `factor` times the duration of a handshake, or 0 before the first one."""
+        return factor * self.handshake_seconds if math.isfinite(self.handshake_seconds) else 0

@@ -1,0 +1,80 @@
+"""A site whose proxy allows fewer concurrent tunnels than there are server processes."""
+
+import asyncio
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from blockfed import Client
+from blockfed.client import client as client_module
+from blockfed.client.diagnosis import Diagnosis
+from blockfed.transport import pool
+from tests.operations.harness import start_cluster, submit_delta
+from tests.operations.proxy import Proxy, Tunnel
+
+TIMEOUT = 60
+
+
+class LimitedTunnel(Tunnel):
+    def handle(self):
+        if self.server.tunnels.acquire(blocking=False):
+            try:
+                super().handle()
+            finally:
+                self.server.tunnels.release()
+        elif self.server.rejection == "status":
+            self.rfile.readline()
+            self.wfile.write(b"HTTP/1.1 503 Too many connections\r\n\r\n")
+        elif self.server.rejection == "silence":
+            with contextlib.suppress(OSError):
+                self.rfile.read()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("limit"), element_count=1 << 21) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def use_limited_proxy(cluster, monkeypatch, limit, rejection):
+    monkeypatch.setattr(pool, "STALL_SECONDS", 1)
+    with Proxy([node.address.port for node in cluster.nodes]) as proxy:
+        proxy.RequestHandlerClass = LimitedTunnel
+        proxy.tunnels, proxy.rejection = threading.Semaphore(limit), rejection
+        for name, value in proxy.environment.items():
+            monkeypatch.setenv(name, value)
+        yield
+
+
+@pytest.mark.parametrize("rejection", ["status", "close", "silence"])
+@pytest.mark.parametrize("limit", [1, 2, 4])
+def test_site_takes_part_in_rounds(cluster, monkeypatch, limit, rejection):
+    monkeypatch.setattr(client_module, "MIN_THREADED_BYTES", 0)
+    monkeypatch.setattr(client_module, "MIN_THREADED_CHUNK_BYTES", 0)
+    directory = cluster.enroll_site(f"site-{limit}-{rejection}", ["report"])
+    with (
+        use_limited_proxy(cluster, monkeypatch, limit, rejection),
+        Client(directory) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        version = client.fetch_version(timeout=TIMEOUT)
+        expected = version.tensors["trunk"] + 1
+        submission = submit_delta(client, 1)
+        next_version = executor.submit(client.wait_for_version, version.number, timeout=TIMEOUT)
+
+        assert cluster.close_round() == submission.wait(TIMEOUT).version_number
+        np.testing.assert_array_equal(next_version.result().tensors["trunk"], expected)
+
+
+@pytest.mark.parametrize("limit", [1, 2])
+def test_site_check_finds_no_fault(cluster, monkeypatch, limit):
+    directory = cluster.enroll_site(f"checked-{limit}", ["report"])
+    with use_limited_proxy(cluster, monkeypatch, limit, "status"):
+        findings = asyncio.run(Diagnosis(directory).run_checks())
+
+    assert [str(finding) for finding in findings if finding.remedy] == []
+    assert "link" in [finding.subject for finding in findings]

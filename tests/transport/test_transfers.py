@@ -1,0 +1,104 @@
+import asyncio
+from collections import Counter
+
+import pytest
+
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.protocol.rpc import Address
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
+from tests.transport.harness import SITE, issue_credentials
+
+each_mode = pytest.mark.parametrize("is_streamed", [False, True])
+
+
+class Recorder:
+    """A transfer that records its items, and whose `check_stream` may fail a stream."""
+
+    def __init__(self, directory, worker_count, round_trip_seconds=0.06):
+        self.network = HttpNetwork(issue_credentials(directory, SITE))
+        self.network.pool.path.round_trip_seconds = round_trip_seconds
+        self.groups = {
+            Address(node=f"worker-{i}", host="127.0.0.1", port=1): range(i, 128, worker_count)
+            for i in range(worker_count)
+        }
+        self.items, self.stream_counts, self.peak_count = [], Counter(), 0
+
+    async def check_stream(self, address):
+        pass
+
+    async def transfer_items(self, address, items, network):
+        self.stream_counts[address] += 1
+        self.peak_count = max(self.peak_count, self.stream_counts.total())
+        try:
+            await self.check_stream(address)
+            for item in items:
+                assert item in self.groups[address]
+                await asyncio.sleep(0.001)
+                self.items.append(item)
+        finally:
+            self.stream_counts[address] -= 1
+
+    def run(self, is_streamed):
+        transfers = run_transfers(
+            self.network, self.groups, self.transfer_items, is_streamed=is_streamed
+        )
+        return asyncio.run(asyncio.wait_for(transfers, 30))
+
+
+@each_mode
+@pytest.mark.parametrize("worker_count", [1, 3, 64])
+def test_stream_count_is_independent_of_the_worker_count(tmp_path, worker_count, is_streamed):
+    recorder = Recorder(tmp_path, worker_count)
+
+    assert recorder.run(is_streamed) == {}
+    assert sorted(recorder.items) == list(range(128))
+    assert recorder.peak_count == MAX_PARALLEL_STREAMS
+
+
+def test_short_path_has_one_stream_for_each_worker(tmp_path):
+    recorder = Recorder(tmp_path, 2, round_trip_seconds=0.0002)
+
+    assert recorder.run(False) == {}
+    assert recorder.peak_count == 2
+
+
+@pytest.mark.parametrize(("limit", "expected_count"), [(1, 1), (2, 2), (4, 3)])
+def test_streams_stay_within_the_connection_limit(tmp_path, limit, expected_count):
+    recorder = Recorder(tmp_path, 4)
+    recorder.network.pool.limiter.set_limit(limit)
+
+    assert recorder.run(True) == {}
+    assert sorted(recorder.items) == list(range(128))
+    assert recorder.peak_count == expected_count
+
+
+@each_mode
+def test_refused_streams_leave_their_items_to_the_others(tmp_path, is_streamed):
+    recorder = Recorder(tmp_path, 1)
+
+    async def refuse_third_stream(address):
+        if recorder.stream_counts[address] > 2:
+            raise RequestError(ErrorCode.RATE_LIMITED, "too many streams")
+
+    recorder.check_stream = refuse_third_stream
+
+    assert recorder.run(is_streamed) == {}
+    assert sorted(recorder.items) == list(range(128))
+
+
+@each_mode
+def test_one_timeout_ends_every_stream_of_its_worker_only(tmp_path, is_streamed):
+    recorder = Recorder(tmp_path, 2)
+    stalled_address, other_address = recorder.groups
+    error = RequestTimeoutError(ErrorCode.UNREACHABLE, "no progress")
+
+    async def stall_stream(address):
+        if address == stalled_address:
+            await asyncio.sleep(0.01 if recorder.stream_counts[address] == 1 else 60)
+            raise error
+
+    recorder.check_stream = stall_stream
+
+    assert recorder.run(is_streamed) == {stalled_address: error}
+    assert sorted(recorder.items) == list(recorder.groups[other_address])
