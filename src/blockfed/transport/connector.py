@@ -12,6 +12,7 @@ import aiohappyeyeballs
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
+from blockfed.transport.no_proxy import is_excluded_from_proxy
 from blockfed.transport.session import TlsSession
 from blockfed.transport.sockets import (
     SEND_FLAGS,
@@ -47,7 +48,7 @@ def read_environment_proxy() -> SplitResult | None:
 
 def select_proxy(proxy: SplitResult | None, host: str, port: int) -> SplitResult | None:
     """Return `proxy`, unless NO_PROXY excludes the target."""
-    return proxy if proxy and not urllib.request.proxy_bypass(f"{host}:{port}") else None
+    return proxy if proxy and not is_excluded_from_proxy(host, port) else None
 
 
 async def open_connection(host: str, port: int, proxy: SplitResult | None) -> socket.socket:
