@@ -64,3 +64,21 @@ certificate without access. Permanent errors now end it.
 The schedule is fixed, so an outage that ended just before a deadline left a round of seconds, which
 held every block. Restarting the schedule would move every later deadline. A round now skips a
 deadline that is less than half of a duration away, and so lasts 0.5 to 1.5 durations.
+
+## Inflated example counts
+
+One report with a count of 1e12 decided a mean, and so the best version. The limit is that of updates.
+
+| Option | Verdict |
+|---|---|
+| Only refuse on arrival | The first reports have nothing to be compared with |
+| Clip the count to the limit | The limit is 90% of the examples, which still decides the mean |
+| Keep every site's value in each summary | Each value would be repeated in 33 ledgers |
+| Refuse what no later report could justify, and recompute a version's means from all its reports | Chosen. The order decides nothing; a new leader may read up to 33 ledgers |
+
+## Deletions that nobody requested
+
+| Cause | Rejected | Chosen |
+|---|---|---|
+| Lowering S shortened the default retention | The peak of every `config set`: a mistyped S of 1,000 would stay | The peak S of any commit, until `recent_versions` is changed |
+| A repeated backup deleted the previous one's tensors | Keeping all: an hourly backup of 2.4 GB adds 58 GB a day | The 30 previous backups, and a lock against overlapping runs |

@@ -19,8 +19,10 @@ Details that the first sketch missed:
   therefore gives `forked_history`, not a silent fork; a test covers that.
 - The highest number cannot be derived from the elapsed time, because rounds can close early. The
   operator must state it.
-- Revocations since the backup are lost, so the cluster starts paused. A survivor's versions may be newer than
-  such a revocation, so the restore repeats those in its ledgers.
+- Revocations since the backup are lost, so the cluster starts paused. A pause does not stop fetches, so
+  `--revoke` applies them before any node starts. A survivor's versions may be newer than such a revocation,
+  so the restore repeats the revocations, pins and settings in its ledgers.
+- The fillers pushed every real version out of the recent ones. They now do not count.
 - Workers remember the highest leader epoch, and a restored cluster starts at epoch 1. They must restart.
 
 The backup goes onto one replica. Any replica can win the first election, so the first leader asks all

@@ -235,3 +235,21 @@ def test_repeated_backup_keeps_the_tensors_of_earlier_backups(cluster, client, t
 
     assert list_retained(cluster) == (0, 4, 6, 8, 10)
     assert export_trunk_value(cluster, cluster.operator.roll_back(4, 60), tmp_path) == 4
+
+
+def test_overlapping_backup_is_refused_and_deletes_nothing(cluster, client, tmp_path, monkeypatch):
+    download_chunks = cluster.operator.download_chunks
+
+    def download_and_overlap(*arguments):
+        download_chunks(*arguments)
+        run_rounds(cluster, client, 1)
+        error = run_command(cluster, "backup", tmp_path / "backup", expected_status=2)
+        assert "another process is using" in error
+
+    run_rounds(cluster, client, 1)
+    monkeypatch.setattr(cluster.operator, "download_chunks", download_and_overlap)
+    write_backup(cluster.operator, tmp_path / "backup", 60)
+    monkeypatch.undo()
+
+    restore_cluster(cluster, tmp_path, 2, uses_survivor=False)
+    assert export_trunk_value(cluster, 4, tmp_path) == 1

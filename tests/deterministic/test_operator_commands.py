@@ -109,3 +109,26 @@ def test_revoked_site_is_not_counted(step):
         assert record.ledger.updates_by_site.keys() == {site.name for site in other_sites}
 
     run_until_checked(scenario)
+
+
+@parametrize_steps
+def test_revoked_worker_does_not_compute_the_version(step):
+    async def scenario(simulation):
+        number = await delay_commit(simulation, step)
+        revoked, *others = simulation.cluster.workers
+        finalizing_workers = set()
+
+        def observe_step(name, is_reply, _caller, callee, _message):
+            is_open = simulation.auditor.state.latest.number < number
+            if is_open and name == workers.FINALIZE.path and not is_reply:
+                finalizing_workers.add(callee)
+
+        request = membership.Revocation(name=revoked.name, credential_id=revoked.peer.credential_id)
+        await connect_operator(simulation).call(membership.REVOKE_CREDENTIAL, request)
+        simulation.cluster.fabric.step_observers.append(observe_step)
+
+        record = await wait_for_record(simulation, number)
+        assert finalizing_workers == set(others)
+        assert len(record.ledger.updates) == simulation.cluster.probe.site_count
+
+    run_until_checked(scenario)

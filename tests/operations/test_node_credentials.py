@@ -193,7 +193,7 @@ def test_reissue_moves_old_data_out_of_the_directory_unless_the_node_runs(tmp_pa
     with create_control_cluster(tmp_path, replica_count=1) as cluster:
         for node in (*cluster.workers, *cluster.replicas):
             credential = (node.directory / "credential.pem").read_bytes()
-            with pytest.raises(ConfigurationError, match="stop that node first"):
+            with pytest.raises(ConfigurationError, match="another process is using"):
                 reissue_node(cluster.federation_directory, node.name, None, None)
             assert (node.directory / "credential.pem").read_bytes() == credential
             node.stop()

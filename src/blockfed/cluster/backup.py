@@ -14,6 +14,7 @@ from typing import Any
 from blockfed.aggregation.evaluation_means import add_reports
 from blockfed.client.audit import walk_chain
 from blockfed.client.operator import Operator
+from blockfed.cluster.data_directory import hold_lock
 from blockfed.coordinator.api.control import apply_change
 from blockfed.coordinator.audit import build_action, list_new_actions
 from blockfed.coordinator.restore import build_successor
@@ -97,16 +98,16 @@ def write_backup(
     marker_path = create_directory(directory) / MARKER_FILE_NAME
     if any(directory.iterdir()) and not marker_path.exists():
         raise ConfigurationError(f"{directory} is not empty and is not a backup")
-    marker_path.touch()
-    while True:
-        snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
-        state = ClusterState.decode(snapshot.values[STATE_KEY])
-        numbers = _list_saved_numbers(state)
-        with operator.lease_versions(numbers, timeout) as leased_numbers:
-            if leased_numbers == numbers:  # otherwise retention has advanced since the snapshot
-                _copy_cluster(operator, directory, snapshot, numbers, timeout)
-                break
-    _replace_snapshot(VersionDirectory(directory), snapshot, numbers, kept_backup_count)
+    with hold_lock(marker_path):  # an overlapping backup would delete this one's chunks
+        while True:
+            snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
+            state = ClusterState.decode(snapshot.values[STATE_KEY])
+            numbers = _list_saved_numbers(state)
+            with operator.lease_versions(numbers, timeout) as leased_numbers:
+                if leased_numbers == numbers:  # otherwise retention has advanced since the snapshot
+                    _copy_cluster(operator, directory, snapshot, numbers, timeout)
+                    break
+        _replace_snapshot(VersionDirectory(directory), snapshot, numbers, kept_backup_count)
     return state.latest
 
 

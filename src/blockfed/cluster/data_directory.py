@@ -1,4 +1,4 @@
-"""Locks a node's data directory, and moves one that no process uses."""
+"""Locks a node's data directory or a backup, and moves one that no process uses."""
 
 import contextlib
 import fcntl
@@ -20,7 +20,7 @@ def hold_lock(path: Path, *, is_shared: bool = False) -> Iterator[None]:
         try:
             fcntl.flock(file, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
         except BlockingIOError:
-            detail = f"another replica or worker is using {path.parent}; stop that node first"
+            detail = f"another process is using {path.parent}; stop it first, or let it finish"
             raise ConfigurationError(detail) from None
         yield
 
