@@ -4,6 +4,7 @@ Run it as root on the server's side of a link whose other side is a network name
 """
 
 import argparse
+import contextlib
 import json
 import socket
 import socketserver
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
@@ -25,8 +27,16 @@ from benchmarks.link_site import (
     transfer_bytes,
 )
 from blockfed import Client
+from blockfed.deployment.connection import (
+    CONNECTION_FILE_NAME,
+    Connection,
+    read_record,
+    write_record,
+)
+from blockfed.deployment.gateway import render_haproxy_config
 from blockfed.testing import LocalCluster
 
+GATEWAY_PORT = 8443
 # With float32, the bytes on the wire equal the model's size.
 CONFIG = """
 name = "link"
@@ -35,6 +45,7 @@ duration_seconds = 3600
 min_contributors = 1
 [encodings]
 upload = "float32"
+download = "float32"
 [[blocks]]
 name = "model"
 tensors = ["*"]
@@ -54,6 +65,19 @@ class BareServer(socketserver.ThreadingTCPServer):
     request_queue_size = 128
 
 
+@contextlib.contextmanager
+def run_gateway(cluster: LocalCluster, site_directory: Path, host: str) -> Iterator[None]:
+    config_path, path = cluster.directory / "haproxy.cfg", site_directory / CONNECTION_FILE_NAME
+    port_counts = {node.address: 1 for node in cluster.nodes}
+    config_path.write_text(render_haproxy_config(port_counts, f"{host}:{GATEWAY_PORT}"))
+    write_record(path, read_record(path, Connection).replace(gateway=(host, GATEWAY_PORT)))
+    with subprocess.Popen(["haproxy", "-db", "-f", config_path]) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
 def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, float]:
     host, initial = arguments.server_address, generate_values(0, arguments.megabytes * 250_000)
     paths = directory / "config", directory / "model", directory / "cluster"
@@ -68,9 +92,13 @@ def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, f
         with Client(cluster.enroll_site("observer")) as observer:
             observer.fetch_version(timeout=TIMEOUT_SECONDS)  # fills the workers' caches
             command = ["ip", "netns", "exec", arguments.site_namespace, sys.executable, "-m"]
-            command += ["benchmarks.link_site", str(cluster.enroll_site("site")), host]
-            command += [str(server.server_address[1]), str(initial.nbytes), *arguments.bare]
-            rates = json.loads(subprocess.check_output(command))
+            site = cluster.enroll_site("site")
+            command += ["benchmarks.link_site", str(site), host, str(server.server_address[1])]
+            command += [str(initial.nbytes), arguments.site_algorithm, *arguments.bare]
+            with (
+                run_gateway(cluster, site, host) if arguments.gateway else contextlib.nullcontext()
+            ):
+                rates = json.loads(subprocess.check_output(command))
             cluster.close_round(TIMEOUT_SECONDS)
             actual = observer.fetch_version(timeout=TIMEOUT_SECONDS).tensors["weight"]
             expected = initial + generate_values(DELTA_SEED, initial.size)
@@ -85,6 +113,8 @@ def main() -> None:
     parser.add_argument("site_namespace")
     parser.add_argument("--megabytes", type=int, default=100)
     parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--gateway", action="store_true", help="connect through HAProxy")
+    parser.add_argument("--site-algorithm", choices=["bbr", "cubic"], default="bbr")
     parser.add_argument("--bare", nargs="*", default=["bbr:1", "bbr:8"], metavar="ALGORITHM:COUNT")
     with tempfile.TemporaryDirectory() as name:
         print(json.dumps(measure_rates(parser.parse_args(), Path(name))))

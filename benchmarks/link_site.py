@@ -7,10 +7,12 @@ import struct
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 
 from blockfed import Client
+from blockfed.transport import sockets
 
 TIMEOUT_SECONDS = 600
 REQUEST = struct.Struct("<?Q8s")  # whether the site sends, the byte count, the congestion control
@@ -42,13 +44,18 @@ def measure_bare_rate(
     """Return the Mbit/s of `stream_count` open connections that share `byte_count` equally."""
     share = byte_count // stream_count
 
-    def run_stream(connection: socket.socket) -> None:
+    def open_socket(_: int) -> socket.socket:
+        connection = socket.socket()
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm.encode())
+        connection.connect(address)
+        return connection
+
+    def run_stream(connection: socket.socket) -> None:
         connection.sendall(REQUEST.pack(is_upload, share, algorithm.encode()))
         transfer_bytes(connection, is_upload, share)
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(stream_count) as executor:
-        connections = list(executor.map(socket.create_connection, [address] * stream_count))
+        connections = list(executor.map(open_socket, range(stream_count)))
         for connection in connections:
             stack.enter_context(connection)
         started_at = time.monotonic()
@@ -76,11 +83,13 @@ def measure_client_rates(directory: str) -> dict[str, float]:
 
 
 def main() -> None:
-    directory, host, port, byte_count, *bare_settings = sys.argv[1:]
-    rates = measure_client_rates(directory)
+    directory, host, port, byte_count, site_algorithm, *bare_settings = sys.argv[1:]
+    with mock.patch.object(sockets, "LONG_PATH_ALGORITHM", site_algorithm.encode(), create=True):
+        rates = measure_client_rates(directory)
     for setting in bare_settings:
         algorithm, stream_count = setting.split(":")
-        for direction in ("down", "up"):
+        # The server's congestion control governs downloads, whatever the site may use.
+        for direction in ("down", "up") if algorithm == "bbr" else ("up",):
             rates[f"{setting} {direction}"] = measure_bare_rate(
                 (host, int(port)), direction == "up", int(byte_count), algorithm, int(stream_count)
             )

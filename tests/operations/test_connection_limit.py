@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -77,4 +78,6 @@ def test_site_check_finds_no_fault(cluster, monkeypatch, limit):
         findings = asyncio.run(Diagnosis(directory).run_checks())
 
     assert [str(finding) for finding in findings if finding.remedy] == []
-    assert "link" in [finding.subject for finding in findings]
+    results = {finding.subject: finding.result for finding in findings}
+    assert results["link"].startswith("fast enough")
+    assert re.fullmatch(r"0\.\d ms round trip .*; \d+\.\d\d% .* retransmitted", results["path"])

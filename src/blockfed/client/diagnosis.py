@@ -21,6 +21,7 @@ from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.security.renewal import read_certificate
 from blockfed.transport.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
+from blockfed.transport.sockets import TcpStatistics
 from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 REQUEST_TIMEOUT_SECONDS = 15
@@ -175,6 +176,8 @@ class Diagnosis:
         await self._check_nodes("workers", requirements.workers)
         with self._record_failure("link"):
             upload_rate = await _measure_rate(lambda end: self._send_probe(replicas[0], end))
+            if statistics := self._network.pool.read_statistics():
+                self._add_finding("path", describe_path(statistics))
             download_rate = await _measure_rate(lambda end: self._read_probe(replicas[0], end))
             self._findings.append(assess_link(requirements, upload_rate, download_rate))
 
@@ -210,6 +213,16 @@ async def _measure_rate(transfer: Callable[[float], Awaitable[int]]) -> float:
     started_at = get_monotonic_time()
     sizes = await run_all(transfer(started_at + PROBE_SECONDS) for _ in range(PROBE_STREAM_COUNT))
     return sum(sizes) / (get_monotonic_time() - started_at)
+
+
+def describe_path(statistics: Sequence[TcpStatistics]) -> str:
+    round_trip_seconds = min(entry.round_trip_seconds for entry in statistics)
+    retransmitted_bytes = sum(entry.retransmitted_bytes for entry in statistics)
+    fraction = retransmitted_bytes / sum(entry.sent_bytes for entry in statistics)
+    return (
+        f"{round_trip_seconds * 1e3:,.1f} ms round trip to the server, gateway or proxy; "
+        f"{fraction:.2%} of the uploaded bytes were retransmitted"
+    )
 
 
 def assess_link(

@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass
 
+from blockfed.transport.sockets import TcpStatistics
+
 
 @dataclass
 class PathEstimate:
@@ -11,9 +13,9 @@ class PathEstimate:
     round_trip_seconds: float | None = None  # of TCP, so only up to a proxy or a gateway
     handshake_seconds: float = math.inf  # to open a verified connection
 
-    def record_connection(self, handshake_seconds: float, round_trip_seconds: float | None) -> None:
+    def record_connection(self, handshake_seconds: float, statistics: TcpStatistics | None) -> None:
         self.handshake_seconds = min(self.handshake_seconds, handshake_seconds)
-        seconds = round_trip_seconds or handshake_seconds / 2  # where the kernel does not tell
+        seconds = statistics.round_trip_seconds if statistics else handshake_seconds / 2
         self.round_trip_seconds = min(self.round_trip_seconds or math.inf, seconds)
 
     def scale_handshake_seconds(self, factor: float) -> float:

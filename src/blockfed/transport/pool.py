@@ -12,6 +12,7 @@ from blockfed.protocol.errors import RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address
 from blockfed.transport.connection_limit import ConnectionLimiter, Slot
 from blockfed.transport.path import PathEstimate
+from blockfed.transport.sockets import TcpStatistics
 from blockfed.transport.stream import TlsStream
 
 # Each of these three grows with the duration of a handshake.
@@ -52,6 +53,10 @@ class ConnectionPool:
                 self._close_stream(stream)
         while self._active_streams:
             self._active_streams.pop().shut_down()
+
+    def read_statistics(self) -> list[TcpStatistics]:
+        """Return those of each open connection."""
+        return list(filter(None, map(TlsStream.read_statistics, self._slots)))
 
     def take_idle_stream(self, address: Address, context: object) -> TlsStream | None:
         """Return a pooled connection with the TLS `context`, which a renewal replaces."""
@@ -190,7 +195,7 @@ class ConnectionPool:
                 await asyncio.sleep(delay)
             else:
                 seconds = time.monotonic() - started_at
-                self.path.record_connection(seconds, stream.read_round_trip_seconds())
+                self.path.record_connection(seconds, stream.read_statistics())
                 return stream
 
     def _get_stall_seconds(self) -> float:

@@ -5,6 +5,7 @@ import os
 import socket
 import struct
 import sys
+from typing import NamedTuple
 from weakref import WeakSet
 
 SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
@@ -27,7 +28,7 @@ LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
-TCP_INFO_MIN_ROUND_TRIP = struct.Struct("148xI")
+TCP_INFO_STATISTICS = struct.Struct("148xI48xQQ")  # from Linux 4.19
 
 _process_sockets: WeakSet[socket.socket] = WeakSet()
 
@@ -56,15 +57,21 @@ def select_congestion_control(connection: socket.socket) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
 
 
-def read_round_trip_seconds(connection: socket.socket) -> float | None:
-    """Return the lowest round trip of `connection`, or None if the kernel does not report it."""
+class TcpStatistics(NamedTuple):
+    round_trip_seconds: float  # the lowest so far
+    sent_bytes: int
+    retransmitted_bytes: int
+
+
+def read_tcp_statistics(connection: socket.socket) -> TcpStatistics | None:
+    """Return None if the kernel does not report them."""
     if sys.platform == "linux":
         with contextlib.suppress(OSError, struct.error):
-            size = TCP_INFO_MIN_ROUND_TRIP.size
+            size = TCP_INFO_STATISTICS.size
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size)
-            (microseconds,) = TCP_INFO_MIN_ROUND_TRIP.unpack(info)
+            microseconds, sent_bytes, retransmitted_bytes = TCP_INFO_STATISTICS.unpack(info)
             if microseconds != 0xFFFFFFFF:  # no sample yet
-                return float(microseconds / 1e6)
+                return TcpStatistics(microseconds / 1e6, sent_bytes, retransmitted_bytes)
     return None
 
 

@@ -27,7 +27,7 @@ from blockfed.transport.session import (
     TlsError,
     TlsSession,
 )
-from blockfed.transport.sockets import configure_socket, read_round_trip_seconds
+from blockfed.transport.sockets import TcpStatistics, configure_socket, read_tcp_statistics
 
 READ_AHEAD_BYTES = 1024
 TURN_BYTES = 1 << 20
@@ -149,8 +149,8 @@ class TlsStream:
             await (TRANSFER_QUEUE.wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
             self._turn_start_bytes = self.transferred_bytes
 
-    def read_round_trip_seconds(self) -> float | None:
-        return read_round_trip_seconds(self._socket)
+    def read_statistics(self) -> TcpStatistics | None:
+        return read_tcp_statistics(self._socket)
 
     def is_stalled(self, seconds: float) -> bool:
         """Return whether a read or a write has waited `seconds` for the peer."""
