@@ -42,6 +42,7 @@ With the real code of 0.1.0, three replicas and two workers, in float32 and in i
 - A new site and a new operator got the upgrade message from old servers, and `round pause` had no effect.
 - After all nodes restarted with the new code, versions 0-2 had the same digests and values, the pending update
   counted in version 3 with the stored Nesterov state, and `version verify` passed on every replica.
+- Replacing the five nodes one at a time, against the runbook, on an idle cluster, lost nothing either.
 - An old operator and an old site printed the upgrade message. **An old worker printed nothing**, because it
   retries its registration silently. Servers therefore log each refused caller once.
 
@@ -50,3 +51,5 @@ computed from their stored text, so nothing had to be migrated. The backup of th
 
 The rolling-upgrade test needs a release that does not exist yet. A mock server would test only the mock, so the test
 copies the package, adds a field to 15 replies and signed records and to 8 requests and stored records, and runs the copy.
+It takes 40 s on a loaded 32-core machine. Each of three planted faults made it fail: strict decoding of replies, a
+manifest that the cache encodes again, and a feature level that forgets a stopped worker.
