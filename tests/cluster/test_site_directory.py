@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from blockfed import Client
+from blockfed.client import outbox
 from blockfed.client.diagnosis import Diagnosis
 from blockfed.files import stage_file
 from tests.cluster.federation import TIMEOUT, add_noise
@@ -93,6 +94,15 @@ def test_fetch_leaves_the_files_that_nfs_cannot_delete(federation):
 
     assert client.fetch_version(timeout=TIMEOUT).number == number
     assert busy_path.exists()
+
+
+def test_outbox_leaves_the_files_that_nfs_cannot_delete(tmp_path, monkeypatch):
+    monkeypatch.setattr(outbox, "ORPHAN_AGE_SECONDS", -1)
+    (tmp_path / ".nfs000000000123").touch()
+    (tmp_path / "orphan.chunks").touch()
+
+    assert outbox.Outbox(tmp_path).load_entries() == []
+    assert [path.name for path in tmp_path.iterdir()] == [".nfs000000000123"]
 
 
 def test_failed_fetch_keeps_no_cache_file_open(federation):

@@ -150,6 +150,7 @@ class Outbox:
                         logger.error("skipping an update in the outbox: %s", error)
                 elif (
                     path.name != SPARE_FILE_NAME
+                    and not path.name.startswith(".")  # NFS cannot delete an open `.nfs*` file
                     and not path.with_suffix(".json").exists()
                     and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS
                 ):
