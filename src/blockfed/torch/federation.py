@@ -3,38 +3,28 @@
 import contextlib
 import functools
 import itertools
-import logging
-import math
 import sys
 import threading
-from collections.abc import Generator, Iterator, Mapping
+import time
+from collections.abc import Generator, Mapping
 from pathlib import Path
 from typing import SupportsFloat
 
-from torch import Tensor, nn
+from torch import nn
 
 from blockfed.client.client import Client, Submission
-from blockfed.client.counts import compute_block_counts
-from blockfed.client.outbox import CorruptOutboxError
+from blockfed.client.counts import validate_step_count
+from blockfed.client.rounds import UploadTimer
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
-from blockfed.model.config import list_modalities
-from blockfed.model.schema import format_names
-from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
-from blockfed.torch.arrays import convert_to_tensor
-from blockfed.torch.binding import ModelBinding, TrainedArrays
+from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.lookup_tables import find_shared_tables
+from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks
+from blockfed.torch.member import Member, Update, convert_metrics, log_refusal, wait_for_outcome
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.steps import StepCounter
-from blockfed.torch.storage import PrivateStore
 from blockfed.torch.unsubmitted import save_unsubmitted_training
-
-# The next round would repeat these refusals, so they are raised instead of logged.
-PROGRAMMING_ERRORS = (RefusalReason.SCHEMA_MISMATCH, RefusalReason.INVALID_EXAMPLE_COUNT)
-
-logger = logging.getLogger(__name__)
 
 
 def join_federation(
@@ -65,22 +55,28 @@ def join_federation(
         return
     client, selector = Client(site_directory), BlockSelector()
     try:
-        site, base_number = _Site(model, client, selector, timeout), None
+        member = Member(model, client, selector, timeout)
+        for submission in member.resumed_submissions:
+            wait_for_outcome(submission, timeout)
+        training_round = None
         for _ in itertools.count() if round_count is None else range(round_count):
-            training_round = TrainingRound(site, base := site.load_version(after=base_number))
-            base_number = training_round.base_version
+            training_round = TrainingRound(member, previous=training_round)
             try:
                 yield training_round
             except GeneratorExit:  # `break`, or an exception in the body
-                site.save_after_interruption()
+                member.save_after_interruption()
                 raise
             finally:
-                training_round._base = None
-            site.save_private_blocks(is_submitted=False)
+                base = training_round._end_round()
+            member.save_private_blocks(is_submitted=False)
             if not training_round._has_completed_submit:
-                save_unsubmitted_training(site.binding, base, client.directory)
+                save_unsubmitted_training(member.binding, base, client.directory)
             del base  # frees the version before the next one is fetched
-        site.load_version(after=None)
+        if training_round and training_round._submission:
+            wait_for_outcome(training_round._submission, timeout)
+        version = member.fetch_version(None, timeout)
+        member.save_private_blocks(is_submitted=False)
+        member.binding.load_version(version.tensors)
     finally:
         selector.close()
         _close_when_final(client, timeout)
@@ -89,14 +85,38 @@ def join_federation(
 class TrainingRound:
     """One pass of the loop. When it starts, the model holds version `base_version`."""
 
-    def __init__(self, site: "_Site", base: Version) -> None:
-        self.base_version = base.number
+    def __init__(self, member: Member, previous: "TrainingRound | None") -> None:
+        """A counted update is in a version above its base, so no base is trained twice."""
+        outcome, timeout = None, member.timeout
+        if previous and previous._submission:
+            outcome = wait_for_outcome(previous._submission, timeout)
+        started_at = time.monotonic()
+        base = member.fetch_version(previous.base_version if previous else None, timeout)
+        self.base_version: int = base.number
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
-        self._site = site
+        self._member = member
         self._base: Version | None = base  # None once the round has ended
+        self._timer: UploadTimer = (
+            previous._timer if previous else UploadTimer(time.monotonic() - started_at)
+        )
+        self._info = member.client.get_round_info(timeout)
+        self._kept_blocks: KeptBlocks = previous._kept_blocks if previous else KeptBlocks()
+        self._update: Update | None = None
+        self._submission: Submission | None = None
         self._has_completed_submit = False
-        self._step_counter = StepCounter(site.binding.model)
-        site.selector.start_round(site.binding)
+        if previous:
+            self._kept_blocks.record_outcome(previous._update, outcome, base, self._info.status)
+            previous._update = previous._submission = None  # closes their files
+        member.save_private_blocks(is_submitted=False)
+        self._progress = DeferredProgress(member.binding, self._kept_blocks, base.tensors)
+        member.binding.load_version(base.tensors)
+        self._step_counter = StepCounter(member.binding.model)
+        member.selector.start_round(member.binding)
+
+    @property
+    def seconds_left(self) -> float:
+        """The time until `submit` must be called to meet the deadline. Does not use the network."""
+        return self._timer.compute_seconds_left(self._info, self.base_version)
 
     def submit(
         self,
@@ -113,50 +133,37 @@ class TrainingRound:
 
         `step_count` replaces the observed number of optimizer steps in this round.
         """
-        site, base = self._site, self._get_base()
-        if site.submissions:
+        member, base, started_at = self._member, self._get_base(), time.monotonic()
+        if self._submission:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
-        site.save_private_blocks(is_submitted=True)
-        binding = site.binding
-        block_counts = compute_block_counts(binding.schema, example_counts)
-        self.declared_counts, buffer_only_blocks = site.selector.select_blocks(
-            binding,
-            lambda name: convert_to_tensor(base.tensors[name]),
-            block_counts,
-            explicit_blocks=example_counts.keys() - list_modalities(binding.schema.blocks),
-        )
+        step_count = self._step_counter.step_count if step_count is None else step_count
+        step_count = validate_step_count(step_count) or 0
+        self._progress.restore_progress(skip_changed_blocks=step_count > 0)
+        step_count += self._kept_blocks.step_count
+        kept_blocks = self._kept_blocks.first_bases
+        update = member.prepare_update(base, example_counts, metrics or {}, step_count, kept_blocks)
+        self.declared_counts = update.selection.example_counts
         if not self.declared_counts:
-            logger.warning(
-                "no update from version %d: no shared block of the module passed to "
-                "join_federation has both a positive example count and trained values",
-                base.number,
-            )
             self._has_completed_submit = True
             return None
-        with _log_refusal(base.number):
-            submission = site.client.submit_update(
-                base=base,
-                tensors=TrainedArrays(binding, self.declared_counts, base.tensors),
-                example_counts=self.declared_counts,
-                metrics=_convert_metrics(metrics or {}),
-                step_count=self._step_counter.step_count if step_count is None else step_count,
-                buffer_only_blocks=buffer_only_blocks,
-                lookup_tables=find_shared_tables(binding),
-                timeout=site.timeout,
-            )
-            site.submissions.append(submission)
-            self._has_completed_submit = True
-            return submission
-        return None
+        with log_refusal(base.number):
+            arrays = TrainedArrays(member.binding, self.declared_counts, base.tensors)
+            submission = update.start_upload(member.client, arrays, member.timeout)
+            submission.wait_until_accepted(member.timeout)
+            self._timer.record_upload(time.monotonic() - started_at, self._info)
+            self._update, self._submission, self._has_completed_submit = update, submission, True
+        return self._submission
 
     def report_evaluation(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
-        site, base = self._site, self._get_base()
-        if values := _convert_metrics(metrics):
-            with _log_refusal(base.number, "evaluation of"):
-                site.client.report_evaluation(base, values, example_count, timeout=site.timeout)
+        self._member.report_evaluation(self._get_base(), convert_metrics(metrics), example_count)
+
+    def _end_round(self) -> Version:
+        base, self._base = self._get_base(), None
+        self._progress.discard_progress()
+        return base
 
     def _get_base(self) -> Version:
         if self._base is None:
@@ -167,93 +174,13 @@ class TrainingRound:
         return self._base
 
 
-class _Site:
-    """The state that lasts from one round to the next."""
-
-    def __init__(
-        self, model: nn.Module, client: Client, selector: BlockSelector, timeout: float | None
-    ) -> None:
-        self.client = client
-        self.timeout = timeout
-        self.selector = selector
-        self.submissions = list(client.pending_submissions)
-        schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
-        self.binding = ModelBinding(model, schema, modalities)
-        self._private_store = PrivateStore(client.directory)
-        self._private_store.restore_tensors(self.binding.private_tensors)
-
-    def save_private_blocks(self, is_submitted: bool) -> None:
-        self._rebind_model()
-        self._private_store.save_tensors(self.binding.private_tensors, is_submitted)
-
-    def save_after_interruption(self) -> None:
-        """Save the private blocks without the network, and without raising over another error."""
-        if sys.is_finalizing():
-            return
-        try:
-            binding = ModelBinding(self.binding.model, self.binding.schema, ())
-            self._private_store.save_tensors(binding.private_tensors, is_submitted=False)
-        except (BlockfedError, OSError, RuntimeError) as error:
-            logger.error("the private blocks were not saved: %s", error)
-
-    def load_version(self, after: int | None) -> Version:
-        """Load the latest version, once no update is pending and its number is above `after`.
-
-        A counted update is in a version above its base, so no base is trained twice.
-        """
-        while self.submissions:
-            self._wait_for_outcome(self.submissions.pop(0))
-        site_blocks_only = self.binding.has_site_blocks_only
-        if after is None:
-            version = self.client.fetch_version(
-                site_blocks_only=site_blocks_only, timeout=self.timeout
-            )
-        else:
-            version = self.client.wait_for_version(
-                after, site_blocks_only=site_blocks_only, timeout=self.timeout
-            )
-        self._rebind_model()
-        if site_blocks_only and not self.binding.has_site_blocks_only:
-            return self.load_version(after=None)  # the site lost a modality during the fetch
-        self.save_private_blocks(is_submitted=False)  # also loads what another process has saved
-        self.binding.load_version(version.tensors)
-        return version
-
-    def _rebind_model(self) -> None:
-        """A move to another device replaces buffers, and an operator can change modalities."""
-        modalities = self.client.get_modalities(self.timeout)
-        self.binding = ModelBinding(self.binding.model, self.binding.schema, modalities)
-
-    def _wait_for_outcome(self, submission: Submission) -> None:
-        with _log_refusal(submission.base_version):
-            outcome = submission.wait(timeout=self.timeout)
-            logger.info(
-                "version %d counted blocks %s of this site's update; held blocks: %s",
-                outcome.version_number,
-                sorted(outcome.counted_blocks),
-                sorted(outcome.held_blocks),
-            )
-
-
-@contextlib.contextmanager
-def _log_refusal(base_version: int, subject: str = "update from") -> Iterator[None]:
-    try:
-        yield
-    except UpdateRefusedError as error:
-        if error.reason in PROGRAMMING_ERRORS:
-            raise
-        logger.warning("the %s version %d was refused: %s", subject, base_version, error)
-    except CorruptOutboxError as error:
-        logger.warning("the update from version %d was dropped: %s", base_version, error)
-
-
 def _close_when_final(client: Client, timeout: float | None) -> None:
     """Close `client` without blocking, after its pending updates can no longer need a resend."""
 
     def wait_and_close() -> None:
         with client, contextlib.suppress(TimeoutError):
             for submission in client.pending_submissions:
-                with _log_refusal(submission.base_version):
+                with log_refusal(submission.base_version):
                     submission.wait(timeout)
 
     if sys.is_finalizing():
@@ -262,14 +189,3 @@ def _close_when_final(client: Client, timeout: float | None) -> None:
         threading.Thread(target=wait_and_close, name="blockfed-resend", daemon=True).start()
     else:
         client.close()
-
-
-def _convert_metrics(metrics: Mapping[str, SupportsFloat]) -> dict[str, float]:
-    """Return the finite metrics. An undefined one, such as AUC of one class, stops no site."""
-    values = {
-        name: float(value.detach() if isinstance(value, Tensor) else value)
-        for name, value in metrics.items()
-    }
-    if names := [name for name, value in values.items() if not math.isfinite(value)]:
-        logger.warning("metrics %s are not finite and are not reported", format_names(names))
-    return {name: value for name, value in values.items() if name not in names}

@@ -59,6 +59,11 @@ class ShardedRound:
         self._round = leader_round  # None on the other ranks
         self._step_counter = step_counter
 
+    @property
+    def seconds_left(self) -> float:
+        """The value of rank 0, so that all ranks stop training at the same step."""
+        return float(self._replica.broadcast_object(self._round and self._round.seconds_left))
+
     def submit(
         self,
         example_counts: Mapping[str, int],

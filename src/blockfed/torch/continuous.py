@@ -1,0 +1,174 @@
+"""The loop in which a site trains through the whole round."""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import SupportsFloat
+
+from torch import nn
+
+from blockfed.client.client import Client
+from blockfed.client.counts import validate_count
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
+from blockfed.torch.member import Member
+from blockfed.torch.merger import Merger
+from blockfed.torch.naming import is_sharded_module
+from blockfed.torch.ranks import RankGroup
+
+VersionCallback = Callable[["ContinuousSite"], object]
+
+
+@contextlib.contextmanager
+def join_continuously(
+    model: nn.Module,
+    site_directory: str | Path,
+    example_counts: Mapping[str, int],
+    *,
+    steps_per_round: int | None = None,
+    on_version: VersionCallback | None = None,
+    timeout: float | None = None,
+) -> Iterator["ContinuousSite"]:
+    """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
+
+    An update starts in time for the round's deadline, or after `steps_per_round` steps if that is
+    sooner. `on_version(site)` is called with each new version loaded whole, without the site's own
+    progress. Every rank of a process group must enter the block and call `finish_step`.
+
+    Leaving the block without an exception submits the remaining progress, unless an update is
+    pending, and waits until it is accepted. `timeout` limits that wait and those on entry.
+    """
+    if steps_per_round is not None and not validate_count("steps_per_round", steps_per_round):
+        raise ValueError(f"{steps_per_round=} must be positive")
+    module_types = {type(module).__name__ for module in model.modules()}
+    if "FullyShardedDataParallel" in module_types or is_sharded_module(model):
+        raise ConfigurationError(
+            "join_continuously does not support a module that FSDP has sharded; "
+            "use join_federation, or DistributedDataParallel"
+        )
+    site = ContinuousSite(model, example_counts, steps_per_round, on_version)
+    with site._resources:
+        site._start(site_directory, timeout)
+        yield site
+        site._finish()
+
+
+class ContinuousSite:
+    """The value of a `join_continuously` block."""
+
+    _merger: Merger  # on the rank that owns the client
+
+    def __init__(
+        self,
+        model: nn.Module,
+        example_counts: Mapping[str, int],
+        steps_per_round: int | None,
+        on_version: VersionCallback | None,
+    ) -> None:
+        self.example_counts = dict(example_counts)  # may change between steps
+        self.base_version = 0  # the last version that was merged
+        self.paused_seconds = 0.0  # the total time in `finish_step`
+        self._model = model
+        self._steps_per_round = steps_per_round
+        self._on_version = on_version
+        self._ranks = RankGroup(model)
+        self._resources = contextlib.ExitStack()
+        self._metrics: dict[str, SupportsFloat] = {}
+        self._step_started_at = 0.0
+        self._is_ready = False  # False in a call, after its failure, and after the exit
+        self._holds_whole_version = False
+
+    def finish_step(self, metrics: Mapping[str, SupportsFloat] | None = None) -> None:
+        """Call this after each optimizer step. It may take a snapshot, or merge a new version.
+
+        It never waits for the network. The next update reports the last value of each metric.
+        After `AmbiguousTrainingError`, training can continue with other `example_counts`.
+        """
+        if not self._is_ready:
+            raise BlockfedError(
+                "finish_step cannot be called in on_version, after the join_continuously block, "
+                "or after it has raised an error; enter a new block"
+            )
+        started_at, self._is_ready = time.monotonic(), False
+        self._metrics.update(metrics or {})
+        step_seconds = started_at - self._step_started_at
+        try:
+            number = self._ranks.run_on_owner(lambda: self._advance_merger(step_seconds))
+        except AmbiguousTrainingError as error:
+            error.add_note("With join_continuously, set those counts in site.example_counts.")
+            self._is_ready = True
+            raise
+        if number is not None:
+            self._load_version(number)
+        self._step_started_at, self._is_ready = time.monotonic(), True
+        self.paused_seconds += self._step_started_at - started_at
+
+    def report_evaluation(
+        self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
+    ) -> None:
+        """In `on_version`, report `metrics` of version `base_version` in the background."""
+        if not self._holds_whole_version:
+            raise BlockfedError(
+                "call report_evaluation in the on_version callback of join_continuously; at other "
+                f"times the module differs from version {self.base_version}"
+            )
+        if self._ranks.is_owner:
+            self._merger.start_report(metrics, example_count)
+
+    def _start(self, site_directory: str | Path, timeout: float | None) -> None:
+        def connect_to_cluster() -> None:
+            client = self._resources.enter_context(Client(site_directory))
+            selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
+            member = Member(self._model, client, selector, timeout)
+            self._merger = Merger(member, self.example_counts)
+            self._resources.callback(delattr, self, "_merger")  # frees both host copies
+            self._resources.callback(member.save_after_interruption)
+
+        self._resources.callback(setattr, self, "_is_ready", False)
+        self._ranks.wait_on_owner(connect_to_cluster)
+        self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
+        self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
+        self._step_started_at, self._is_ready = time.monotonic(), True
+
+    def _finish(self) -> None:
+        def submit_progress() -> None:
+            if self._merger.has_unsubmitted_progress:
+                self._start_update()
+
+        def close_client() -> None:
+            self._merger.wait_for_uploads()
+            self._resources.close()
+
+        if self._is_ready:  # otherwise a merge may be incomplete
+            self._ranks.run_on_owner(submit_progress)
+            self._ranks.wait_on_owner(close_client)
+
+    def _advance_merger(self, step_seconds: float) -> int | None:
+        self._merger.count_step()
+        if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
+            self._start_update()
+            return None
+        return self._merger.prepare_merge()
+
+    def _start_update(self) -> None:
+        self._merger.start_update(self.example_counts, self._metrics)
+        self._metrics = {}
+
+    def _load_version(self, number: int) -> None:
+        self.base_version = number
+        if self._on_version:
+            self._load_base(with_progress=False)
+            training_modes = [(module, module.training) for module in self._model.modules()]
+            self._holds_whole_version = True
+            try:
+                self._on_version(self)
+            finally:
+                self._holds_whole_version = False
+                for module, is_training in training_modes:
+                    module.training = is_training
+        self._load_base(with_progress=True)
+
+    def _load_base(self, with_progress: bool) -> None:
+        self._ranks.run_on_owner(lambda: self._merger.load_base(with_progress))
+        self._ranks.broadcast_state()

@@ -1,0 +1,83 @@
+"""The transfers between a snapshot and its merge, on a background thread."""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import NamedTuple, TypeVar
+
+from blockfed.client.rounds import RoundInfo
+from blockfed.client.version_cache import Version
+from blockfed.protocol.sites import Outcome
+from blockfed.torch.binding import Arrays
+from blockfed.torch.member import Member, Update, log_refusal, wait_for_outcome
+
+Result = TypeVar("Result")
+
+
+class ExchangeResult(NamedTuple):
+    version: Version  # contains the update, if that counted
+    info: RoundInfo  # read after `version`
+    outcome: Outcome | None = None
+    is_refused: bool = False
+
+
+class Exchange:
+    """Sends `update`, or else awaits the resumed ones, and then fetches the latest version."""
+
+    def __init__(self, member: Member, update: Update | None, arrays: Arrays) -> None:
+        self.update = update
+        self.upload_seconds: float | None = None
+        self.error: BaseException | None = None  # of the upload; set before the events
+        self.encoded = threading.Event()  # in the outbox, or never to be sent
+        self.accepted = threading.Event()  # likewise
+        self._member = member
+        self.result = run_in_background(
+            lambda: self._send_update(update, arrays) if update else self._await_resumed_updates()
+        )
+
+    def _send_update(self, update: Update, arrays: Arrays) -> ExchangeResult:
+        started_at, outcome = time.monotonic(), None
+        has_blocks = bool(update.selection.example_counts)
+        try:
+            if has_blocks:
+                with log_refusal(update.base.number):
+                    submission = update.start_upload(self._member.client, arrays, None)
+                    self.encoded.set()
+                    submission.wait_until_accepted()
+                    self.upload_seconds = time.monotonic() - started_at
+                    self.accepted.set()
+                    outcome = wait_for_outcome(submission, None)
+        except BaseException as error:
+            self.error = error
+            raise
+        finally:
+            self.encoded.set()
+            self.accepted.set()
+        result = self._fetch_version(after=update.base.number)
+        return result._replace(outcome=outcome, is_refused=has_blocks and outcome is None)
+
+    def _await_resumed_updates(self) -> ExchangeResult:
+        self.encoded.set()
+        self.accepted.set()  # closing the client persists them
+        for submission in self._member.resumed_submissions:
+            wait_for_outcome(submission, None)
+        return self._fetch_version(after=None)
+
+    def _fetch_version(self, after: int | None) -> ExchangeResult:
+        version = self._member.fetch_version(after, None)
+        return ExchangeResult(version, self._member.client.get_round_info())
+
+
+def run_in_background(function: Callable[[], Result]) -> Future[Result]:
+    """Use a daemon thread: an executor's would block the interpreter's exit during an outage."""
+    future: Future[Result] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, name="blockfed-exchange", daemon=True).start()
+    return future

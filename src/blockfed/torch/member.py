@@ -1,0 +1,176 @@
+"""What both training loops share: a module's state as a member of a federation."""
+
+import contextlib
+import logging
+import math
+import sys
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import SupportsFloat
+
+from torch import Tensor, nn
+
+from blockfed.client.client import Client, Submission
+from blockfed.client.counts import compute_block_counts
+from blockfed.client.outbox import CorruptOutboxError
+from blockfed.client.version_cache import Version
+from blockfed.errors import BlockfedError
+from blockfed.model.config import list_modalities
+from blockfed.model.schema import format_names
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.protocol.sites import Outcome
+from blockfed.torch.arrays import convert_to_tensor
+from blockfed.torch.binding import Arrays, ModelBinding
+from blockfed.torch.declaration import BlockSelection, BlockSelector
+from blockfed.torch.lookup_tables import find_shared_tables
+from blockfed.torch.storage import PrivateStore
+
+# The next round would repeat these refusals, so they are raised instead of logged.
+PROGRAMMING_ERRORS = (RefusalReason.SCHEMA_MISMATCH, RefusalReason.INVALID_EXAMPLE_COUNT)
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Update:
+    """Everything about an update but its values."""
+
+    base: Version  # without tensors; the encoder reads its file
+    selection: BlockSelection
+    step_count: int
+    metrics: dict[str, float]
+    lookup_tables: set[str]
+
+    def start_upload(self, client: Client, arrays: Arrays, timeout: float | None) -> Submission:
+        return client.start_update(
+            self.base,
+            arrays,
+            self.selection.example_counts,
+            metrics=self.metrics,
+            step_count=self.step_count,
+            buffer_only_blocks=self.selection.buffer_only_blocks,
+            lookup_tables=self.lookup_tables,
+            timeout=timeout,
+        )
+
+
+class Member:
+    """The state that lasts from one round to the next."""
+
+    def __init__(
+        self, model: nn.Module, client: Client, selector: BlockSelector, timeout: float | None
+    ) -> None:
+        self.client = client
+        self.timeout = timeout
+        self.selector = selector
+        self.resumed_submissions = client.pending_submissions
+        schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
+        self.binding = ModelBinding(model, schema, modalities)
+        self._private_store = PrivateStore(client.directory)
+        self._private_store.restore_tensors(self.binding.private_tensors)
+
+    def save_private_blocks(self, is_submitted: bool) -> None:
+        """Also loads what another process has saved. Does not use the network."""
+        # A move to another device replaces buffers, and an operator can change modalities.
+        modalities = self.client.get_modalities(self.timeout)
+        self.binding = ModelBinding(self.binding.model, self.binding.schema, modalities)
+        self._private_store.save_tensors(self.binding.private_tensors, is_submitted)
+
+    def save_after_interruption(self) -> None:
+        """Save the private blocks without the client, and without raising over another error."""
+        if sys.is_finalizing():
+            return
+        try:
+            binding = ModelBinding(self.binding.model, self.binding.schema, ())
+            self._private_store.save_tensors(binding.private_tensors, is_submitted=False)
+        except (BlockfedError, OSError, RuntimeError) as error:
+            logger.error("the private blocks were not saved: %s", error)
+
+    def fetch_version(self, after: int | None, timeout: float | None) -> Version:
+        """Return the latest version above `after`, with every shared block of the module."""
+        binding, client = self.binding, self.client
+        version = client.wait_for_version(
+            -1 if after is None else after,
+            site_blocks_only=binding.has_site_blocks_only,
+            timeout=timeout,
+        )
+        if binding.shared_blocks <= version.block_revisions.keys():
+            return version
+        del version  # the site lost a modality during the fetch
+        return client.fetch_version(timeout=timeout)
+
+    def list_explicit_blocks(self, example_counts: Mapping[str, int]) -> set[str]:
+        return example_counts.keys() - list_modalities(self.binding.schema.blocks)
+
+    def prepare_update(
+        self,
+        base: Version,
+        example_counts: Mapping[str, int],
+        metrics: Mapping[str, SupportsFloat],
+        step_count: int,
+        progress_blocks: Collection[str],
+    ) -> Update:
+        """Save the private blocks, and select the blocks that have trained since `base`.
+
+        `progress_blocks` hold training from earlier rounds that has not counted.
+        """
+        self.save_private_blocks(is_submitted=True)
+        selection = self.selector.select_blocks(
+            self.binding,
+            lambda name: convert_to_tensor(base.tensors[name]),
+            compute_block_counts(self.binding.schema, example_counts),
+            explicit_blocks=self.list_explicit_blocks(example_counts).union(progress_blocks),
+        )
+        if not selection.example_counts:
+            logger.warning(
+                "no update from version %d: no shared block of the module that joined the "
+                "federation has both a positive example count and trained values",
+                base.number,
+            )
+        tables = find_shared_tables(self.binding) if selection.example_counts else set()
+        base = replace(base, tensors={})
+        return Update(base, selection, step_count, convert_metrics(metrics), tables)
+
+    def report_evaluation(
+        self, version: Version, metrics: dict[str, float], example_count: int | Mapping[str, int]
+    ) -> None:
+        if metrics:
+            with log_refusal(version.number, "evaluation of"):
+                self.client.report_evaluation(version, metrics, example_count, timeout=self.timeout)
+
+
+def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome | None:
+    """Log the final outcome. Returns None if the update was refused."""
+    with log_refusal(submission.base_version):
+        outcome = submission.wait(timeout=timeout)
+        logger.info(
+            "version %d counted blocks %s of this site's update; held blocks: %s",
+            outcome.version_number,
+            sorted(outcome.counted_blocks),
+            sorted(outcome.held_blocks),
+        )
+        return outcome
+    return None
+
+
+@contextlib.contextmanager
+def log_refusal(base_version: int, subject: str = "update from") -> Iterator[None]:
+    try:
+        yield
+    except UpdateRefusedError as error:
+        if error.reason in PROGRAMMING_ERRORS:
+            raise
+        logger.warning("the %s version %d was refused: %s", subject, base_version, error)
+    except CorruptOutboxError as error:
+        logger.warning("the update from version %d was dropped: %s", base_version, error)
+
+
+def convert_metrics(metrics: Mapping[str, SupportsFloat]) -> dict[str, float]:
+    """Return the finite metrics. An undefined one, such as AUC of one class, stops no site."""
+    values = {
+        name: float(value.detach() if isinstance(value, Tensor) else value)
+        for name, value in metrics.items()
+    }
+    if names := [name for name, value in values.items() if not math.isfinite(value)]:
+        logger.warning("metrics %s are not finite and are not reported", format_names(names))
+    return {name: value for name, value in values.items() if name not in names}

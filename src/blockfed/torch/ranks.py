@@ -1,0 +1,81 @@
+"""Keeps the ranks of a data-parallel job in step with the first one, which owns the client."""
+
+from collections.abc import Callable
+from concurrent.futures import wait
+
+import torch
+from torch import distributed, nn
+from torch.nn.parallel import DistributedDataParallel
+
+from blockfed.errors import BlockfedError
+from blockfed.torch.binding import copy_tensors
+from blockfed.torch.exchange import run_in_background
+from blockfed.torch.naming import get_state_tensors
+
+HEARTBEAT_SECONDS = 0.1
+FAILED = -2  # in place of the owner's result
+
+
+class RankGroup:
+    """Every rank makes the same calls. Without a process group, they involve no collective."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._group = self._control_group = _find_process_group(model)
+        self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
+        self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
+        # A decision that travels through the host does not synchronize the accelerator.
+        if self._group and "gloo" not in distributed.get_backend(self._group):
+            self._control_group = distributed.new_group(
+                self._ranks, backend="gloo", use_local_synchronization=True
+            )
+
+    def run_on_owner(self, function: Callable[[], int | None]) -> int | None:
+        """Return the owner's non-negative result on every rank, or raise on every rank."""
+        if self._group is None:
+            return function()
+        message = torch.tensor([FAILED], device="cpu")
+        try:
+            if self.is_owner:
+                message[0] = -1 if (result := function()) is None else result
+        finally:
+            distributed.broadcast(message, self._ranks[0], self._control_group)
+        if int(message) == FAILED:
+            raise BlockfedError(f"rank {self._ranks[0]}, which runs the site's client, has failed")
+        return None if message < 0 else int(message)
+
+    def wait_on_owner(self, function: Callable[[], None]) -> None:
+        """Run a `function` that waits for the cluster. No collective lasts beyond a heartbeat."""
+        if self._group is None:
+            function()
+            return
+        future = run_in_background(function) if self.is_owner else None
+
+        def poll_function() -> bool:
+            assert future is not None
+            is_done = bool(wait([future], HEARTBEAT_SECONDS).done)
+            if is_done:
+                future.result()
+            return is_done
+
+        while not self.run_on_owner(poll_function):
+            pass
+
+    def broadcast_state(self) -> None:
+        """Copy the owner's state dict to the other ranks, one tensor at a time."""
+        if self._group is None:
+            return
+        for name, tensor in get_state_tensors(self._model).items():
+            content = tensor.detach().contiguous()
+            distributed.broadcast(content, self._ranks[0], self._group)
+            if not tensor.is_contiguous():
+                copy_tensors({name: content}, {name: tensor})
+
+
+def _find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":
+    """A trainer may pass the module inside its wrapper, whose replicas must merge together too."""
+    if not distributed.is_available() or not distributed.is_initialized():
+        return None
+    wrappers = (module for module in model.modules() if isinstance(module, DistributedDataParallel))
+    group = next((wrapper.process_group for wrapper in wrappers), distributed.group.WORLD)
+    return group if distributed.get_world_size(group) > 1 else None
