@@ -27,6 +27,10 @@ rule of one update for each site apply unchanged.
 The first replay gave each owner one random holder for each attempt. With one corrupt disk, the retries
 outlasted the round's extension in the deterministic simulation. An owner now tries every holder in turn.
 
+The second copy first went to the owner's backup. The loss of that pair is exactly what voids a round, so
+until one of the two returned, nothing could be replayed. The copy now goes to a mirror outside the pair,
+at the same cost. With three machines, every two are a pair; a third copy would cover that, and was not built.
+
 `atexit` does not work for the exit hook. It runs after `concurrent.futures` has shut down, when asyncio
 can no longer resolve a name, and not at all in a child of `multiprocessing`. The hook uses
 `threading._register_atexit`, as `concurrent.futures` does. `tests/cluster/test_exited_sites.py` covers it.

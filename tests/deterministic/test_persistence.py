@@ -122,6 +122,26 @@ def test_round_counts_exited_sites_after_the_loss_of_its_accumulators(inject_fau
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize(("worker_count", "owner"), [(4, 0), (4, 3), (5, 1), (5, 2), (5, 4)])
+def test_round_counts_exited_sites_while_an_owner_and_its_backup_stay_down(worker_count, owner):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        placement = get_term(simulation).recorder.placement
+        machines = {placement.workers[i].machine for i in (owner, placement.backups[owner])}
+        nodes = [node for node in simulation.cluster.workers if node.name in machines]
+
+        for node in nodes:
+            node.crash()
+        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
+
+        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
+        for node in [*nodes, *(site.node for site in simulation.workload.sites)]:
+            node.start()
+
+    run_scenario(scenario, worker_count=worker_count)
+
+
 def test_revocation_drops_only_the_revoked_sites_persisted_update():
     async def scenario(simulation):
         number = await accept_all_sites(simulation)

@@ -23,7 +23,7 @@ from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 
 
-def run_scenario(scenario, recent_versions=None):
+def run_scenario(scenario, recent_versions=None, worker_count=3):
     rounds = RoundConfig(duration_seconds=4, min_contributors=2, max_staleness=3)
     config = Config(
         probe=BASE_PROBE,
@@ -33,7 +33,7 @@ def run_scenario(scenario, recent_versions=None):
             retention=RetentionConfig(recent_versions=recent_versions, daily_versions=0),
         ),
         cluster=ClusterConfig(chunk_bytes=BASE_PROBE.chunk_bytes),
-        worker_count=3,
+        worker_count=worker_count,
         staging_memory_bytes=1 << 20,
         staging_disk_bytes=0,
         max_clock_drift=1,

@@ -57,6 +57,7 @@ async def assign_chunks(
             worker_id=worker.worker_id,
             owned_chunks={index: stored_chunks[index] for index in placement.shards[worker_index]},
             backup=None if backup is None else placement.workers[backup],
+            mirror=placement.select_mirror(worker_index),
             heads=recorder.round.heads,
             sources=_select_sources(placement, worker_index, holders or {}),
         )

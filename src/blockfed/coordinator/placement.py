@@ -42,6 +42,22 @@ class Placement(Record):
             shards[owner].append(chunk_index)
         return shards
 
+    def select_mirror(self, owner: int) -> WorkerInfo | None:
+        """Return the worker that holds the second copy of the chunks that `owner` persists.
+
+        If possible, it is on a machine whose loss together with the owner's voids no round.
+        """
+        if (backup := self.backups[owner]) is None:
+            return None
+        machines = [worker.machine for worker in self.workers]
+        excluded_machines = {machines[owner], machines[backup]} | {
+            machines[index]
+            for index, other_backup in enumerate(self.backups)
+            if other_backup is not None and machines[other_backup] == machines[owner]
+        }
+        indexes = [index for index, name in enumerate(machines) if name not in excluded_machines]
+        return self.workers[indexes[owner % len(indexes)] if indexes else backup]
+
 
 def place_chunks(
     layout: Layout,

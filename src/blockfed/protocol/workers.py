@@ -75,6 +75,7 @@ class Assign(Command):
 
     owned_chunks: dict[int, StoredChunk]  # their content in the latest version, by chunk index
     backup: WorkerInfo | None
+    mirror: WorkerInfo | None  # receives the second copy of each persisted chunk
     heads: Heads
     sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
 

@@ -72,7 +72,7 @@ class Worker:
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
         self._shard: Shard | None = None
-        self._backup: WorkerInfo | None = None
+        self._mirror: WorkerInfo | None = None
         self._epoch = 0
         self._reconcile: Reconcile | None = None  # the newest one
         self._reconciled_at = -math.inf
@@ -242,7 +242,7 @@ class Worker:
     # The updates of sites that exit.
 
     async def _persist_chunks(self, peer: Peer, grant: Grant, frames: FrameReader) -> Empty:
-        """Reply once the chunks are synced here and, if a site sent them, on the backup."""
+        """Reply once the chunks are synced here and, if a site sent them, on the mirror."""
         self._check_grant(peer, grant)
         shard = self._shard if peer.role is Role.SITE else None
 
@@ -256,8 +256,8 @@ class Worker:
 
         written_frames = self._persisted.write_frames(grant.upload_id, read_frames())
         async with contextlib.aclosing(written_frames):
-            if shard and self._backup:
-                endpoint, address = persistence.PERSIST_CHUNKS, self._backup.address
+            if shard and self._mirror:
+                endpoint, address = persistence.PERSIST_CHUNKS, self._mirror.address
                 await self._network.upload(
                     address, endpoint, grant, written_frames, persistence.SYNC_TIMEOUT_SECONDS
                 )
@@ -369,7 +369,7 @@ class Worker:
         if self._shard and command.stamp < self._shard.id:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
-        self._shard, self._backup = shard, command.backup
+        self._shard, self._mirror = shard, command.mirror
         self.staging.remove_chunks(lambda index: index not in shard.chunks)
         self._cache.pin_chunks(workers.list_digests(command.owned_chunks))
         self._changed.notify()
