@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_federation, write_initial_model
+from blockfed.torch import join_continuously, join_federation, write_initial_model
 
 CONFIG = """
 name = "memory"
@@ -26,7 +26,7 @@ def read_memory_bytes(key):
     return int(re.search(rf"{key}:\s+(\d+)", Path("/proc/self/status").read_text())[1]) << 10
 
 
-def measure_peak_memory(site_directory, dtype):
+def measure_peak_memory(site_directory, dtype, is_continuous):
     """Return the peak resident bytes of two rounds, beyond those of training alone."""
     torch.set_num_threads(1)
     model = build_model(dtype)
@@ -42,15 +42,22 @@ def measure_peak_memory(site_directory, dtype):
     for _ in range(2):
         train_model()
     training_bytes = read_memory_bytes("VmHWM")
-    for training_round in join_federation(model, site_directory, round_count=2, timeout=120):
-        train_model()
-        assert training_round.submit({"examples": 1})
+    if is_continuous:
+        with join_continuously(model, site_directory, {"examples": 1}, steps_per_round=1) as site:
+            while site.base_version < 2:
+                train_model()
+                site.finish_step()
+    else:
+        for training_round in join_federation(model, site_directory, round_count=2, timeout=120):
+            train_model()
+            assert training_round.submit({"examples": 1})
     return read_memory_bytes("VmHWM") - training_bytes
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
-def test_site_holds_one_copy_of_its_blocks(tmp_path, dtype):
+@pytest.mark.parametrize("is_continuous", [False, True], ids=["rounds", "continuous"])
+def test_site_holds_one_copy_of_its_blocks_and_one_snapshot(tmp_path, dtype, is_continuous):
     model = build_model(dtype)
     block_bytes = sum(parameter.nbytes for parameter in model.parameters())
     paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
@@ -62,6 +69,10 @@ def test_site_holds_one_copy_of_its_blocks(tmp_path, dtype):
         LocalCluster(*paths, directory, replica_count=1, worker_count=1) as cluster,
         multiprocessing.get_context("spawn").Pool(1) as pool,
     ):
-        peak_bytes = pool.apply(measure_peak_memory, (cluster.enroll_site("site"), dtype))
+        arguments = cluster.enroll_site("site"), dtype, is_continuous
+        peak_bytes = pool.apply(measure_peak_memory, arguments)
 
-    assert peak_bytes < block_bytes + (96 << 20)
+    print(f"{peak_bytes >> 20} MiB for {block_bytes >> 20} MiB of blocks")
+    assert peak_bytes < (
+        2 * block_bytes + (176 << 20) if is_continuous else block_bytes + (96 << 20)
+    )

@@ -1,0 +1,27 @@
+"""Continuous training under a Hugging Face `Trainer`."""
+
+from typing import Any
+
+from torch import nn
+from transformers import TrainerCallback, TrainingArguments
+
+from blockfed.errors import ConfigurationError
+from blockfed.torch.callback import ContinuousCallback
+
+
+class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]
+    """Takes the arguments of `join_continuously`, without the model."""
+
+    def on_train_begin(self, args: TrainingArguments, *_: Any, model: nn.Module, **__: Any) -> None:
+        if args.load_best_model_at_end:
+            raise ConfigurationError(
+                "load_best_model_at_end=True would submit a checkpoint whose progress may have "
+                "counted already; set it to False, and load the checkpoint after training"
+            )
+        self.start_training(model)
+
+    def on_step_end(self, *_: Any, **__: Any) -> None:
+        self.finish_step()
+
+    def on_train_end(self, *_: Any, **__: Any) -> None:
+        self.end_training()

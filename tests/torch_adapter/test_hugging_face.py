@@ -1,0 +1,72 @@
+import pytest
+import torch
+from torch.testing import assert_close
+
+from blockfed import ConfigurationError
+from blockfed.testing import LocalCluster
+from blockfed.torch import write_initial_model
+from tests.torch_adapter.models import copy_state
+from tests.torch_adapter.test_federation import TIMEOUT, fetch_state
+
+transformers = pytest.importorskip("transformers")
+peft = pytest.importorskip("peft")
+
+CONFIG = """
+name = "lora"
+rounds = { min_contributors = 1 }
+blocks = [{ name = "all", tensors = ["*"] }]
+"""
+
+
+def build_model():
+    config = transformers.ViTConfig(
+        image_size=8,
+        patch_size=4,
+        hidden_size=16,
+        intermediate_size=16,
+        num_hidden_layers=1,
+        num_attention_heads=2,
+    )
+    model = transformers.ViTForImageClassification(config)
+    return peft.get_peft_model(model, peft.LoraConfig(r=4, target_modules="all-linear"))
+
+
+def train_model(model, site_directory, **options):
+    from blockfed.torch.hugging_face import FederationCallback
+
+    examples = [{"pixel_values": torch.randn(3, 8, 8), "labels": index % 2} for index in range(16)]
+    arguments = transformers.TrainingArguments(
+        site_directory / "trainer",
+        learning_rate=0.01,
+        label_names=["labels"],
+        use_cpu=True,
+        disable_tqdm=True,
+        report_to=[],
+        **options,
+    )
+    callback = FederationCallback(site_directory, {"images": 16}, timeout=TIMEOUT)
+    transformers.Trainer(
+        model, arguments, train_dataset=examples, eval_dataset=examples, callbacks=[callback]
+    ).train()
+
+
+def test_trainer_submits_its_lora_adapters(tmp_path):
+    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    paths[0].write_text(CONFIG)
+    write_initial_model(initial_model := build_model(), paths[1], paths[0])
+    initial_state, model = copy_state(initial_model), build_model()
+
+    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
+        site_directory = cluster.enroll_site("site")
+        options = {"eval_strategy": "epoch", "save_strategy": "epoch"}
+        with pytest.raises(ConfigurationError, match="load_best_model_at_end"):
+            train_model(model, site_directory, load_best_model_at_end=True, **options)
+        train_model(model, site_directory, save_strategy="no")
+        (update,) = cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates
+        state = fetch_state(cluster.enroll_site("reader"))
+
+    assert update.step_count == 6
+    assert_close(state, dict(model.state_dict()))
+    changed_names = {name for name in state if not torch.equal(state[name], initial_state[name])}
+    assert changed_names
+    assert all("lora_" in name for name in changed_names)
