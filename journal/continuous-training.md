@@ -1,0 +1,69 @@
+# Continuous training
+
+A site did a fixed amount of work, and then waited for its upload, the deadline and the download. Its training on a
+held block was discarded, so a rare block whose sites seldom arrive together barely learned.
+
+## The merge rule
+
+The rule comes from a discrete-event simulation that preceded this code and is not in this repository. It had 600 s
+rounds, links of median 300 Mbit/s and 1.1 GB transfers; figures are means of three seeds. L is the live module, Z the
+snapshot and G the next version. None of these learning results has been repeated on a real cluster.
+
+| Rule | Duty cycle | Reference task: minutes to AUC 0.88 | Text loss at a high site learning rate |
+|---|---|---|---|
+| Fixed work | 40% | 162 | 2.694 |
+| Train until the last safe moment, then wait | 78% | 101 | 2.515 |
+| `(L + G) / 2`, which resends counted progress | 99% | 113 | 2.524 |
+| `G + (L - Z)` | 99% | 80 | 2.542 |
+| **`G + (L - Z) / 2`** | 99% | 86 | 2.487 |
+
+With pathology sites reachable in 20% of the rounds, keeping a held block's progress at the site raised the AUC from
+0.61-0.84 to 0.88-0.89. Keeping it at the server would change a block with fewer than K contributors in that round.
+
+## Decisions
+
+These options were reasoned about, not measured.
+
+**The deadline has its own long poll.** A field in the version offer arrives once a round, and misses an early close,
+a rollback and a changed duration. A site also needs the last rollback's number, read after the version: a rollback can
+restore the very revision that a held block had, and can lie between two fetched versions. The cost is a second idle
+poll for each site. A paused round keeps its nominal deadline, so that the update is there when it resumes.
+
+**The declaration rule runs twice a round.** At the snapshot it compares with the base, and at the merge with the
+snapshot. Without the second, half of an untrained block's weight decay or zero-input training would be carried, and
+would then have to be declared. A block with kept or carried progress is declared without checks, because the
+gradient log of the new period knows nothing about it.
+
+**The merge writes into the snapshot's buffer, and then loads that.** In place, a tensor with two names would merge
+twice, and an interrupt would leave a mixture. It also lets `on_version` see the whole version without a third copy.
+The price is one more transfer in each direction. The base's tensors are released at the snapshot, since the encoder
+reads its file, so the next version takes their place. PyTorch's pinned allocator rounds each size up to a power of
+two, so the buffer is registered with CUDA instead.
+
+**`join_federation` restores kept progress late.** Its users evaluate the version at the start of a pass.
+
+| When the progress returns | Verdict |
+|---|---|
+| At the start of the pass | An evaluation would be filed under a version that the module does not hold |
+| In `submit` | Every round trains from the same point, so the sum of up to S + 1 deltas overshoots |
+| **After the first optimizer step** | One gradient is computed at the version |
+
+Where steps are invisible but reported, as under FSDP2 or a CUDA graph, the new training replaces the kept progress.
+
+**A restart does not wait for the outbox.** That could idle the site for a round. The loaded version serves as the
+snapshot of an exchange that sends nothing, so no update starts before the resumed one is final.
+
+**Ranks share a decision on the host at every step.** A broadcast over NCCL would synchronize the GPU. Entry and exit
+wait on a thread of the first rank, which broadcasts a heartbeat, so no timeout needs to be raised.
+
+## Counting once
+
+In the tests, step `i` adds 1 to element `i`, so a committed value is the number of times that the step counted. It must
+be 0, 0.5 or 1, through a kill, SIGSTOP, a refusal and a rollback. The history checker cannot follow this yet: it
+identifies an update by one pattern, and kept or carried progress mixes two.
+
+## Not solved
+
+- A block whose buffers advance while its parameters are held has a new revision, so its progress is not kept.
+- An update claims the whole data set even after few steps, which weakens the example threshold.
+- A checkpoint that is loaded inside the block cannot be told from training.
