@@ -124,8 +124,9 @@ The first design failed by trusting what its hooks saw. This hook's record is ig
 capture, with several ranks, or if a matrix that saw only zeros has a gradient. The guess that a
 backward pass through the recorded calls is enough was wrong: a warm-up on zeros, followed by the
 training of a copy, lost that training. Each optimizer step now needs a recorded call too. A warm-up
-with a backward pass, followed by exactly one unrecorded step behind a frozen layer, still passes for
-zero input. The rank test also missed a projection after dropout under Adam, so the hook records
+with a backward pass, followed by exactly one unrecorded step behind a frozen layer, still passed for
+zero input, so a compiled call or a call of another module between the backward pass and the step also
+voids the record. The rank test also missed a projection after dropout under Adam, so the hook records
 whether a layer's input has a gradient function.
 
 ### A round without `submit`

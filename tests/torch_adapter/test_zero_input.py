@@ -157,13 +157,18 @@ def test_evaluation_on_data_does_not_declare_an_encoder_that_trained_on_zeros():
     assert declare_blocks(Model(LowRankEncoder()), evaluate_and_train) == {"head"}
 
 
-def train_compiled(model):
-    train_model(model, [1, 1], forward=torch.compile(model, backend="eager", fullgraph=True))
+def train_compiled(model, input_scales=(1, 1)):
+    train_model(model, input_scales, forward=torch.compile(model, backend="eager", fullgraph=True))
 
 
-def load_trained_copy(model):
+def train_compiled_function(model, input_scales=(1, 1)):
+    forward = torch.compile(model.forward, backend="eager", fullgraph=True)
+    train_model(model, input_scales, forward=forward)
+
+
+def load_trained_copy(model, input_scales=(1, 1)):
     trained_model = copy.deepcopy(model)
-    train_model(trained_model, [1, 1])
+    train_model(trained_model, input_scales)
     model.load_state_dict(trained_model.state_dict())
 
 
@@ -177,14 +182,23 @@ def test_forward_pass_on_zeros_does_not_exclude_unrecorded_training(run_training
 
 
 @pytest.mark.parametrize("encoder_name", ["low_rank", "square"])
-@pytest.mark.parametrize("run_training", [train_compiled, load_trained_copy])
-def test_warm_up_on_zeros_does_not_exclude_unrecorded_training(run_training, encoder_name):
+@pytest.mark.parametrize("step_count", [1, 2])
+@pytest.mark.parametrize(
+    "run_training", [train_compiled, train_compiled_function, load_trained_copy]
+)
+def test_warm_up_on_zeros_does_not_exclude_unrecorded_training(
+    run_training, step_count, encoder_name
+):
+    torch.compiler.reset()
+
     def warm_up_and_train(model):
         model(torch.zeros(2, 8), torch.zeros(2, 3)).sum().backward()
         model.zero_grad()
-        run_training(model)
+        run_training(model, [1] * step_count)
 
-    assert declare_blocks(Model(ENCODERS[encoder_name]()), warm_up_and_train) == ALL_BLOCKS
+    model, selector = Model(ENCODERS[encoder_name]()), BlockSelector()
+    for _ in range(2):  # the second round runs the cached compiled code
+        assert declare_blocks(model, warm_up_and_train, selector=selector) == ALL_BLOCKS
 
 
 def test_compiled_encoder_on_zeros_is_not_declared():

@@ -36,6 +36,12 @@ class _Calls:
     is_activation: bool = False  # some argument depended on a trainable parameter
 
 
+class _PendingCall:
+    """Whether a call that was not recorded followed the last recorded backward pass."""
+
+    is_unrecorded = False
+
+
 class InputLog:
     """A module's input is read until it differs between examples, normally in its first call."""
 
@@ -46,6 +52,7 @@ class InputLog:
         self._thread_id = 0
         self._stepped_optimizer_ids: set[int] = set()  # stepped since a layer's last call
         self._has_unexplained_step = False
+        self._pending_call = _PendingCall()
         observe_steps(self)
 
     def start_round(self, model: nn.Module) -> None:
@@ -70,7 +77,9 @@ class InputLog:
 
     def record_step(self, optimizer: Optimizer) -> None:
         if threading.get_ident() == self._thread_id:
-            self._has_unexplained_step |= id(optimizer) in self._stepped_optimizer_ids
+            self._has_unexplained_step |= (
+                id(optimizer) in self._stepped_optimizer_ids or self._pending_call.is_unrecorded
+            )
             self._stepped_optimizer_ids.add(id(optimizer))
 
     def has_zero_input(self, module: nn.Module) -> bool:
@@ -93,7 +102,7 @@ class InputLog:
         return calls if is_reliable and calls and calls.count else None
 
     def _register_hook(self) -> None:
-        reference = weakref.ref(self)
+        reference, pending_call = weakref.ref(self), self._pending_call
 
         @torch.compiler.disable  # type: ignore[untyped-decorator]
         def record_eager_call(*arguments: Any) -> None:
@@ -101,7 +110,11 @@ class InputLog:
                 log._record_call(*arguments)
 
         def record_call(*arguments: Any) -> None:
-            if not torch.compiler.is_compiling() and torch.is_grad_enabled():
+            if not torch.is_grad_enabled():
+                return
+            if torch.compiler.is_compiling():
+                pending_call.is_unrecorded = True  # compiled code repeats this assignment
+            else:
                 record_eager_call(*arguments)
 
         handle = register_module_forward_hook(record_call, with_kwargs=True)
@@ -109,6 +122,8 @@ class InputLog:
 
     def _record_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
         if (calls := self._calls.get(id(module))) is None:
+            if threading.get_ident() == self._thread_id:
+                self._pending_call.is_unrecorded = True
             return
         if module._parameters:  # the wrapper of a compiled module has none
             self._stepped_optimizer_ids.clear()
@@ -126,14 +141,14 @@ class InputLog:
         if calls.count.bit_count() == 1:
             calls.is_zero, calls.is_constant = bool(calls.is_zero), bool(calls.is_constant)
             self._has_zero_call |= calls.is_zero
-        if self._has_zero_call and not self._has_backward_pass:
+        if self._has_zero_call:
             for value in _flatten_values(output):
                 if _is_readable(value) and value.grad_fn is not None:
                     value.register_hook(self._record_backward_pass)
 
     @unserializable_hook  # type: ignore[untyped-decorator]
     def _record_backward_pass(self, _: Tensor) -> None:
-        self._has_backward_pass = True
+        self._has_backward_pass, self._pending_call.is_unrecorded = True, False
 
 
 def _remove_forward_hook(handle: RemovableHandle) -> None:
