@@ -10,8 +10,10 @@ import numpy as np
 import pytest
 import torch
 from torch import distributed, nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
 
-from blockfed import BlockfedError, ConfigurationError
+from blockfed import BlockfedError
 from blockfed.protocol.control import SET_PAUSED, PauseRequest
 from blockfed.torch import join_continuously
 from tests.support import wait_until
@@ -127,13 +129,21 @@ def join_process_group(rank, directory):
     distributed.init_process_group("gloo", store=store, rank=rank, world_size=2, timeout=timeout)
 
 
-def train_rank(rank, directory, site_directory, has_joined):
+def train_rank(rank, directory, site_directory, has_joined, is_sharded):
     join_process_group(rank, directory)
-    model, seen_values = nn.parallel.DistributedDataParallel(StepModel()), []
+    module, seen_values = StepModel(), []
+    if is_sharded:
+        model = fully_shard(module, mesh=init_device_mesh("cpu", (2,)))
+    else:
+        model = nn.parallel.DistributedDataParallel(module)
     has_joined.set()
 
+    def read_values(name):
+        tensor = module.state_dict()[name]
+        return (tensor.full_tensor() if is_sharded else tensor)[:9].tolist()
+
     def record_version(site):
-        seen_values.append(model.module.common[:8].tolist())
+        seen_values.append(read_values("common"))
         site.report_evaluation({"rank": rank}, example_count=1)
 
     with join_continuously(
@@ -143,14 +153,17 @@ def train_rank(rank, directory, site_directory, has_joined):
         wait_for_merge(site, 1)
     with pytest.raises(BlockfedError), join_continuously(model, directory / "missing", COUNTS):
         pass
-    torch.save((model.module.state_dict(), seen_values), directory / f"rank-{rank}.pt")
+    torch.save(
+        (read_values("common"), read_values("rare"), seen_values), directory / f"rank-{rank}.pt"
+    )
     distributed.destroy_process_group()
 
 
-def test_ranks_merge_together_and_outlast_an_outage(tmp_path):
+@pytest.mark.parametrize("is_sharded", [False, True], ids=["ddp", "fsdp2"])
+def test_ranks_merge_together_and_outlast_an_outage(tmp_path, is_sharded):
     with StepFederation(tmp_path) as federation:
         has_joined, (replica,) = CONTEXT.Event(), federation.cluster.replicas
-        arguments = tmp_path, federation.enroll_site(), has_joined
+        arguments = tmp_path, federation.enroll_site(), has_joined, is_sharded
         replica.pause()
         ranks = torch.multiprocessing.spawn(train_rank, arguments, nprocs=2, join=False)
         for process in ranks.processes:
@@ -163,24 +176,9 @@ def test_ranks_merge_together_and_outlast_an_outage(tmp_path):
         federation.commit_updates()
         committed_values = federation.fetch_values("common", 9)
 
-    assert committed_values == [0.5] * 4 + [0.25] * 4 + [0]  # DDP averages the two gradients
+    assert committed_values == [0.5] * 4 + [0.25] * 4 + [0]  # the mean of two gradients
     for rank in range(2):
-        state, seen_values = torch.load(tmp_path / f"rank-{rank}.pt")
-        assert state["common"][:9].tolist() == committed_values
-        assert seen_values == [[0] * 8, [0.5] * 4 + [0] * 4]
-
-
-def test_sharded_module_is_refused(tmp_path):
-    from torch.distributed.device_mesh import init_device_mesh
-    from torch.distributed.fsdp import fully_shard
-
-    distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
-    try:
-        model = fully_shard(nn.Linear(4, 4), mesh=init_device_mesh("cpu", (1,)))
-        with (
-            pytest.raises(ConfigurationError, match="use join_federation"),
-            join_continuously(model, tmp_path, COUNTS),
-        ):
-            pass
-    finally:
-        distributed.destroy_process_group()
+        common_values, rare_values, seen_values = torch.load(tmp_path / f"rank-{rank}.pt")
+        assert common_values == committed_values
+        assert rare_values == [0.5] * 8 + [0]
+        assert seen_values == [[0] * 9, [0.5] * 4 + [0] * 5]

@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections.abc import Callable, Iterator, Mapping
+from enum import IntEnum
 from pathlib import Path
 from typing import SupportsFloat
 
@@ -14,10 +15,14 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
 from blockfed.torch.member import Member
 from blockfed.torch.merger import Merger
-from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.ranks import RankGroup
 
 VersionCallback = Callable[["ContinuousSite"], object]
+
+
+class _Action(IntEnum):
+    SNAPSHOT = 1
+    MERGE = 2
 
 
 @contextlib.contextmanager
@@ -41,11 +46,9 @@ def join_continuously(
     """
     if steps_per_round is not None and not validate_count("steps_per_round", steps_per_round):
         raise ValueError(f"{steps_per_round=} must be positive")
-    module_types = {type(module).__name__ for module in model.modules()}
-    if "FullyShardedDataParallel" in module_types or is_sharded_module(model):
+    if any(type(module).__name__ == "FullyShardedDataParallel" for module in model.modules()):
         raise ConfigurationError(
-            "join_continuously does not support a module that FSDP has sharded; "
-            "use join_federation, or DistributedDataParallel"
+            "FullyShardedDataParallel is not supported; shard the module with fully_shard (FSDP2)"
         )
     site = ContinuousSite(model, example_counts, steps_per_round, on_version)
     with site._resources:
@@ -93,14 +96,20 @@ class ContinuousSite:
         started_at, self._is_ready = time.monotonic(), False
         self._metrics.update(metrics or {})
         step_seconds = started_at - self._step_started_at
-        try:
-            number = self._ranks.run_on_owner(lambda: self._advance_merger(step_seconds))
-        except AmbiguousTrainingError as error:
-            error.add_note("With join_continuously, set those counts in site.example_counts.")
-            self._is_ready = True
-            raise
-        if number is not None:
-            self._load_version(number)
+        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds))
+        if action is not None:
+            self._ranks.gather_state()
+        if action == _Action.SNAPSHOT:
+            try:
+                self._ranks.run_on_owner(self._start_update)
+            except AmbiguousTrainingError as error:
+                error.add_note("With join_continuously, set those counts in site.example_counts.")
+                self._is_ready = True
+                raise
+        elif action == _Action.MERGE:
+            number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
+            if number is not None:
+                self._load_version(number)
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
 
@@ -120,7 +129,7 @@ class ContinuousSite:
         def connect_to_cluster() -> None:
             client = self._resources.enter_context(Client(site_directory))
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
-            member = Member(self._model, client, selector, timeout)
+            member = Member(self._ranks.module, client, selector, timeout)
             self._merger = Merger(member, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
             self._resources.callback(member.save_after_interruption)
@@ -141,15 +150,15 @@ class ContinuousSite:
             self._resources.close()
 
         if self._is_ready:  # otherwise a merge may be incomplete
+            self._ranks.gather_state()
             self._ranks.run_on_owner(submit_progress)
             self._ranks.wait_on_owner(close_client)
 
-    def _advance_merger(self, step_seconds: float) -> int | None:
+    def _select_action(self, step_seconds: float) -> _Action | None:
         self._merger.count_step()
         if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
-            self._start_update()
-            return None
-        return self._merger.prepare_merge()
+            return _Action.SNAPSHOT
+        return _Action.MERGE if self._merger.is_merge_due else None
 
     def _start_update(self) -> None:
         self._merger.start_update(self.example_counts, self._metrics)

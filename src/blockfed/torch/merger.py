@@ -58,6 +58,10 @@ class Merger:
     def has_unsubmitted_progress(self) -> bool:
         return not self._exchange and bool(self._step_count or self._progress_blocks)
 
+    @property
+    def is_merge_due(self) -> bool:
+        return self._exchange is not None and self._exchange.result.done()
+
     def count_step(self) -> None:
         self._step_count += 1
         if self._poll.done():
@@ -94,9 +98,8 @@ class Merger:
             self._exchange = Exchange(self._member, None, {})
 
     def prepare_merge(self) -> int | None:
-        """If the next version has arrived, compute the merged values and return its number."""
-        if self._exchange is None or not self._exchange.result.done():
-            return None
+        """Compute the merged values, and return the next version's number if there is one."""
+        assert self._exchange is not None
         exchange, result = self._exchange, self._exchange.result.result()
         base_number, self.base, self._exchange = self.base.number, result.version, None
         self._record_info(result.info)

@@ -10,7 +10,8 @@ from torch.nn.parallel import DistributedDataParallel
 from blockfed.errors import BlockfedError
 from blockfed.torch.binding import copy_tensors
 from blockfed.torch.exchange import run_in_background
-from blockfed.torch.naming import get_state_tensors
+from blockfed.torch.naming import get_state_tensors, is_sharded_module
+from blockfed.torch.replica import HostReplica
 
 HEARTBEAT_SECONDS = 0.1
 FAILED = -2  # in place of the owner's result
@@ -20,7 +21,8 @@ class RankGroup:
     """Every rank makes the same calls. Without a process group, they involve no collective."""
 
     def __init__(self, model: nn.Module) -> None:
-        self._model = model
+        self._replica = HostReplica(model) if is_sharded_module(model) else None
+        self.module = self._replica.module if self._replica else model  # whole on the owner
         self._group = self._control_group = _find_process_group(model)
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
@@ -61,11 +63,18 @@ class RankGroup:
         while not self.run_on_owner(poll_function):
             pass
 
+    def gather_state(self) -> None:
+        """Update the owner's `module` from the shards, if the model has any."""
+        if self._replica:
+            self._replica.gather_tensors()
+
     def broadcast_state(self) -> None:
-        """Copy the owner's state dict to the other ranks, one tensor at a time."""
-        if self._group is None:
+        """Copy the owner's `module` to every rank's model, one tensor at a time."""
+        if self._replica:
+            self._replica.scatter_changes()
+        if self._replica or self._group is None:
             return
-        for name, tensor in get_state_tensors(self._model).items():
+        for name, tensor in get_state_tensors(self.module).items():
             content = tensor.detach().contiguous()
             distributed.broadcast(content, self._ranks[0], self._group)
             if not tensor.is_contiguous():
