@@ -1,6 +1,7 @@
 import asyncio
 import os
 import socket
+import sys
 import time
 
 import pytest
@@ -153,6 +154,23 @@ def test_slow_link_and_slow_producer_do_not_time_out(tmp_path):
             assert (await run_all([upload, download(pair.network, relay.address)]))[0].text == "1"
 
     asyncio.run(run())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO and SO_MAX_PACING_RATE")
+def test_send_buffer_that_drains_into_a_slow_link_does_not_time_out(tmp_path):
+    max_pacing_rate_option, timeout = 47, 1.5
+
+    async def run():
+        async with start_pair(tmp_path) as pair:
+            await send_request(pair.network, pair.address, "call")
+            (stream,) = pair.network.pool._idle_streams[pair.address]
+            stream._socket.setsockopt(socket.SOL_SOCKET, max_pacing_rate_option, 150_000)
+            frames, start_time = generate_frames([bytes(1 << 20)]), time.monotonic()
+            reply = await pair.network.upload(pair.address, UPLOAD, Text(), frames, timeout)
+            assert time.monotonic() - start_time > timeout
+            return reply
+
+    assert asyncio.run(run()).text == "1"
 
 
 def test_download_cut_between_frames_is_not_a_clean_end(tmp_path):

@@ -28,7 +28,7 @@ LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
-TCP_INFO_STATISTICS = struct.Struct("148xI48xQQ")  # from Linux 4.19
+TCP_INFO_STATISTICS = struct.Struct("44xI8xI60xQQ12xI48xQQ")  # from Linux 4.19
 
 _process_sockets: WeakSet[socket.socket] = WeakSet()
 
@@ -59,20 +59,29 @@ def select_congestion_control(connection: socket.socket) -> None:
 
 class TcpStatistics(NamedTuple):
     round_trip_seconds: float  # the lowest so far
+    stalled_seconds: float  # since data was both sent and acknowledged
+    delivered_bytes: int  # acknowledged or received
     sent_bytes: int
     retransmitted_bytes: int
 
 
 def read_tcp_statistics(connection: socket.socket) -> TcpStatistics | None:
     """Return None if the kernel does not report them."""
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError, struct.error):
-            size = TCP_INFO_STATISTICS.size
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size)
-            microseconds, sent_bytes, retransmitted_bytes = TCP_INFO_STATISTICS.unpack(info)
-            if microseconds != 0xFFFFFFFF:  # no sample yet
-                return TcpStatistics(microseconds / 1e6, sent_bytes, retransmitted_bytes)
-    return None
+    if sys.platform != "linux":
+        return None
+    try:
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_STATISTICS.size)
+        send_age_ms, ack_age_ms, acked, received, round_trip_us, sent, retransmitted = (
+            TCP_INFO_STATISTICS.unpack(info)
+        )
+    except (OSError, struct.error):
+        return None
+    if round_trip_us == 0xFFFFFFFF:  # no sample yet
+        return None
+    stalled_seconds = max(send_age_ms, ack_age_ms) / 1e3
+    return TcpStatistics(
+        round_trip_us / 1e6, stalled_seconds, acked + received, sent, retransmitted
+    )
 
 
 def configure_socket(connection: socket.socket) -> None:

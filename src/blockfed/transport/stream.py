@@ -257,13 +257,23 @@ class TlsStream:
                 budget.charge_seconds(time.thread_time() - start_seconds)
             return is_complete
 
+        wait_seconds = timeout
         while not is_complete:
-            if not await waiter.repeat_attempt(run_within_budget, timeout, self.is_low_priority):
-                detail = f"{self.label}: no progress for {timeout:g} s"
-                raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
+            if await waiter.repeat_attempt(run_within_budget, wait_seconds, self.is_low_priority):
+                wait_seconds = timeout
+            else:
+                wait_seconds = self._extend_timeout(timeout or 0)
             if budget:
                 await budget.wait_until_available()
         self._turn_start_bytes, self._read_count = self.transferred_bytes, 0
+
+    def _extend_timeout(self, timeout: float) -> float:
+        """Return what remains of `timeout` while the send buffer drains into a slow link."""
+        statistics = self.read_statistics()
+        if statistics and statistics.stalled_seconds < timeout / 2:
+            return timeout - statistics.stalled_seconds
+        detail = f"{self.label}: no progress for {timeout:g} s"
+        raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
 
     def _create_error(self, cause: object) -> ConnectionLostError:
         self.is_broken = True
