@@ -17,6 +17,7 @@ from blockfed.deployment.connection import read_record, write_record
 from blockfed.errors import BlockfedError
 from blockfed.metadata.binary import find_etcd_binary
 from blockfed.metadata.peers import MemberSpec
+from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
 from blockfed.protocol.rpc import Address
 from blockfed.testing.ports import HOST, PortReservations
 from blockfed.testing.relay import Relay
@@ -76,6 +77,7 @@ class LocalCluster:
         staging_disk_bytes: int | None = None,
         server_cores: Sequence[int] | None = None,
         partitionable: bool = True,
+        planned_site_count: int = DEFAULT_PLANNED_SITE_COUNT,
     ) -> None:
         self.directory = Path(directory).absolute()
         self.federation_directory = self.directory / "federation"
@@ -85,6 +87,7 @@ class LocalCluster:
         self._node_counts = replica_count, worker_count
         self._staging_budgets = staging_memory_bytes, staging_disk_bytes
         self._server_cores = server_cores
+        self._planned_site_count = planned_site_count
         self._is_partitionable = partitionable
         self._relay: Relay | None = None
         self._blocked_links: set[tuple[str, str]] = set()
@@ -223,7 +226,7 @@ class LocalCluster:
             for index in range(replica_count)
         ]
         self._federation = initialize_federation(
-            *self._paths, self.federation_directory, members, workers=[]
+            *self._paths, self.federation_directory, members, [], self._planned_site_count
         )
         for member in members:
             directory = self.federation_directory / nodes.NODES_DIRECTORY_NAME / member.address.node
