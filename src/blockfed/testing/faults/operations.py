@@ -15,7 +15,7 @@ from blockfed.testing.faults.injectors import kill_nodes, pause_nodes
 from blockfed.testing.faults.targets import Nodes
 from blockfed.testing.history.events import OPERATOR, Threshold
 
-PAUSED_ROUND_COUNT = 3  # in this time most sites submit, and some exit
+PAUSED_ROUND_COUNT = 3  # in this time the sites that had not submitted yet do so, and exit
 OLD_DISK_SECONDS = 40  # longer than a restarted replica waits for absent ones
 OUTLIER_DELTA = 1e6
 LONG_ROUND_SECONDS = 3600
@@ -36,11 +36,13 @@ def pause_rounds(experiment: Experiment) -> Iterator[int]:
             experiment.cluster.operator.call(SET_PAUSED, request, RECOVERY_TIMEOUT_SECONDS)
 
     experiment.wait_for_step()
+    experiment.run_directory.exit_path.touch()
     set_paused(True)
     number = experiment.get_status().latest.number
     yield number + 1
     if (latest_number := experiment.get_status().latest.number) != number:
         experiment.record_failure(f"version {latest_number} followed a pause at version {number}")
+    experiment.run_directory.exit_path.unlink(missing_ok=True)
     set_paused(False)
 
 

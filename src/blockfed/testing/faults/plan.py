@@ -32,6 +32,7 @@ class RunDirectory:
         self.model_path = self.path / "model.safetensors"
         self.record_directory = self.path / "record"
         self.sites_directory = self.path / "sites"
+        self.exit_path = self.path / "exit"  # while it exists, each site exits once it is accepted
 
     def write_plan(self, plan: Plan, **sections: Mapping[str, object]) -> None:
         """Write `plan`, the model and the configuration, with further keys from `sections`."""

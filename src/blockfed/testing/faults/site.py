@@ -34,7 +34,7 @@ class RecordingSite:
         self.earlier_events = read_events(run_directory.record_directory, name)
         self.recorder = Recorder(run_directory.record_directory, name)
         self._timeout = self.plan.call_timeout_seconds
-        self.record_directory = run_directory.record_directory
+        self.run_directory = run_directory
         self._directory = run_directory.sites_directory / name
         self._update_count = sum(isinstance(event, Submit) for event in self.earlier_events)
         self._kept_version: tuple[Version, Fetch] | None = None

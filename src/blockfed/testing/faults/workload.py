@@ -49,7 +49,7 @@ class Trainer:
         self._plan = site.plan
         self._random = random.Random(f"{site.plan.seed}/{site.name}/{len(site.earlier_events)}")
         self._last_base_number = -1
-        self._observer_reader = RecordReader(site.record_directory, OBSERVER)
+        self._observer_reader = RecordReader(site.run_directory.record_directory, OBSERVER)
         self._observed_number = -1
 
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
@@ -85,7 +85,7 @@ class Trainer:
             self._sleep_rounds(self._random.uniform(1, 2 * max_staleness))
             site.resume_update(update)
             return
-        if submission and behavior == "exit":
+        if submission and (behavior == "exit" or site.run_directory.exit_path.exists()):
             site.exit_client(update)
             self._wait_for_observed_version(base.number + max_staleness + 1)
             site.resume_update(update)
