@@ -1,6 +1,65 @@
 # The independent promise check
 
-The check ran three times, each time by a model that had written none of the code. The newest is first.
+The check ran four times, each time by a model that had written none of the code. The newest is first.
+
+## The fourth check
+
+This covers the changes of 0.2.0. **No record had a wrong value or outcome. The check found three faults in the
+product and one in the simulation; all are fixed.** The checker wrote those fixes. Every run was on one 32-core
+virtual machine, at load averages of 20-150 from other work.
+
+### Changed tests
+
+The `tests/faults` of 3979d57, unchanged, pass on the source of d2f6034: 70 of 70. The suite now calls
+`close(persist=False)`, which is what `close()` did in 0.1.0. That keeps it as strict: with the new default, a replay
+would rescue the tests of the workers' backups. But it left no fault run with the default, hence `--extended`.
+Without buffer-only updates or thresholds, the history checker gives the same verdicts as before.
+
+### New promises and their checks
+
+| Promise | Check |
+|---|---|
+| An exited site's update survives a revocation and the restart of every node | The site stays offline until a resent update would be stale, so only a replay can count it |
+| It survives the refusal of an early outlier | Only the test suite. In these runs the guard had medians, and refused each outlier before its fold. |
+| Witnesses expose an old disk | `expose_old_disk` runs a majority without the newest versions for 40 s; P1 and P2 must hold |
+| A buffer-only contribution is in the buffers alone; parameters need K trainers | Decoded from the values |
+| A block below its example threshold is held, and one at it advances | Decoded from the values, with a threshold that is set during the run |
+| Each acknowledged evaluation counts once | Each site's example count is one bit, so a summary's count names its sites |
+| `round pause` and `config set` apply to a finalizing round | Sent at a random step, also during votes; no version may follow |
+| A leased version is retained | An operator's lease across a leader's death, then an export. Sites' leases: only the test suite. |
+| Best versions, version 0, backups, `accept-loss`, site policies, the adapter's rule, peer limits | Only the test suite |
+
+### Findings
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seeds 201 and 203, whose observers never finished | Every fetch by number, even of a missing version, took two units of a limit of two leases a second. A polling site was soon limited to one fetch a second. | Only a granted lease counts. |
+| Deterministic seed 2,000,284 | A stream that was cancelled while a thread created its file left that file on the worker. | The thread itself marks the directory for removal. |
+| Comparing the failure table with the code, then a scripted schedule | Both copies of a persisted chunk were on the pair whose loss voids the round. No random run showed it. | [A mirror outside the pair](exited-sites.md). Three machines remain a stated limit. |
+| Deterministic seed 2,000,380 | The simulation's own: an exit outlasted the faults, and the last query went to a dead process. | The last phase first waits for the sites' restart, within the usual timeout. |
+
+### Runs
+
+Nested faults are not counted. Seeds 203 and 206 drew only from the new fault types and those that void a round.
+
+| Seed | Commit | Variant | Faults | Updates | Exits | Buffer-only | Evaluations | Voids | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 201 | d2f6034 | | 40 | 860 | | | | 1 | Stopped: the lease limit. No other violation. |
+| 202 | d2f6034 | 5 replicas | 40 | 920 | | | | 2 | Passed |
+| 203 | d2f6034 and a draft of `--extended` | Extended | 16 | 499 | 57 | 61 | 128 | 8 | Stopped: the lease limit. No other violation. |
+| 204 | 3fbe490 | Extended, 5 replicas | 49 | 1,119 | 136 | 129 | 338 | 7 | Passed |
+| 205 | 3fbe490 | Extended | 49 | 1,087 | 129 | 174 | 262 | 5 | Passed |
+| 206 | 3fbe490 | Extended, int8 | 27 | 589 | 60 | 82 | 210 | 18 | Passed |
+
+Deterministic seeds 2,000,000-2,002,999 on d2f6034 had the two failures above, in 18,980 node faults.
+Seeds 2,003,000-2,005,999 passed on 3fbe490, with 19,070 node faults, 54,930 updates and 375 voided rounds.
+
+### Controls
+
+- Servers that ignore witnesses (seed 208) failed P1 at the first `expose_old_disk`: version 7 was served after 13.
+- **Servers that never replay passed the first control** (seed 207): none of its four random exits fell into a voided
+  round. So seeds 203-206 say little about replays. Since 6bd0c36, every site that is accepted in a paused round exits,
+  and the same control (seed 209) reports 10 lost updates in three faults.
 
 ## The third check
 
