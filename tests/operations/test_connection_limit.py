@@ -71,6 +71,16 @@ def test_site_takes_part_in_rounds(cluster, monkeypatch, limit, rejection):
         np.testing.assert_array_equal(next_version.result().tensors["trunk"], expected)
 
 
+def test_exiting_site_persists_its_update_on_one_connection(cluster, monkeypatch, caplog):
+    directory = cluster.enroll_site("exiting", ["report"])
+    with use_limited_proxy(cluster, monkeypatch, 1, "silence"), Client(directory) as client:
+        submit_delta(client, 1)
+
+    assert "not persisted" not in caplog.text
+    assert all(list(worker.data_directory.rglob("persisted/*")) for worker in cluster.workers)
+    cluster.close_round()
+
+
 @pytest.mark.parametrize("limit", [1, 2])
 def test_site_check_finds_no_fault(cluster, monkeypatch, limit):
     directory = cluster.enroll_site(f"checked-{limit}", ["report"])
