@@ -79,7 +79,7 @@ def run_gateway(cluster: LocalCluster, site_directory: Path, host: str) -> Itera
 
 
 def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, float]:
-    host, initial = arguments.server_address, generate_values(0, arguments.megabytes * 250_000)
+    host, initial = arguments.server_address, generate_values(0, int(arguments.megabytes * 250_000))
     paths = directory / "config", directory / "model", directory / "cluster"
     paths[0].write_text(CONFIG)
     save_file({"weight": initial}, paths[1])
@@ -111,7 +111,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("server_address", help="this side's IP address")
     parser.add_argument("site_namespace")
-    parser.add_argument("--megabytes", type=int, default=100)
+    parser.add_argument("--megabytes", type=float, default=100)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--gateway", action="store_true", help="connect through HAProxy")
     parser.add_argument("--site-algorithm", choices=["bbr", "cubic"], default="bbr")

@@ -79,12 +79,13 @@ def measure_client_rates(directory: str) -> dict[str, float]:
     return {
         "fetch": round(megabits / fetch_seconds, 1),
         "submit": round(megabits / submit_seconds, 1),
+        "submit_seconds": round(submit_seconds, 3),
     }
 
 
 def main() -> None:
     directory, host, port, byte_count, site_algorithm, *bare_settings = sys.argv[1:]
-    with mock.patch.object(sockets, "LONG_PATH_ALGORITHM", site_algorithm.encode(), create=True):
+    with mock.patch.object(sockets, "LONG_PATH_ALGORITHM", site_algorithm.encode()):
         rates = measure_client_rates(directory)
     for setting in bare_settings:
         algorithm, stream_count = setting.split(":")

@@ -5,8 +5,9 @@ import pytest
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address
+from blockfed.transport import stream_count
 from blockfed.transport.client import HttpNetwork
-from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
+from blockfed.transport.transfers import run_transfers
 from tests.transport.harness import SITE, issue_credentials
 
 each_mode = pytest.mark.parametrize("is_streamed", [False, True])
@@ -53,7 +54,32 @@ def test_stream_count_is_independent_of_the_worker_count(tmp_path, worker_count,
 
     assert recorder.run(is_streamed) == {}
     assert sorted(recorder.items) == list(range(128))
-    assert recorder.peak_count == MAX_PARALLEL_STREAMS
+    assert recorder.peak_count == stream_count.INITIAL_STREAM_COUNT
+
+
+@pytest.mark.parametrize(
+    ("saturating_count", "expected_count", "expected_peak"), [(2, 8, 16), (9, 8, 16), (99, 16, 16)]
+)
+def test_stream_count_grows_while_the_throughput_does(
+    tmp_path, monkeypatch, saturating_count, expected_count, expected_peak
+):
+    recorder, byte_count, time_seconds = Recorder(tmp_path, 4), 0, 0
+    recorder.groups = dict.fromkeys(recorder.groups, range(2000))
+    path = recorder.network.pool.path
+
+    def count_bytes():
+        nonlocal byte_count, time_seconds
+        byte_count += min(recorder.stream_counts.total(), saturating_count)
+        time_seconds += 1
+        return byte_count
+
+    monkeypatch.setattr(path.byte_counter, "count_bytes", count_bytes)
+    monkeypatch.setattr(stream_count, "get_monotonic_time", lambda: time_seconds)
+    monkeypatch.setattr(stream_count, "MIN_INTERVAL_SECONDS", 0.005)
+
+    assert recorder.run(True) == {}
+    assert sorted(recorder.items) == sorted([*range(2000)] * 4)
+    assert (path.uploads.stream_count, recorder.peak_count) == (expected_count, expected_peak)
 
 
 def test_short_path_has_one_stream_for_each_worker(tmp_path):

@@ -13,6 +13,7 @@ _HEAD = """\
 # Written by `blockfed gateway`. TLS passes through, so this machine needs no key.
 # A client names its target in the SNI, as pPORT.NODE.{domain}.
 # Without `maxconn`, HAProxy accepts about half as many connections as `ulimit -Hn` shows.
+# Downloads use this machine's congestion control: set net.ipv4.tcp_congestion_control=bbr.
 defaults
     mode tcp
     option tcpka

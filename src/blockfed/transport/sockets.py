@@ -23,6 +23,8 @@ SEND_FLAGS: int = getattr(socket, "MSG_NOSIGNAL", 0)
 RECEIVE_WINDOW_BYTES = 1200 << 10  # so that a default frame passes in one turn
 SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least 600 MB/s
 LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
+LONG_PATH_ALGORITHM = b"bbr"  # CUBIC takes a link's random loss for congestion
+MAX_REMEMBERED_HOSTS = 1 << 16
 
 # From Linux's asm-generic/socket.h, linux/socket.h and linux/tcp.h.
 SO_BUF_LOCK = 72
@@ -31,6 +33,7 @@ TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 TCP_INFO_STATISTICS = struct.Struct("44xI8xI60xQQ12xI48xQQ")  # from Linux 4.19
 
 _process_sockets: WeakSet[socket.socket] = WeakSet()
+_short_path_hosts: set[str] = set()
 
 
 def close_in_forked_children(connection: socket.socket) -> None:
@@ -48,10 +51,11 @@ os.register_at_fork(after_in_child=_close_inherited_sockets)
 
 
 def select_congestion_control(connection: socket.socket) -> None:
-    """Use CUBIC. Call this before connecting or accepting: BBR's pacing timers would outlive it.
+    """Start with CUBIC, before connecting or accepting: BBR's pacing timers would outlive it.
 
     Hundreds of short streams under BBR never leave its start-up phase, which ignores loss. They
     overflow a shared queue, and some then stall for over 10 s. See journal/scale-out.md.
+    `configure_socket` switches a connection on a long path to `LONG_PATH_ALGORITHM`.
     """
     with contextlib.suppress(AttributeError, OSError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
@@ -93,6 +97,23 @@ def configure_socket(connection: socket.socket) -> None:
     if sys.platform == "linux":
         with contextlib.suppress(OSError, struct.error):
             _size_receive_buffer(connection)
+        with contextlib.suppress(OSError):  # the kernel may lack the algorithm, or forbid it
+            if _has_long_path(connection):
+                connection.setsockopt(
+                    socket.IPPROTO_TCP, socket.TCP_CONGESTION, LONG_PATH_ALGORITHM
+                )
+
+
+def _has_long_path(connection: socket.socket) -> bool:
+    """One short round trip to a host outweighs later ones, which a full queue may lengthen."""
+    if not (statistics := read_tcp_statistics(connection)):
+        return False
+    host = connection.getpeername()[0]
+    if statistics.round_trip_seconds > LONG_ROUND_TRIP_SECONDS:
+        return host not in _short_path_hosts
+    if len(_short_path_hosts) < MAX_REMEMBERED_HOSTS:
+        _short_path_hosts.add(host)
+    return False
 
 
 def _size_receive_buffer(connection: socket.socket) -> None:

@@ -15,9 +15,10 @@ from blockfed.protocol.errors import RequestError, RequestTimeoutError
 from blockfed.protocol.limits import MAX_PARALLEL_READS
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.stream_count import StreamCountController
 from blockfed.transport.threaded import run_transfer
 
-MAX_PARALLEL_STREAMS = 8
+MAX_PARALLEL_STREAMS = 8  # on a short path, where one stream saturates a worker process
 MAX_LIMITED_BATCH_ITEMS = 16  # under a connection limit, other requests wait for a batch's end
 
 Item = TypeVar("Item")
@@ -42,7 +43,7 @@ class _Batch(Generic[Item]):
         self.queue = queue
         self.stream_index = next(i for i in itertools.count() if i not in queue.stream_indexes)
         self.items: list[Item] = []
-        self._max_count = max_count
+        self.max_count = max_count
         while len(self.items) < initial_count and self._take_item():
             pass
 
@@ -53,7 +54,7 @@ class _Batch(Generic[Item]):
             yield self.items[index]
 
     def _take_item(self) -> bool:
-        if len(self.items) < self._max_count:
+        if len(self.items) < self.max_count:
             with contextlib.suppress(IndexError):  # other threads take from the queue too
                 self.items.append(self.queue.items.popleft())
                 return True
@@ -75,10 +76,18 @@ async def run_transfers(
     and a permanent error is raised; else its size is fixed, and shrinks towards the end.
     If a stream is refused or broken while
     another to its address runs, that one repeats the batch. `transfer` runs on several threads.
+    On a site's long path, a count that adapts to the throughput replaces `stream_count`.
     """
+    controller: StreamCountController | None = None
     is_long_path = isinstance(network, HttpNetwork) and network.has_long_path()
-    # On a short path, one stream saturates a worker process.
     streams_per_worker = min(streams_per_worker, MAX_PARALLEL_READS if is_long_path else 1)
+    if (
+        isinstance(network, HttpNetwork)
+        and network.credentials.peer.is_external
+        and streams_per_worker > 1
+    ):
+        path = network.pool.path
+        controller = path.uploads if is_streamed else path.downloads
     queues = [_WorkerQueue(*entry, streams_per_worker) for entry in items_by_address.items()]
     random.shuffle(queues)  # spreads simultaneous transfers evenly over the workers
     batches: dict[asyncio.Task[None], _Batch[Item]] = {}
@@ -87,7 +96,10 @@ async def run_transfers(
     def start_streams(finished_queues: list[_WorkerQueue[Item]]) -> None:
         limit = network.pool.limiter.get_limit() if isinstance(network, HttpNetwork) else math.inf
         # From 3 connections on, one remains for the calls to the leader.
-        allowed_count = min(stream_count, limit - 1 if limit > 2 else limit)
+        target_count = controller.stream_count if controller else stream_count
+        allowed_count = int(min(target_count, limit - 1 if limit > 2 else limit))
+        for excess_batch in list(batches.values())[allowed_count:]:
+            excess_batch.max_count = 0
         while len(batches) < allowed_count:
             if not (queue := _select_queue(queues, finished_queues)):
                 return
@@ -100,7 +112,8 @@ async def run_transfers(
                 queue.stream_indexes.add(batch.stream_index)
                 send = partial(transfer, queue.address, iter(batch))
                 stream = run_transfer(network, queue.address, send, batch.stream_index)
-                batches[asyncio.create_task(stream)] = batch
+                batches[task := asyncio.create_task(stream)] = batch
+                task.add_done_callback(lambda _: changed.set())
 
     def finish_stream(task: asyncio.Task[None]) -> _WorkerQueue[Item]:
         batch = batches.pop(task)
@@ -122,13 +135,20 @@ async def run_transfers(
                 errors[queue.address] = error
         return queue
 
+    changed = asyncio.Event()
+    tasks: list[asyncio.Task[None]] = []
+    if controller:
+        round_trip_seconds = path.scale_handshake_seconds(0.5)  # also beyond a proxy
+        adaptation = controller.run(path.byte_counter.count_bytes, round_trip_seconds, changed.set)
+        tasks.append(asyncio.create_task(adaptation))
     try:
         start_streams([])
         while batches:
-            await asyncio.wait(batches, return_when=asyncio.FIRST_COMPLETED)
+            await changed.wait()
+            changed.clear()
             start_streams([finish_stream(task) for task in list(batches) if task.done()])
     finally:
-        await cancel_tasks(batches)
+        await cancel_tasks([*batches, *tasks])
     return errors
 
 

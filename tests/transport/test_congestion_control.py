@@ -1,0 +1,45 @@
+import socket
+import sys
+
+import pytest
+
+from blockfed.transport import sockets
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_CONGESTION")
+
+
+@pytest.fixture(autouse=True)
+def use_builtin_algorithm(monkeypatch):
+    monkeypatch.setattr(sockets, "LONG_PATH_ALGORITHM", b"reno")  # every process may select it
+    monkeypatch.setattr(sockets, "_short_path_hosts", set())
+
+
+def read_algorithms(monkeypatch, is_long_path):
+    """Return the congestion control of both ends of a new connection."""
+    monkeypatch.setattr(sockets, "LONG_ROUND_TRIP_SECONDS", -1 if is_long_path else 60)
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as client:
+        sockets.select_congestion_control(listener)
+        sockets.select_congestion_control(client)
+        client.connect(listener.getsockname())
+        with listener.accept()[0] as server:
+            for end in (client, server):
+                sockets.configure_socket(end)
+            option = socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16
+            return {end.getsockopt(*option).rstrip(b"\0") for end in (client, server)}
+
+
+def test_both_ends_switch_on_a_long_path(monkeypatch):
+    assert read_algorithms(monkeypatch, is_long_path=True) == {b"reno"}
+
+
+def test_host_with_a_short_path_never_switches(monkeypatch):
+    algorithms = read_algorithms(monkeypatch, is_long_path=False)
+
+    assert b"reno" not in algorithms
+    assert read_algorithms(monkeypatch, is_long_path=True) == algorithms
+
+
+def test_missing_algorithm_leaves_the_initial_one(monkeypatch):
+    monkeypatch.setattr(sockets, "LONG_PATH_ALGORITHM", b"missing")
+
+    assert read_algorithms(monkeypatch, True) == read_algorithms(monkeypatch, False)
