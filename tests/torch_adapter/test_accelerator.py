@@ -1,5 +1,6 @@
 """Training that bypasses eager autograd is committed exactly. The CUDA cases need a GPU."""
 
+import functools
 import uuid
 
 import pytest
@@ -8,6 +9,7 @@ from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
 from blockfed.torch import join_federation
+from blockfed.torch.snapshot import Snapshot
 from tests.torch_adapter.models import (
     MODALITIES,
     SHARED_BLOCKS,
@@ -79,7 +81,13 @@ class Trainer:
         torch.cuda.synchronize()
         with torch.cuda.graph(graph):
             run_step()
+        self.captured_step = run_step  # the graph does not own the optimizer's state
         return graph.replay
+
+    def build_deferred_graph_step(self):
+        """Record the step in the first round, when the adapter's hooks are registered."""
+        get_step = functools.cache(self.build_graph_step)
+        return lambda: get_step()()
 
     def run_manual_step(self):
         parameters = list(self.model.parameters())
@@ -94,6 +102,7 @@ class Trainer:
     "build_step",
     [
         Trainer.build_graph_step,
+        Trainer.build_deferred_graph_step,
         Trainer.build_compiled_step,
         Trainer.build_autocast_step,
         Trainer.build_scaled_step,
@@ -126,3 +135,15 @@ def test_committed_values_equal_the_trained_ones(cluster, device, build_step, is
             expected = after[name] if is_declared else before[name]
             assert_close(actual, expected.cpu(), rtol=0, atol=1e-6 if is_declared else 0)
     loop.close()
+
+
+@pytest.mark.parametrize("device", ["cpu", CUDA])
+def test_snapshots_copy_each_dtype_and_layout_as_their_buffers_grow(device):
+    snapshots = [Snapshot(), Snapshot()]  # small buffers can share a memory page
+    for row_count in (1, 3, 2, 100_000):
+        matrix = torch.randn(row_count, 5, device=device)
+        sources = {"half": matrix.bfloat16(), "transposed": matrix.T, "scalar": matrix.sum()}
+        for snapshot in snapshots:
+            snapshot.capture_tensors(sources)
+            assert_close(snapshot.tensors, sources, rtol=0, atol=0, check_device=False)
+            assert all(value.is_pinned() == matrix.is_cuda for value in snapshot.tensors.values())

@@ -11,6 +11,7 @@ from typing import Protocol
 
 import torch
 from torch import Tensor, nn
+from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 
@@ -44,7 +45,7 @@ class GradientLog:
         return was_stepped and self.has_gradient(parameter) is False
 
     def record_step(self, optimizer: Optimizer) -> None:
-        if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+        if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other gradients
             return
         self._step_count += 1
@@ -57,6 +58,13 @@ class GradientLog:
         # Reading a flag blocks on its device, so only steps 1, 2, 4, 8 and so on do.
         if self._step_count.bit_count() == 1:
             self._flags = {key: bool(flag) for key, flag in self._flags.items()}
+
+
+def is_capturing_graph() -> bool:
+    """Return whether a CUDA graph or `make_fx` is recording. Both forbid reading a value."""
+    if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+        return True
+    return get_proxy_mode() is not None
 
 
 def is_nonzero(gradient: Tensor) -> Tensor:

@@ -9,7 +9,7 @@ from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding, copy_tensors
-from blockfed.torch.gradients import observe_steps
+from blockfed.torch.gradients import is_capturing_graph, observe_steps
 from blockfed.torch.member import Update
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
 
@@ -52,7 +52,7 @@ class DeferredProgress:
             observe_steps(self)
 
     def record_step(self, optimizer: Optimizer) -> None:
-        if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+        if is_capturing_graph():
             return  # each replay would add the progress again
         parameters = (value for group in optimizer.param_groups for value in group["params"])
         if self._snapshot.tensors and not self._parameter_ids.isdisjoint(map(id, parameters)):

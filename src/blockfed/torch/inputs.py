@@ -19,7 +19,7 @@ from torch.nn.modules.module import _global_forward_hooks_with_kwargs, register_
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
-from blockfed.torch.gradients import observe_steps
+from blockfed.torch.gradients import is_capturing_graph, observe_steps
 
 # It says that a global hook also runs for the wrapper, which this hook relies on.
 COMPILE_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
@@ -127,7 +127,7 @@ class InputLog:
             return
         if module._parameters:  # the wrapper of a compiled module has none
             self._stepped_optimizer_ids.clear()
-        if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+        if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other inputs
         if self._has_seen_capture or calls.is_constant is False:
             return
