@@ -33,7 +33,6 @@ class FailingOnceNetwork:
     async def call(self, address, endpoint, request, timeout):
         return VersionOffer(
             digest=compute_digest(self._manifest_json.encode()),
-            is_committed=True,
             manifest_json=self._manifest_json,
             routing=Routing(addresses=(WORKER,), owners=(0,)),
             modalities=(),

@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from blockfed.protocol import control, membership, replicas, workers
+from blockfed.protocol import control, membership, replicas, sites, workers
+from blockfed.transport.leader import LeaderClient
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 DELAY_SECONDS = 2
@@ -130,5 +131,35 @@ def test_revoked_worker_does_not_compute_the_version(step):
         record = await wait_for_record(simulation, number)
         assert finalizing_workers == set(others)
         assert len(record.ledger.updates) == simulation.cluster.probe.site_count
+
+    run_until_checked(scenario)
+
+
+def test_site_is_not_offered_a_candidate_that_a_revocation_then_replaces():
+    """Its difference from the committed version would be the revoked site's update."""
+
+    async def scenario(simulation):
+        number = await delay_commit(simulation, replicas.VOTE.path)
+        revoked_site, site, *_ = simulation.workload.sites
+        leader = LeaderClient(site.node.network, simulation.cluster.replica_addresses)
+        offered_digests = []
+
+        async def poll_version():
+            request = sites.VersionRequest(after=number - 1)
+            while not (offer := await leader.call(sites.GET_VERSION, request)).digest:
+                pass
+            offered_digests.append(offer.digest)
+
+        site.node.loop.create_task(poll_version())
+        await asyncio.sleep(DELAY_SECONDS / 2)
+        revoked_site.node.crash()
+        simulation.auditor.is_void_justified = True
+        request = membership.SiteName(name=revoked_site.name)
+        await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+
+        record = await wait_for_record(simulation, number)
+        await simulation.wait_until(lambda: offered_digests, "the site is offered a version")
+        assert revoked_site.name not in record.ledger.updates_by_site
+        assert offered_digests == [record.digest]
 
     run_until_checked(scenario)

@@ -72,7 +72,6 @@ class ChunkSink(Protocol):
 class _Offer:
     version: VersionId
     manifest: Manifest
-    is_committed: bool  # False: a candidate, whose chunks are only prefetched
     routing: Routing | None
 
 
@@ -95,12 +94,12 @@ class _SourcePolicy:
         # The same routing after a timeout: the coordinator reaches a worker that this site cannot.
         routing = None if offer.routing == self._stalled_routing else offer.routing
         needs_replicas = routing is None or self._failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
-        return _Sources(routing, offer.is_committed and needs_replicas, not self._has_lost_step)
+        return _Sources(routing, needs_replicas, not self._has_lost_step)
 
     def record_failure(self, offer: _Offer, error: RequestError) -> None:
         self._failure_count += 1
         self._has_lost_step |= error.code is ErrorCode.NOT_FOUND  # from every replica
-        is_stalled = isinstance(error, RequestTimeoutError) and offer.is_committed
+        is_stalled = isinstance(error, RequestTimeoutError)
         self._stalled_routing = offer.routing if is_stalled else None
 
 
@@ -184,12 +183,11 @@ class VersionFetcher:
                 if progress.completed_bytes > cached_bytes:
                     started_offer = offer
             self.last_error = None
-            if offer.is_committed:
-                self.highest_seen = offer.version
-                return offer.version, offer.manifest
+            self.highest_seen = offer.version
+            return offer.version, offer.manifest
 
     async def _resume_version(self, started_offer: _Offer, lease: VersionLease) -> _Offer | None:
-        """Return a new offer of a superseded version, unless it is deleted or never committed.
+        """Return a new offer of a superseded version, unless it is deleted or was lost.
 
         A download that lasts longer than a round would never end if it followed the latest version.
         """
@@ -209,7 +207,7 @@ class VersionFetcher:
             number=number,
             after=after,
             highest_seen=self.highest_seen,
-            prefetched_digest=previous.version.digest if previous else None,
+            known_digest=previous.version.digest if previous else None,
         )
         try:
             while (reply := await self._poll_version(request)).digest is None:
@@ -223,10 +221,9 @@ class VersionFetcher:
             version, manifest = previous.version, previous.manifest
         else:
             version, manifest = _parse_manifest(reply.manifest_json or "")
-        if reply.is_committed:
-            # Not `self.highest_seen`, which a concurrent fetch may have raised since the request.
-            self._check_history(version, manifest, request.highest_seen)
-        return _Offer(version, manifest, reply.is_committed, reply.routing)
+        # Not `self.highest_seen`, which a concurrent fetch may have raised since the request.
+        self._check_history(version, manifest, request.highest_seen)
+        return _Offer(version, manifest, reply.routing)
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:
         leader = self._leader

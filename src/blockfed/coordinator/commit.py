@@ -1,6 +1,5 @@
 """Turns the open round, or a rollback, into the next committed version."""
 
-import asyncio
 import logging
 import math
 import time
@@ -9,7 +8,6 @@ from collections.abc import Callable, Sequence
 
 from blockfed.coordinator.audit import append_actions
 from blockfed.coordinator.example_threshold import find_blocks_below_threshold, record_hold_reason
-from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.term import Assignment, Term
 from blockfed.coordinator.votes import collect_votes
 from blockfed.model.ledger import Ledger
@@ -21,8 +19,6 @@ from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
 
 LARGE_LEDGER_BYTES = 16 << 20
-PREFETCH_DELAY_SECONDS = 0.1  # a quicker vote is not worth a second request from every site
-
 logger = logging.getLogger(__name__)
 
 
@@ -120,34 +116,24 @@ async def store_candidate(term: Term, record: VersionRecord) -> dict[str, str]:
 async def commit_candidate(
     term: Term, record: VersionRecord, is_still_valid: Callable[[], bool] = lambda: True
 ) -> None:
-    """Have a majority store `record`, then publish it unless `is_still_valid` abandons it."""
-    offer = asyncio.get_running_loop().call_later(
-        PREFETCH_DELAY_SECONDS, _offer_candidate, term, record
-    )
-    try:
-        votes = await store_candidate(term, record)
-        if not await term.recorder.commit_version(record, votes, is_still_valid):
-            if is_still_valid():
-                raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
-            logger.info("round %d reopens for an operator's command", record.manifest.number)
-            term.schedule.clear_cutoff()
-            return
-    finally:
-        offer.cancel()
-        if term.prefetch:
-            term.prefetch.close()
-        term.prefetch = None
+    """Have a majority store `record`, then publish it unless `is_still_valid` abandons it.
+
+    Until then no site may learn a chunk's digest, with which it could read the chunk: an abandoned
+    candidate can differ from the committed version by one update. See journal/prefetch.md.
+    """
+    votes = await store_candidate(term, record)
+    if not await term.recorder.commit_version(record, votes, is_still_valid):
+        if is_still_valid():
+            raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+        logger.info("round %d reopens for an operator's command", record.manifest.number)
+        term.schedule.clear_cutoff()
+        return
     logger.info(
         "committed version %d with %d updates", record.manifest.number, len(record.ledger.updates)
     )
     term.schedule, term.last_error = term.build_schedule(), None
     term.version_signal.notify()
     term.publish_changes(list(term.site_signals))
-
-
-def _offer_candidate(term: Term, record: VersionRecord) -> None:
-    term.prefetch = Prefetch(record, len(term.pool.members))
-    term.version_signal.notify()
 
 
 async def _build_record(

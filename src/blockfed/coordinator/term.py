@@ -11,7 +11,6 @@ from blockfed.coordinator.admission import Admission
 from blockfed.coordinator.balance import Balancer
 from blockfed.coordinator.persisted import PersistedTable
 from blockfed.coordinator.placement import Placement
-from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.recorder import Recorder
 from blockfed.coordinator.schedule import Schedule
 from blockfed.coordinator.uploads import UploadTable
@@ -83,7 +82,6 @@ class Term:
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
         self.open_batch_id: Stamp | None = None
-        self.prefetch: Prefetch | None = None  # of the version that replicas are voting on
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.last_error: RequestError | None = None  # of a step in the open round
         self.is_recovering = True  # still collecting the grants of earlier leaders

@@ -180,15 +180,14 @@ class VersionRequest(WitnessReport):
     after: StrictInt | None = None  # wait for a latest version above this number
     poll_seconds: PollSeconds = POLL_SECONDS
     highest_seen: VersionId | None = None
-    prefetched_digest: Digest | None = None  # the last candidate that the site was offered
+    known_digest: Digest | None = None  # of a manifest that the site has
 
 
 class VersionOffer(Record):
-    """A site may download a candidate's chunks while the replicas vote, but never expose them."""
+    """A committed version, and the workers that serve its chunks."""
 
     digest: Digest | None = None  # None: the wait ended without a new version
-    is_committed: bool = False
-    manifest_json: str | None = None  # None if it is the prefetched one
+    manifest_json: str | None = None  # None if `digest` is the request's `known_digest`
     routing: Routing | None = None  # None: no worker is available
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests

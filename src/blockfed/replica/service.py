@@ -39,7 +39,7 @@ REPAIR_INTERVAL_SECONDS = 5
 SCRUB_BYTES_PER_SECOND = 8 << 20
 SCRUB_PAUSE_SECONDS = 10  # between two passes
 MIN_SCRUB_INTERVAL_SECONDS = 0.05  # between two files
-MAX_PARALLEL_STREAMS = 64  # a vote competes with prefetching sites on every worker
+MAX_PARALLEL_STREAMS = 64  # a vote reads from every worker at once
 
 logger = logging.getLogger(__name__)
 

@@ -1,7 +1,5 @@
 """The handlers that describe the model and its versions."""
 
-from blockfed.concurrency import get_monotonic_time
-from blockfed.coordinator.prefetch import Prefetch
 from blockfed.coordinator.term import Term
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
@@ -31,7 +29,7 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
     await term.confirm_leadership()
     _check_ancestor(term, request.highest_seen)
 
-    record = await _wait_for_record(term, peer.name, request)
+    record = await _wait_for_record(term, request)
     if request.number is not None:
         record = await recorder.read_retained_version(request.number)
     poll_seconds = choose_poll_seconds(len(recorder.sites))
@@ -40,8 +38,7 @@ async def get_version(term: Term, peer: Peer, request: VersionRequest) -> Versio
     modalities = await _get_modalities(term, peer)
     return VersionOffer(
         digest=record.digest,
-        is_committed=record.manifest.number <= recorder.state.latest.number,
-        manifest_json=None if record.digest == request.prefetched_digest else record.manifest_json,
+        manifest_json=None if record.digest == request.known_digest else record.manifest_json,
         routing=term.routing,
         modalities=modalities,
         poll_seconds=poll_seconds,
@@ -60,31 +57,17 @@ async def get_record(term: Term, _: Peer, request: VersionNumber) -> VersionReco
     return await term.recorder.history.read_version(request.number)
 
 
-async def _wait_for_record(term: Term, site: str, request: VersionRequest) -> VersionRecord | None:
-    """Return the latest version once it is above `request.after`, or a candidate to prefetch."""
-    recorder, after = term.recorder, request.after
-    deadline = get_monotonic_time() + request.poll_seconds
+async def _wait_for_record(term: Term, request: VersionRequest) -> VersionRecord | None:
+    """Return the latest version once it is above `request.after`."""
 
     def is_committed() -> bool:
-        return after is None or recorder.state.latest.number > after
+        return request.after is None or term.recorder.state.latest.number > request.after
 
-    def find_prefetch() -> Prefetch | None:
-        prefetch = term.prefetch if recorder.state.latest.number == after else None
-        return (
-            prefetch if prefetch and prefetch.record.digest != request.prefetched_digest else None
-        )
-
-    if term.prefetch and term.prefetch.record.digest == request.prefetched_digest:
-        term.prefetch.release_site(site)
     # A commit during the wait is itself a write that confirms the leadership.
     await term.version_signal.wait_until(
-        lambda: is_committed() or bool(find_prefetch()) or term.leadership.is_lost,
-        request.poll_seconds,
+        lambda: is_committed() or term.leadership.is_lost, request.poll_seconds
     )
-    prefetch = find_prefetch()
-    if prefetch and await prefetch.admit_site(site, deadline - get_monotonic_time()):
-        return recorder.round.parent if is_committed() else prefetch.record
-    return recorder.round.parent if is_committed() else None
+    return term.recorder.round.parent if is_committed() else None
 
 
 def choose_poll_seconds(site_count: int) -> float:
