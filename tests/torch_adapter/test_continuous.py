@@ -83,6 +83,27 @@ def test_carried_and_kept_progress_is_offered_without_new_training(federation):
     assert federation.fetch_values("rare", 4) == [0.5, 0.5, 0.5, 0]
 
 
+def test_exit_merges_a_version_that_has_arrived_and_submits_the_rest(federation):
+    model = StepModel()
+    with join_site(model, federation.enroll_site()) as site:
+        train_steps(site, model, range(3))
+        federation.commit_updates()
+        wait_until(lambda: site._merger.is_merge_due)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 0.5, 0]
+
+
+def test_exit_reports_the_steps_that_follow_a_pending_update(federation, caplog):
+    model = StepModel()
+    with join_site(model, federation.enroll_site()) as site:
+        train_steps(site, model, range(5))
+    federation.commit_updates()
+
+    assert "the last 3 steps are not submitted" in caplog.text
+    assert federation.fetch_values("common", 3) == [1, 1, 0]
+
+
 def test_kept_progress_expires_after_max_staleness(federation):
     model, kept_counts = StepModel(), []
     with join_site(model, federation.enroll_site()) as site:

@@ -107,9 +107,7 @@ class ContinuousSite:
                 self._is_ready = True
                 raise
         elif action == _Action.MERGE:
-            number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
-            if number is not None:
-                self._load_version(number)
+            self._merge_version()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
 
@@ -150,7 +148,10 @@ class ContinuousSite:
             self._resources.close()
 
         if self._is_ready:  # otherwise a merge may be incomplete
+            self._is_ready = False
             self._ranks.gather_state()
+            if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
+                self._merge_version()
             self._ranks.run_on_owner(submit_progress)
             self._ranks.wait_on_owner(close_client)
 
@@ -163,6 +164,11 @@ class ContinuousSite:
     def _start_update(self) -> None:
         self._merger.start_update(self.example_counts, self._metrics)
         self._metrics = {}
+
+    def _merge_version(self) -> None:
+        number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
+        if number is not None:
+            self._load_version(number)
 
     def _load_version(self, number: int) -> None:
         self.base_version = number

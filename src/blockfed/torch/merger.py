@@ -142,6 +142,9 @@ class Merger:
             timeout = self._info.status.duration_seconds + EXIT_SILENCE_SECONDS
         if exchange:
             exchange.encoded.wait()
+            if self._step_count:
+                message = "the last %d steps are not submitted, because an update is not yet final"
+                logger.warning(message, self._step_count)
         deadline = time.monotonic() + timeout
         try:
             while exchange and not exchange.accepted.wait(EXIT_POLL_SECONDS):
