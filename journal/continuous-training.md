@@ -7,7 +7,7 @@ held block was discarded, so a rare block whose sites seldom arrive together bar
 
 The rule comes from a discrete-event simulation that preceded this code and is not in this repository. It had 600 s
 rounds, links of median 300 Mbit/s and 1.1 GB transfers; figures are means of three seeds. L is the live module, Z the
-snapshot and G the next version. None of these learning results has been repeated on a real cluster.
+snapshot and G the next version. This comparison has not been repeated on a real cluster.
 
 | Rule | Duty cycle | Reference task: minutes to AUC 0.88 | Text loss at a high site learning rate |
 |---|---|---|---|
@@ -61,6 +61,13 @@ wait on a thread of the first rank, which broadcasts a heartbeat, so no timeout 
 In the tests, step `i` adds 1 to element `i`, so a committed value is the number of times that the step counted. It must
 be 0, 0.5 or 1, through a kill, SIGSTOP, a refusal and a rollback. The history checker cannot follow this yet: it
 identifies an update by one pattern, and kept or carried progress mixes two.
+
+## Measurements
+
+[docs/continuous.md](../docs/continuous.md#cost) has the duty cycle. The slow-site benchmark ran on an overloaded machine,
+where the pathology encoder advanced in only 39 of 61 and 34 of 63 versions, and still reached 0.905 and 0.911. Seed 1
+crashed as its sites exited: 16 share a process, and PyTorch calls a global forward hook without keyword arguments
+if another thread removes it during the call. The hook now ignores such a call.
 
 ## Not solved
 

@@ -8,9 +8,10 @@ from functools import partial
 import pytest
 import torch
 from torch import nn
-from torch.nn.modules.module import _has_any_global_hook
+from torch.nn.modules.module import _has_any_global_hook, register_module_forward_hook
 
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.inputs import InputLog
 from tests.torch_adapter.architectures import OPTIMIZERS
 from tests.torch_adapter.models import observe_round
 
@@ -231,3 +232,11 @@ def test_module_is_serializable_and_transformable_after_a_call_on_zeros():
     assert declare_blocks(Model(SquareEncoder()), transform_encoder, selector=selector) == set()
     selector.close()
     assert not _has_any_global_hook()
+
+
+def test_forward_pass_survives_the_end_of_another_loop():
+    """The first hook stands for another thread, which closes its log during the call."""
+    model, log = nn.Linear(4, 4), InputLog()
+    with register_module_forward_hook(lambda *_: log.close()):
+        log.start_round(model)
+        assert model(torch.ones(2, 4)).shape == (2, 4)

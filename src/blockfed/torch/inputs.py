@@ -110,7 +110,8 @@ class InputLog:
                 log._record_call(*arguments)
 
         def record_call(*arguments: Any) -> None:
-            if not torch.is_grad_enabled():
+            # A call that overlaps this hook's registration or removal omits the keyword arguments.
+            if len(arguments) < 4 or not torch.is_grad_enabled():
                 return
             if torch.compiler.is_compiling():
                 pending_call.is_unrecorded = True  # compiled code repeats this assignment
