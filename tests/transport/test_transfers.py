@@ -58,10 +58,11 @@ def test_stream_count_is_independent_of_the_worker_count(tmp_path, worker_count,
 
 
 @pytest.mark.parametrize(
-    ("saturating_count", "expected_count", "expected_peak"), [(2, 8, 16), (9, 8, 16), (99, 16, 16)]
+    ("saturating_count", "queue_seconds", "expected_count", "expected_peak"),
+    [(9, 0, 8, 16), (99, 0, 16, 16), (99, 1, 8, 8)],
 )
 def test_stream_count_grows_while_the_throughput_does(
-    tmp_path, monkeypatch, saturating_count, expected_count, expected_peak
+    tmp_path, monkeypatch, saturating_count, queue_seconds, expected_count, expected_peak
 ):
     recorder, byte_count, time_seconds = Recorder(tmp_path, 4), 0, 0
     recorder.groups = dict.fromkeys(recorder.groups, range(2000))
@@ -73,7 +74,8 @@ def test_stream_count_grows_while_the_throughput_does(
         time_seconds += 1
         return byte_count
 
-    monkeypatch.setattr(path.byte_counter, "count_bytes", count_bytes)
+    monkeypatch.setattr(path.meter, "count_bytes", count_bytes)
+    monkeypatch.setattr(path.meter, "read_queue_seconds", lambda: queue_seconds)
     monkeypatch.setattr(stream_count, "get_monotonic_time", lambda: time_seconds)
     monkeypatch.setattr(stream_count, "MIN_INTERVAL_SECONDS", 0.005)
 

@@ -1,40 +1,10 @@
 """What a client's connections have measured of the network path to the servers."""
 
 import math
-import threading
 from dataclasses import dataclass, field
 
 from blockfed.transport.sockets import TcpStatistics
-from blockfed.transport.stream import TlsStream
-from blockfed.transport.stream_count import StreamCountController
-
-
-class ByteCounter:
-    """Sums the bytes that have crossed the path, on the connections of all threads."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._streams: set[TlsStream] = set()
-        self._closed_bytes = 0
-
-    def add_stream(self, stream: TlsStream) -> None:
-        with self._lock:
-            self._streams.add(stream)
-
-    def remove_stream(self, stream: TlsStream) -> None:
-        """Call this before `stream` is closed."""
-        with self._lock:
-            self._streams.remove(stream)
-            self._closed_bytes += _read_delivered_bytes(stream)
-
-    def count_bytes(self) -> int:
-        with self._lock:
-            return self._closed_bytes + sum(map(_read_delivered_bytes, self._streams))
-
-
-def _read_delivered_bytes(stream: TlsStream) -> int:
-    statistics = stream.read_statistics()  # these leave out what waits in the send buffer
-    return statistics.delivered_bytes if statistics else stream.transferred_bytes
+from blockfed.transport.stream_count import StreamCountController, TrafficMeter
 
 
 @dataclass
@@ -43,7 +13,7 @@ class PathEstimate:
 
     round_trip_seconds: float | None = None  # of TCP, so only up to a proxy or a gateway
     handshake_seconds: float = math.inf  # to open a verified connection
-    byte_counter: ByteCounter = field(default_factory=ByteCounter)
+    meter: TrafficMeter = field(default_factory=TrafficMeter)
     uploads: StreamCountController = field(default_factory=StreamCountController)
     downloads: StreamCountController = field(default_factory=StreamCountController)
 

@@ -143,7 +143,7 @@ class ConnectionPool:
             else:
                 slot.is_open, slot.is_failing, stream.timeout = True, False, timeout
                 self._slots[stream] = slot
-                self.path.byte_counter.add_stream(stream)
+                self.path.meter.add_stream(stream)
                 self._active_streams.add(stream)
                 return stream
 
@@ -203,7 +203,7 @@ class ConnectionPool:
         return STALL_SECONDS + self.path.scale_handshake_seconds(2)
 
     def _close_stream(self, stream: TlsStream) -> None:
-        self.path.byte_counter.remove_stream(stream)
+        self.path.meter.remove_stream(stream)
         stream.close()
         self.limiter.release_slot(self._slots.pop(stream))
 

@@ -30,7 +30,10 @@ MAX_REMEMBERED_HOSTS = 1 << 16
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
-TCP_INFO_STATISTICS = struct.Struct("44xI8xI60xQQ12xI48xQQ")  # from Linux 4.19
+# tcpi_last_data_sent, last_data_recv, last_ack_recv, rtt, rcv_rtt, bytes_acked, bytes_received,
+# min_rtt, bytes_sent and bytes_retrans, from Linux 4.19.
+TCP_INFO_STATISTICS = struct.Struct("44xI4xII8xI20xI24xQQ12xI48xQQ")
+ACTIVE_MILLISECONDS = 500
 
 _process_sockets: WeakSet[socket.socket] = WeakSet()
 _short_path_hosts: set[str] = set()
@@ -63,6 +66,7 @@ def select_congestion_control(connection: socket.socket) -> None:
 
 class TcpStatistics(NamedTuple):
     round_trip_seconds: float  # the lowest so far
+    queue_seconds: float | None  # the current round trip's excess; None on an idle connection
     stalled_seconds: float  # since data was both sent and acknowledged
     delivered_bytes: int  # acknowledged or received
     sent_bytes: int
@@ -75,16 +79,22 @@ def read_tcp_statistics(connection: socket.socket) -> TcpStatistics | None:
         return None
     try:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_STATISTICS.size)
-        send_age_ms, ack_age_ms, acked, received, round_trip_us, sent, retransmitted = (
-            TCP_INFO_STATISTICS.unpack(info)
-        )
+        fields = TCP_INFO_STATISTICS.unpack(info)
     except (OSError, struct.error):
         return None
-    if round_trip_us == 0xFFFFFFFF:  # no sample yet
+    send_age_ms, receive_age_ms, ack_age_ms, sender_rtt_us, receiver_rtt_us = fields[:5]
+    acked_bytes, received_bytes, min_rtt_us, sent_bytes, retransmitted_bytes = fields[5:]
+    if min_rtt_us == 0xFFFFFFFF:  # no sample yet
         return None
-    stalled_seconds = max(send_age_ms, ack_age_ms) / 1e3
+    rtt_us = sender_rtt_us if send_age_ms <= receive_age_ms else receiver_rtt_us
+    is_active = min(send_age_ms, receive_age_ms) < ACTIVE_MILLISECONDS
     return TcpStatistics(
-        round_trip_us / 1e6, stalled_seconds, acked + received, sent, retransmitted
+        round_trip_seconds=min_rtt_us / 1e6,
+        queue_seconds=(rtt_us - min_rtt_us) / 1e6 if is_active else None,
+        stalled_seconds=max(send_age_ms, ack_age_ms) / 1e3,
+        delivered_bytes=acked_bytes + received_bytes,
+        sent_bytes=sent_bytes,
+        retransmitted_bytes=retransmitted_bytes,
     )
 
 

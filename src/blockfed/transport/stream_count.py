@@ -1,27 +1,65 @@
 """Adapts a transfer's stream count to its measured throughput. See journal/links.md."""
 
 import asyncio
+import threading
 from collections.abc import Callable
+from statistics import median
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.transport.stream import TlsStream
 
 INITIAL_STREAM_COUNT = 8
 MAX_STREAM_COUNT = 16  # leaves a fair share to the hospital's other traffic
 MIN_GAIN = 1.15  # in throughput, for twice the streams
+MAX_QUEUE_FRACTION = 0.15  # of the round trip; a longer queue shows that the link is full
 MIN_INTERVAL_SECONDS = 0.25
 ROUND_TRIPS_PER_INTERVAL = 4
 HOLD_INTERVAL_COUNT = 20  # after a step without a gain
 
 
+class TrafficMeter:
+    """Reads the traffic of the connections of all threads."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._streams: set[TlsStream] = set()
+        self._closed_bytes = 0
+
+    def add_stream(self, stream: TlsStream) -> None:
+        with self._lock:
+            self._streams.add(stream)
+
+    def remove_stream(self, stream: TlsStream) -> None:
+        """Call this before `stream` is closed."""
+        with self._lock:
+            self._streams.remove(stream)
+            self._closed_bytes += _read_delivered_bytes(stream)
+
+    def count_bytes(self) -> int:
+        with self._lock:
+            return self._closed_bytes + sum(map(_read_delivered_bytes, self._streams))
+
+    def read_queue_seconds(self) -> float:
+        """Return the median queueing delay of the active connections."""
+        with self._lock:
+            entries = list(filter(None, map(TlsStream.read_statistics, self._streams)))
+        return median([e.queue_seconds for e in entries if e.queue_seconds is not None] or [0])
+
+
+def _read_delivered_bytes(stream: TlsStream) -> int:
+    statistics = stream.read_statistics()  # these leave out what waits in the send buffer
+    return statistics.delivered_bytes if statistics else stream.transferred_bytes
+
+
 class StreamCountController:
-    """Doubles the count while that raises the throughput, and reverts a step that does not."""
+    """Doubles the count unless the link is full, and reverts a step that gains no throughput."""
 
     def __init__(self) -> None:
         self.stream_count = self._confirmed_count = INITIAL_STREAM_COUNT
 
     async def run(
         self,
-        count_bytes: Callable[[], int],
+        meter: TrafficMeter,
         round_trip_seconds: float,
         on_change: Callable[[], None],
     ) -> None:
@@ -30,21 +68,22 @@ class StreamCountController:
 
         async def measure_rate() -> float:
             await asyncio.sleep(2 * interval_seconds)  # for handshakes and slow start
-            start_bytes, started_at = count_bytes(), get_monotonic_time()
+            start_bytes, started_at = meter.count_bytes(), get_monotonic_time()
             await asyncio.sleep(2 * interval_seconds)
-            return (count_bytes() - start_bytes) / (get_monotonic_time() - started_at)
+            return (meter.count_bytes() - start_bytes) / (get_monotonic_time() - started_at)
 
         try:
-            rate = await measure_rate()
             while self._confirmed_count < MAX_STREAM_COUNT:
+                rate = await measure_rate()
+                if meter.read_queue_seconds() > MAX_QUEUE_FRACTION * round_trip_seconds:
+                    continue
                 self.stream_count = 2 * self._confirmed_count
                 on_change()
-                if (new_rate := await measure_rate()) > MIN_GAIN * rate:
-                    self._confirmed_count, rate = self.stream_count, new_rate
+                if await measure_rate() > MIN_GAIN * rate:
+                    self._confirmed_count = self.stream_count
                 else:
                     self.stream_count = self._confirmed_count
                     on_change()
                     await asyncio.sleep(HOLD_INTERVAL_COUNT * interval_seconds)
-                    rate = await measure_rate()
         finally:
             self.stream_count = self._confirmed_count

@@ -139,7 +139,7 @@ async def run_transfers(
     tasks: list[asyncio.Task[None]] = []
     if controller:
         round_trip_seconds = path.scale_handshake_seconds(0.5)  # also beyond a proxy
-        adaptation = controller.run(path.byte_counter.count_bytes, round_trip_seconds, changed.set)
+        adaptation = controller.run(path.meter, round_trip_seconds, changed.set)
         tasks.append(asyncio.create_task(adaptation))
     try:
         start_streams([])
