@@ -90,7 +90,6 @@ class Exchange:
             raise RequestError(ErrorCode.NOT_FOUND, detail)
         endpoint, handler = self._router.routes[self._path]
         self._router.authorize_peer(self._peer, endpoint)
-        self._peer = check_caller_version(self._peer, query)
         is_site = self._peer.role == Role.SITE
         is_site_call = is_site and isinstance(endpoint, Call)
         if is_site_call:
@@ -105,6 +104,8 @@ class Exchange:
         description = f"the message for {self._path}"
         content = await read_message(body, description, endpoint.max_request_bytes)
         self._router.admit_message(self._peer, content)
+        # After the read, so that an outdated caller's retries need no new handshake.
+        self._peer = check_caller_version(self._peer, query)
         request = framing.decode_message(endpoint.request_type, content)
         self._stream.is_low_priority = is_site and not is_site_call
         if isinstance(endpoint, Download):
