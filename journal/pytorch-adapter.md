@@ -266,7 +266,9 @@ seven steps per round; that was not isolated.
 modalities, MONAI from a Dice score of 0.20-0.24 to 0.94-0.95, and Hugging Face from 0.44-0.52 to
 1.00 on generated sentences. Two rounds each also ran with a traced TorchScript module, float64 and
 float16 modules, `torch.compile` with Inductor, and two-rank `DistributedDataParallel` over Gloo.
-Nothing ran on an accelerator.
+Nothing ran on an accelerator. The CPU cases of `tests/torch_adapter/test_accelerator.py` pass with
+PyTorch 2.11 and 2.13. Its case that records a graph during a round found that the forward hook read
+a value under `make_fx`, which raises; a trace now counts as a capture.
 
 **Outgoing bytes.** A test records everything that a site hands to TLS during a round. It finds the
 shared head's delta and the metrics, and no pair of adjacent values of a private tensor, its delta or
