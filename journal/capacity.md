@@ -43,5 +43,8 @@ cores, one run each:
 | Without the last two changes in the first table | 28 s | 2 |
 | With them | 9.5 s | 0, and 1 during the next round's uploads |
 
+A second round, on that parent, committed 22 s after its leader was killed. The load average was then 170, and the
+leadership had moved six times during its uploads.
+
 The margin at the limit is thin on an overloaded machine. The guard still recomputes every block's medians for each
 batch, which took 90% of the leader's time.
