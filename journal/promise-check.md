@@ -6,7 +6,7 @@ The check ran four times, each time by a model that had written none of the code
 
 This covers the changes of 0.2.0. **No record had a wrong value or outcome. The check found three faults in the
 product and one in the simulation; all are fixed.** The checker wrote those fixes. Every run was on one 32-core
-virtual machine, at load averages of 20-150 from other work.
+virtual machine, at load averages of 20-170 from other work.
 
 ### Changed tests
 
@@ -51,8 +51,20 @@ Nested faults are not counted. Seeds 203 and 206 drew only from the new fault ty
 | 205 | 3fbe490 | Extended | 49 | 1,087 | 129 | 174 | 262 | 5 | Passed |
 | 206 | 3fbe490 | Extended, int8 | 27 | 589 | 60 | 82 | 210 | 18 | Passed |
 
+After the fixes, on 6bd0c36, at load averages near 150 and with a limit of 335 s for each run:
+
+| Seed | Variant | Faults | Updates | Exits | Result |
+|---|---|---|---|---|---|
+| 301 | Extended; the new fault types and two that void a round | 11 | 279 | 64 | Passed |
+| 302 | Extended, 5 replicas | 20 | 429 | 45 | Passed |
+| 303 | int8 | 19 of 20 | 459 | | Reached the time limit. The partial record has no violation. |
+
+Seed 303 twice spent about 60 s in a partition that followed a replica's restart. The logs of the second show the
+documented wait of a restarted replica for an absent one.
+
 Deterministic seeds 2,000,000-2,002,999 on d2f6034 had the two failures above, in 18,980 node faults.
 Seeds 2,003,000-2,005,999 passed on 3fbe490, with 19,070 node faults, 54,930 updates and 375 voided rounds.
+On 6bd0c36, 1,200 seeds reached the time limit with no failure reported. Seeds 3,020,000-3,020,299 passed on bcd5efa.
 
 ### Controls
 

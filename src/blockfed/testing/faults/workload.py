@@ -20,7 +20,7 @@ from blockfed.testing.history.probe import PRIVATE_BLOCK
 from blockfed.testing.record import RecordReader
 
 # Relative frequencies. With "offline" the site closes its client once it is accepted. With
-# "prefetch" it waits for the next version before its outcome, and so is offered candidates.
+# "prefetch" it waits for the next version before its outcome.
 BEHAVIOR_WEIGHTS = {
     "normal": 20,
     "prefetch": 30,
