@@ -19,3 +19,46 @@ were allowed, which suppresses the probes for 10 s; it now counts only open conn
 
 At a limit of 1, a long poll would hold the connection for 5-120 s. It is closed when another request waits, and
 repeated after a growing delay, so that two polls cannot starve each other.
+
+## Filling a lossy link
+
+With CUBIC and one stream for each worker, a client reached 24% of one bare BBR socket at 0.1% loss, and 7% at 1%.
+The table has fetch / submit in Mbit/s from `benchmarks/link_rate.py`: 100 MB, 4 workers, 150 Mbit/s and 60 ms on an
+emulated link. One bare BBR socket reached 110-132, and once 90. Each cell is one run, at a load average of 20-280 on 32
+cores, so differences below about 20% are noise, and the rows were not timed alternately.
+
+| Design | No loss | 0.1% | 1% | 0.1%, site with CUBIC: submit |
+|---|---|---|---|---|
+| CUBIC, one stream for each worker | 111 / 78 | 32 / 33 | 8 / 8 | 33 |
+| CUBIC, 8 streams on shared queues | | 89 / 77 | 16 / 16 | 77 |
+| BBR, 2 streams | | | 96 / 91 | |
+| BBR, 4 streams | | | 106 / 95 | |
+| BBR, 8 streams | | 117 / 109 | 112 / 93, 118 / 103 | 69 |
+| BBR, doubling from 4 while the throughput rises | | | 76 / 69 | 51 |
+| The same from 8 (commit 1ae8968) | 100 / 77 | 66 / 86 | 91 / 63 | 88 |
+| **The same, but only while no queue builds** | 116 / 101 | 124 / 107 | 120 / 107 | 87 |
+
+- **Congestion control.** CUBIC stays on short paths, for the reasons in [scale-out.md](scale-out.md) and
+  [turnaround.md](turnaround.md). A connection starts with CUBIC and switches after the TCP handshake, because the
+  opposite switch keeps BBR's pacing. A full queue once lengthened a datacenter's round trip to 390 ms, so a host that
+  has shown one short round trip never gets BBR. Hundreds of BBR streams into one bottleneck over long paths were not
+  tested again.
+- **Fewer streams under BBR** were expected to shorten the tail. They did not.
+- **Throughput alone is a poor signal.** The rows that used it were the slowest with BBR, probably because each added
+  stream takes a 2 MiB chunk into slow start on a full link and finishes last; they also ran under the highest load.
+  The kernel's round-trip samples showed a queue of 25-70 ms during most of a transfer that filled the link.
+- **Socket buffers** stay autotuned. Under stock settings `SO_SNDBUF` is capped at 208 KiB, below autotuning's 4 MiB, so
+  only more streams widen the window.
+- **Timeouts.** With more streams, each drains its send buffer more slowly after its last write, which counted as no
+  progress. A wait now continues while the kernel sends data and receives acknowledgements.
+- **Loopback** keeps one CUBIC stream for each worker. For 240 MB, alternated three times with two sites each, a fetch
+  ran at 2.6-8.4 Gbit/s before and 2.2-7.6 after, and a submit at 1.4-5.2 before and 1.9-5.2 after.
+
+## What remains
+
+- A submit encodes everything before it sends, and a 10 kB update took 5.0 round trips of 300 ms.
+- With 32 workers, most chunks of a 100 MB model need a new connection. No connection is opened ahead of a transfer, and
+  no slow stream's last chunk is sent again on another.
+- A worker process accepts 8 streams from a site, so a federation with one process cannot reach 16.
+- A limit of 4 cost about 20% on 100 MB, including its discovery. At a limit of 1 with dropped connections, 40 MB took
+  16 s to fetch, of which discovery takes at least 6 s, and 6 s to submit.

@@ -43,3 +43,20 @@ def test_missing_algorithm_leaves_the_initial_one(monkeypatch):
     monkeypatch.setattr(sockets, "LONG_PATH_ALGORITHM", b"missing")
 
     assert read_algorithms(monkeypatch, True) == read_algorithms(monkeypatch, False)
+
+
+def test_statistics_count_the_delivered_bytes():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+        listener.accept()[0] as server,
+    ):
+        client.sendall(bytes(1000))
+        server.recv(1000, socket.MSG_WAITALL)
+        server.sendall(bytes(300))
+        client.recv(300, socket.MSG_WAITALL)
+        statistics = sockets.read_tcp_statistics(client)
+
+    assert statistics.delivered_bytes == 1301  # the SYN counts as one
+    assert statistics.sent_bytes - statistics.retransmitted_bytes == 1000
+    assert 0 <= statistics.round_trip_seconds < 1
