@@ -29,7 +29,8 @@ BACKENDS = {"NumPy": numpy_kernels, "C": _native}
 
 def generate_pool(encoding):
     """Return separately allocated payloads, in an order unrelated to their addresses."""
-    values = np.random.default_rng(0).standard_normal(CHUNK_BYTES // 4, np.float32)
+    weights, noise = np.random.default_rng(0).standard_normal((2, CHUNK_BYTES // 4), np.float32)
+    values = 0.04 * weights + 3e-4 * noise - 0.04 * weights  # a delta has the weight's precision
     payload = kernels.encode_values(values, encoding)
     pool = [
         payload._replace(content=np.array(payload.content).data) for _ in range(POOL_CHUNK_COUNT)
@@ -51,7 +52,8 @@ def list_cases():
                 (arrays[i], [(payload, 1.5) for payload in pool[i : i + size]]) for i in starts
             ]
             yield f"fold of {size}, {encoding}", kernels.fold_payloads, batches
-    yield "encode, int8", kernels.encode_values, [(values, Encoding.INT8) for values in arrays]
+    for encoding in (Encoding.LOSSLESS, Encoding.INT8):
+        yield f"encode, {encoding}", kernels.encode_values, [(array, encoding) for array in arrays]
     config = BlockConfig(name="block", tensors=("*",))
     chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, CHUNK_BYTES, ())
     old_arrays = [kernels.view_values(payload.content) for payload in pools[Encoding.FLOAT32]]
@@ -65,7 +67,7 @@ def main():
     cases, rates = list(list_cases()), defaultdict(list)
     for _ in range(REPETITION_COUNT):
         for backend_name, kernels._backend in BACKENDS.items():
-            for name, function, argument_lists in cases:
+            for name, function, argument_lists in cases:  # the lossless cases always run in C
                 started_at = time.process_time()
                 for arguments in argument_lists:
                     function(*arguments)

@@ -38,7 +38,7 @@ class ChunkFile:
         return memoryview(os.pread(self.descriptor, size, chunk.offset))
 
     def write_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        if sys.platform == "linux":  # ext4 then needs a third less CPU time for the write
+        if payload and sys.platform == "linux":  # ext4 then needs a third less CPU time to write
             os.posix_fallocate(self.descriptor, chunk.offset, len(payload))
         written = 0
         while written < len(payload):

@@ -13,6 +13,7 @@ from blockfed.aggregation.kernels import (
 from blockfed.model.codec import Encoding, Payload
 
 SIZES = [1, 127, 128, 129, 1000, 70_001]
+FIXED_SIZE_ENCODINGS = [Encoding.FLOAT32, Encoding.BFLOAT16, Encoding.INT8]
 FLOAT32 = np.finfo(np.float32)
 
 
@@ -40,7 +41,7 @@ def misalign_payload(payload):
     return payload._replace(content=memoryview(b"\0" + bytes(payload.content))[1:])
 
 
-@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 def test_count_values_inverts_payload_size(encoding):
     sizes = map(encoding.get_payload_size, range(1000))
 
@@ -48,7 +49,7 @@ def test_count_values_inverts_payload_size(encoding):
 
 
 @pytest.mark.parametrize("size", SIZES)
-@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, size):
     def compute_results():
         parent, *inputs = (generate_values(size, seed) for seed in range(8))
@@ -67,8 +68,8 @@ def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, s
 
 
 def test_fold_of_mixed_encodings_equals_the_fold_of_their_values(backend):
-    parent, *inputs = (generate_values(1000, seed) for seed in range(8))
-    encodings = [*Encoding, Encoding.INT8, *Encoding]
+    parent, *inputs = (np.float32(np.sign(generate_values(1000, seed)) * 7) for seed in range(8))
+    encodings = [*Encoding, Encoding.INT8, Encoding.FLOAT32, Encoding.LOSSLESS]
     payloads = list(map(encode_values, inputs, encodings))
 
     actual = fold_payloads(parent, [(payload, 0.3) for payload in payloads])
@@ -99,7 +100,7 @@ def test_int8_error_is_at_most_half_a_scale(backend, size):
 
 
 @pytest.mark.parametrize("size", SIZES)
-@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 @pytest.mark.parametrize("magnitude", [0, 1e-3, 1e30])
 def test_norm_is_that_of_the_decoded_values(backend, encoding, size, magnitude):
     values = np.float32(np.random.default_rng(size).normal(size=size) * magnitude)
@@ -112,7 +113,7 @@ def test_norm_is_that_of_the_decoded_values(backend, encoding, size, magnitude):
 
 @pytest.mark.parametrize("index", [0, 200, 299])
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
-@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 def test_non_finite_value_survives_encoding(backend, encoding, value, index):
     values = np.ones(300, np.float32)
     values[index] = value
@@ -134,7 +135,7 @@ def test_malformed_scale_has_no_finite_norm_even_with_zero_elements(backend, sca
     assert math.isnan(compute_payload_squared_norm(payload))
 
 
-@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 def test_fold_refuses_buffers_of_different_sizes(backend, encoding):
     long, short = (encode_values(np.ones(size, np.float32), encoding) for size in (300, 200))
 

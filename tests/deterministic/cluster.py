@@ -82,6 +82,7 @@ class Cluster:
         self.max_clock_drift = config.max_clock_drift
         self.fabric = Fabric(scheduler)
         federation, initial_image = create_federation(config.probe)
+        self.fabric.layout = federation.layout
         self.federation = federation.replace(
             cluster=config.cluster, initial_settings=config.settings
         )

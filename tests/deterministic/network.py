@@ -1,14 +1,17 @@
 """An in-memory `Network`. Each request has its own connection, so requests overtake each other."""
 
+import contextlib
 import math
 import traceback
 from collections import deque
 from contextlib import aclosing, asynccontextmanager
 from dataclasses import dataclass
 
+from blockfed.aggregation.numpy_lossless import decode_lossless
+from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
-from blockfed.protocol.sites import STAGE_CHUNKS
+from blockfed.protocol.sites import STAGE_CHUNKS, Grant
 from blockfed.testing.history.probe import PRIVATE_MARKER
 from blockfed.transport.server import STALL_TIMEOUT_SECONDS
 
@@ -32,6 +35,7 @@ class Fabric:
 
     def __init__(self, scheduler):
         self.scheduler = scheduler
+        self.layout = None  # set by the cluster
         self.nodes = {}  # by name
         self.faults = MessageFaults()
         self.max_latency_seconds = scheduler.draw_seconds(1e-3, 5e-2)
@@ -149,19 +153,27 @@ class _Connection:
         if not was_reset:
             stream.send(content, delay)
 
-    async def send_frames(self, stream, frames):
-        """Return the frames that were sent."""
+    async def send_frames(self, stream, frames, request=None):
+        """Return the frames that were sent, decompressed."""
         sent_frames = []
         async for frame in frames:
-            sent_frames.append(Frame(frame.index, bytes(frame.payload)))
+            sent_frames.append(Frame(frame.index, self._decompress_frame(frame, request)))
             payload = bytearray(frame.payload)
-            self._check_privacy(payload)
+            self._check_privacy(sent_frames[-1].payload)
             is_checksummed = "accumulators" not in self._endpoint.path
             if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
-                payload[0] ^= 1
+                payload[:1] = [payload[0] ^ 1] if payload else [1]
             if not (self._is_reset or self._draw_reset()):
                 stream.send(Frame(frame.index, memoryview(payload)))
         return sent_frames
+
+    def _decompress_frame(self, frame, request):
+        if isinstance(request, Grant) and request.declaration.encoding is Encoding.LOSSLESS:
+            chunk = self._fabric.layout.chunks[frame.index]
+            if len(frame.payload) < chunk.size:
+                with contextlib.suppress(ValueError):  # a worker forwards corrupted frames
+                    return decode_lossless(frame.payload, chunk.value_count).tobytes()
+        return bytes(frame.payload)
 
     def end_frames(self):
         if not self._is_reset:
@@ -254,7 +266,7 @@ class SimulatedNetwork:
         try:
             if frames is not None:
                 await connection.replies.receive(self._loop, timeout)  # CONTINUE
-                sent_frames = await connection.send_frames(connection.requests, frames)
+                sent_frames = await connection.send_frames(connection.requests, frames, request)
                 if endpoint is STAGE_CHUNKS:
                     self._fabric.recent_uploads.append((self._node, address, request, sent_frames))
                 connection.end_frames()

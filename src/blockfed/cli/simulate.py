@@ -83,7 +83,11 @@ def run_simulation(
     ] = None,
     encoding: Annotated[
         Encoding | None,
-        _create_option(WORKLOAD_PANEL, "Of uploads; int8 also applies to downloads."),
+        _create_option(
+            WORKLOAD_PANEL,
+            "Of uploads; int8 also applies to downloads.",
+            metavar="[float32|bfloat16|int8]",
+        ),
     ] = None,
     as_json: JsonOption = False,
     site_processes: Annotated[
@@ -122,6 +126,8 @@ def run_simulation(
 ) -> None:
     """Run rounds with synthetic sites, time them, and verify every committed version."""
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
+    if encoding is Encoding.LOSSLESS:
+        raise ConfigurationError("--encoding lossless: the simulated values are incompressible")
     if encoding:
         download: Literal["int8", "float32"] = "int8" if encoding is Encoding.INT8 else "float32"
         workload = workload.replace(encodings=EncodingConfig(upload=encoding, download=download))

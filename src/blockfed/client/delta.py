@@ -13,6 +13,7 @@ from blockfed.aggregation.kernels import (
     Values,
     compute_payload_squared_norm,
     encode_values,
+    select_upload_encoding,
 )
 from blockfed.client.rounding import round_base
 from blockfed.client.threads import THREAD_COUNT, map_chunks
@@ -47,7 +48,7 @@ class DeltaEncoder:
             for name, count in example_counts.items()
         }
         self.buffer_only_blocks = tuple(sorted(set(buffer_only_blocks)))
-        self.encoding = layout.schema.encodings.upload
+        self.encoding = select_upload_encoding(layout.schema.encodings.upload)
         self._layout = layout
         self._base = base
         self._tensors = tensors

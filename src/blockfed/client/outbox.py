@@ -14,6 +14,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
+from blockfed.aggregation.kernels import compress_payload
 from blockfed.chunk_file import ChunkFile
 from blockfed.client.delta import DeltaEncoder
 from blockfed.client.spare_file import (
@@ -33,6 +34,7 @@ from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record, compute_digest
+from blockfed.model.schema import TensorKind
 from blockfed.protocol.sites import Declaration
 
 DRAFT_SUFFIX = ".draft"
@@ -81,14 +83,20 @@ class Outbox:
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored."""
         temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
+        uncompressed_checksums = {}
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
         def write_chunk(chunk: Chunk, payload: Payload) -> None:
-            checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload.content)
-            sizes[chunk.index] = len(payload.content)
+            index, content = chunk.index, payload.content
+            checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
+            if chunk.kind is TensorKind.PARAMETER:
+                content = compress_payload(payload).content
+            if content is not payload.content:
+                checksum = compute_chunk_checksum(index, content)
+            checksums[index], sizes[index] = checksum, len(content)
             if not encoder.faults:
-                file.write_chunk(chunk, payload.content)
+                file.write_chunk(chunk, content)
 
         try:
             with short_switch_interval:
@@ -98,9 +106,15 @@ class Outbox:
             raise
         if encoder.faults:
             delete_draft()
-        # The ID depends on nothing but the content, so submitting it again is a retry.
+        # The ID depends on nothing but the uncompressed content, so submitting it again is a retry.
         faults = [fault.detail for fault in encoder.faults]
-        identity = [base.number, base.digest, encoder.example_counts, checksums, faults]
+        identity = [
+            base.number,
+            base.digest,
+            encoder.example_counts,
+            uncompressed_checksums,
+            faults,
+        ]
         if step_count:  # so that a refused update can be submitted again with its step count
             identity.append(step_count)
         declaration = Declaration(

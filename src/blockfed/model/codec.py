@@ -3,19 +3,20 @@
 from enum import StrEnum
 from typing import NamedTuple
 
-GROUP_SIZE = 128  # the int8 values that share one scale
+GROUP_SIZE = 128  # the values that share one int8 scale, or one lossless header
 
 
 class Encoding(StrEnum):
     FLOAT32 = "float32"
+    LOSSLESS = "lossless"  # of variable size; empty if every value is 0.0
     BFLOAT16 = "bfloat16"
     INT8 = "int8"  # every group's float32 scale, then every value
 
     def get_payload_size(self, value_count: int) -> int:
-        """Return the size in bytes of `value_count` encoded values."""
+        """Return the size in bytes of `value_count` encoded values; for lossless, a bound."""
         if self is Encoding.INT8:
             return value_count + 4 * -(-value_count // GROUP_SIZE)
-        return value_count * (4 if self is Encoding.FLOAT32 else 2)
+        return value_count * (2 if self is Encoding.BFLOAT16 else 4)
 
     def count_values(self, payload_size: int) -> int:
         """The inverse of `get_payload_size`."""

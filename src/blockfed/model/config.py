@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import Annotated, Literal, Self
 
-from pydantic import Field, ValidationError, model_validator
+from pydantic import Field, ValidationError, field_validator, model_validator
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
@@ -102,6 +102,12 @@ class EncodingConfig(Record):
 
     upload: Encoding = Encoding.FLOAT32
     download: Literal["float32", "int8"] = "float32"
+
+    @field_validator("upload")
+    @classmethod
+    def normalize_upload(cls, encoding: Encoding) -> Encoding:
+        """A schema fixes only the precision. Each site chooses whether to compress float32."""
+        return Encoding.FLOAT32 if encoding is Encoding.LOSSLESS else encoding
 
 
 class ClusterConfig(Record):

@@ -58,11 +58,16 @@ class Chunk:
 
     def identify_encoding(self, declared: Encoding | None, payload_size: int) -> Encoding | None:
         """Return the encoding of an uploaded payload, or None if this chunk does not permit it."""
-        is_declared = self.kind is not TensorKind.PARAMETER or declared in (
-            None,
-            self.upload_encoding,
-        )
-        return self.upload_encoding if is_declared and payload_size == self.upload_size else None
+        if self.kind is TensorKind.PARAMETER:
+            is_compressible = self.upload_encoding is Encoding.FLOAT32
+            if declared is Encoding.LOSSLESS and is_compressible:
+                if payload_size < self.upload_size:
+                    return Encoding.LOSSLESS
+            elif declared not in (None, self.upload_encoding):
+                return None
+            if payload_size == 0:
+                return Encoding.LOSSLESS
+        return self.upload_encoding if payload_size == self.upload_size else None
 
     @property
     def download_size(self) -> int:

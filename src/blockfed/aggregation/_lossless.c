@@ -1,0 +1,376 @@
+/* The lossless encoding, without the GIL. docs/encodings.md specifies the format, numpy_lossless.py
+ * defines the decoder, and journal/lossless-encoding.md explains the design.
+ *
+ * The decoder accepts arbitrary bytes. Compile with -ffp-contract=off, as for _native.c.
+ */
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+
+#include <math.h>
+#include <stdint.h>
+#include <string.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "the format is little-endian"
+#endif
+
+enum {
+    LANE_COUNT = 16,
+    ROW_COUNT = 8,
+    GROUP_SIZE = LANE_COUNT * ROW_COUNT,
+    ROW_BYTES = 4 * LANE_COUNT,
+    HEADER_BYTES = 6 + ROW_BYTES, /* a Header, then one word of codes for each lane */
+    MAX_WORD_BYTES = 4 * GROUP_SIZE,
+    MAX_OFFSET = 3,
+    MIN_EXPONENT = 32 + MAX_OFFSET, /* every unit is a normal float */
+    MAX_EXPONENT = 254,
+    MAX_BASE_WIDTH = 19,   /* every field but a raw one has at most 31 bits */
+    BASE_WIDTH_MARGIN = 5, /* below a group's mean length */
+    INEXACT_LENGTH = 255,
+    TILE_GROUPS = 32, /* the sums of a fold stay in the L1 cache */
+    PREFETCH_BYTES = 2048,
+};
+enum { ZERO_CODE, SHORT_CODE, FIRST_ODD_CODE, RAW_CODE = 15 };
+#define TOP_BIT 0x80000000u
+
+static const uint32_t OFFSET_SHIFTS[LANE_COUNT] = {0,  2,  4,  6,  8,  10, 12, 14,
+                                                   16, 18, 20, 22, 24, 26, 28, 30};
+
+typedef struct __attribute__((packed, may_alias)) {
+    uint8_t exponent, base_width;
+    uint32_t offsets;
+} Header;
+
+/* Each lane has a bit stream, whose next counts[lane] bits are at the top of buffers[lane]. */
+typedef struct {
+    uint32_t buffers[LANE_COUNT], counts[LANE_COUNT];
+    const uint8_t *bitmap; /* NULL for an empty payload */
+    const uint8_t *headers, *cursor, *end;
+    size_t group_index;
+} Decoder;
+
+/* Runs from the last value to the first, so that the words are in the order of their reads. */
+typedef struct {
+    uint32_t buffers[LANE_COUNT], counts[LANE_COUNT];
+    uint8_t *headers, *cursor;
+} Encoder;
+
+typedef struct {
+    int (*add_values)(Decoder *, size_t group_count, float weight, float *sums);
+    int (*add_squares)(Decoder *, size_t group_count, float *sums);
+    int (*encode_group)(Encoder *, const void *values);
+} Kernels;
+
+static inline int is_header_valid(const Header *header) {
+    return header->exponent >= MIN_EXPONENT && header->exponent <= MAX_EXPONENT &&
+           header->base_width >= MAX_OFFSET && header->base_width <= MAX_BASE_WIDTH;
+}
+
+/* The primitives of an instruction set:
+ *   SHIFT_LEFT, SHIFT_RIGHT    a count above 31 gives 0
+ *   MAXIMUM                    unsigned
+ *   EXPAND(&cursor, mask)      consumes one word for each lane of `mask`, and may read WIDTH words
+ *   PREPEND(&cursor, mask, w)  the reverse, which may write the WIDTH words before the cursor
+ */
+#define WIDTH 4
+#define TARGET
+#define NAME(name) name##_portable
+#define SHIFT_LEFT(words, counts) ((words) << ((counts) & 31) & (Words)((counts) < 32))
+#define SHIFT_RIGHT(words, counts) ((words) >> ((counts) & 31) & (Words)((counts) < 32))
+#define MAXIMUM(left, right) SELECT((Words)((left) > (right)), left, right)
+#define EXPAND expand_portable
+#define PREPEND prepend_portable
+typedef uint32_t Words4 __attribute__((vector_size(16)));
+
+static inline Words4 expand_portable(const uint8_t **cursor, Words4 mask) {
+    uint32_t words[WIDTH];
+    for (int lane = 0; lane < WIDTH; lane++) {
+        memcpy(&words[lane], *cursor, 4);
+        *cursor += mask[lane] & 4;
+    }
+    return (Words4){words[0], words[1], words[2], words[3]} & mask;
+}
+
+static inline void prepend_portable(uint8_t **cursor, Words4 mask, Words4 words) {
+    for (int lane = WIDTH - 1; lane >= 0; lane--) {
+        uint32_t word = words[lane];
+        memcpy(*cursor - 4, &word, 4);
+        *cursor -= mask[lane] & 4;
+    }
+}
+#include "_lossless_kernels.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define WIDTH 8
+#define TARGET __attribute__((target("avx2,popcnt")))
+#define NAME(name) name##_avx2
+#define SHIFT_LEFT(words, counts) ((Words)_mm256_sllv_epi32((__m256i)(words), (__m256i)(counts)))
+#define SHIFT_RIGHT(words, counts) ((Words)_mm256_srlv_epi32((__m256i)(words), (__m256i)(counts)))
+#define MAXIMUM(left, right) ((Words)_mm256_max_epu32((__m256i)(left), (__m256i)(right)))
+#define EXPAND(cursor, mask) ((Words)expand_avx2(cursor, (__m256i)(mask)))
+#define PREPEND(cursor, mask, words) prepend_avx2(cursor, (__m256i)(mask), (__m256i)(words))
+
+/* By mask, then by destination lane: the source lane. */
+static _Alignas(32) uint32_t expand_permutations[256][8], prepend_permutations[256][8];
+
+static void fill_permutations(void) {
+    for (unsigned mask = 0; mask < 256; mask++)
+        for (uint32_t lane = 0, rank = 0; lane < 8; lane++)
+            if (mask >> lane & 1) {
+                prepend_permutations[mask][8 - (uint32_t)__builtin_popcount(mask) + rank] = lane;
+                expand_permutations[mask][lane] = rank++;
+            }
+}
+
+TARGET static inline __m256i expand_avx2(const uint8_t **cursor, __m256i mask) {
+    unsigned bits = (unsigned)_mm256_movemask_ps((__m256)mask);
+    __m256i words = _mm256_loadu_si256((const void *)*cursor);
+    *cursor += 4 * __builtin_popcount(bits);
+    __m256i permutation = _mm256_load_si256((const void *)expand_permutations[bits]);
+    return _mm256_permutevar8x32_epi32(words, permutation) & mask;
+}
+
+TARGET static inline void prepend_avx2(uint8_t **cursor, __m256i mask, __m256i words) {
+    unsigned bits = (unsigned)_mm256_movemask_ps((__m256)mask);
+    __m256i permutation = _mm256_load_si256((const void *)prepend_permutations[bits]);
+    _mm256_storeu_si256((void *)(*cursor - 32), _mm256_permutevar8x32_epi32(words, permutation));
+    *cursor -= 4 * __builtin_popcount(bits);
+}
+#include "_lossless_kernels.h"
+
+#define WIDTH 16
+#define TARGET __attribute__((target("avx512f,avx512dq,popcnt")))
+#define NAME(name) name##_avx512
+#define SHIFT_LEFT(words, counts) ((Words)_mm512_sllv_epi32((__m512i)(words), (__m512i)(counts)))
+#define SHIFT_RIGHT(words, counts) ((Words)_mm512_srlv_epi32((__m512i)(words), (__m512i)(counts)))
+#define MAXIMUM(left, right) ((Words)_mm512_max_epu32((__m512i)(left), (__m512i)(right)))
+#define EXPAND(cursor, mask) ((Words)expand_avx512(cursor, (__m512i)(mask)))
+#define PREPEND(cursor, mask, words) prepend_avx512(cursor, (__m512i)(mask), (__m512i)(words))
+
+TARGET static inline __m512i expand_avx512(const uint8_t **cursor, __m512i mask) {
+    __mmask16 bits = _mm512_movepi32_mask(mask);
+    __m512i words = _mm512_loadu_si512(*cursor);
+    *cursor += 4 * __builtin_popcount(bits);
+    return _mm512_maskz_expand_epi32(bits, words);
+}
+
+TARGET static inline void prepend_avx512(uint8_t **cursor, __m512i mask, __m512i words) {
+    __mmask16 bits = _mm512_movepi32_mask(mask);
+    int count = __builtin_popcount(bits);
+    *cursor -= 4 * count;
+    __m512i selected = _mm512_maskz_compress_epi32(bits, words);
+    _mm512_mask_storeu_epi32(*cursor, (__mmask16)((1u << count) - 1), selected);
+}
+#include "_lossless_kernels.h"
+#endif
+
+/* Returns NULL unless this CPU has the instruction set `name`. */
+static const Kernels *find_kernels(const char *name) {
+#ifdef __x86_64__
+    if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512dq")) return &kernels_avx512;
+    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &kernels_avx2;
+#endif
+    return strcmp(name, "portable") ? NULL : &kernels_portable;
+}
+
+static const Kernels *kernels;
+
+static void initialize_kernels(void) {
+#ifdef __x86_64__
+    fill_permutations();
+#endif
+    if (!(kernels = find_kernels("avx512")) && !(kernels = find_kernels("avx2")))
+        kernels = &kernels_portable;
+}
+
+static size_t count_groups(size_t value_count) { return (value_count + GROUP_SIZE - 1) / GROUP_SIZE; }
+
+static size_t get_bitmap_size(size_t group_count) { return (group_count + 7) / 8; }
+
+static size_t get_buffer_size(size_t value_count) {
+    size_t group_count = count_groups(value_count);
+    return get_bitmap_size(group_count) + ROW_BYTES + group_count * (HEADER_BYTES + MAX_WORD_BYTES);
+}
+
+/* Writes the payload to the end of `buffer`, which has `get_buffer_size` bytes. Returns its size. */
+static size_t encode_values(const uint8_t *values, size_t value_count, uint8_t *buffer) {
+    size_t group_count = count_groups(value_count), bitmap_size = get_bitmap_size(group_count);
+    uint8_t *headers_end = buffer + bitmap_size + group_count * HEADER_BYTES;
+    uint8_t *end = buffer + get_buffer_size(value_count);
+    Encoder encoder = {.headers = headers_end, .cursor = end};
+    memset(buffer, 0, bitmap_size);
+    for (size_t index = group_count; index--;) {
+        const uint8_t *group = values + index * MAX_WORD_BYTES;
+        uint8_t padded[MAX_WORD_BYTES];
+        size_t size = 4 * (value_count - index * GROUP_SIZE);
+        for (int offset = 0; offset < MAX_WORD_BYTES; offset += ROW_BYTES)
+            __builtin_prefetch((const void *)((uintptr_t)group - PREFETCH_BYTES + offset));
+        if (size < sizeof padded) group = memcpy(memset(padded, 0, sizeof padded), group, size);
+        buffer[index / 8] |= (uint8_t)(kernels->encode_group(&encoder, group) << index % 8);
+    }
+    size_t headers_size = (size_t)(headers_end - encoder.headers);
+    if (!headers_size) return 0;
+    for (int lane = 0; lane < LANE_COUNT; lane++) encoder.buffers[lane] |= TOP_BIT >> encoder.counts[lane];
+    uint8_t *start = memcpy(encoder.cursor - ROW_BYTES, encoder.buffers, ROW_BYTES);
+    start = memmove(start - headers_size, encoder.headers, headers_size);
+    start = memmove(start - bitmap_size, buffer, bitmap_size);
+    return (size_t)(end - start);
+}
+
+/* This and the next two functions return 0 or NaN if a payload is malformed. */
+static int open_decoder(Decoder *decoder, const uint8_t *payload, size_t size, size_t value_count) {
+    *decoder = (Decoder){0};
+    if (!size) return 1;
+    size_t group_count = count_groups(value_count), bitmap_size = get_bitmap_size(group_count);
+    if (size < bitmap_size || (group_count % 8 && payload[bitmap_size - 1] >> group_count % 8)) return 0;
+    size_t words_offset = bitmap_size + ROW_BYTES;
+    for (size_t i = 0; i < bitmap_size; i++)
+        words_offset += (size_t)__builtin_popcount(payload[i]) * HEADER_BYTES;
+    if (size < words_offset) return 0;
+    decoder->bitmap = payload, decoder->headers = payload + bitmap_size;
+    decoder->cursor = payload + words_offset, decoder->end = payload + size;
+    memcpy(decoder->buffers, decoder->cursor - ROW_BYTES, ROW_BYTES);
+    for (int lane = 0; lane < LANE_COUNT; lane++) {
+        if (!decoder->buffers[lane]) return 0;
+        decoder->counts[lane] = 31 - (uint32_t)__builtin_ctz(decoder->buffers[lane]);
+        decoder->buffers[lane] &= decoder->buffers[lane] - 1;
+    }
+    return 1;
+}
+
+static double sum_squares(const uint8_t *payload, size_t size, size_t value_count) {
+    Decoder decoder;
+    _Alignas(64) float sums[GROUP_SIZE] = {0}, last_sums[GROUP_SIZE] = {0};
+    size_t remainder = value_count % GROUP_SIZE;
+    if (!open_decoder(&decoder, payload, size, value_count) ||
+        !kernels->add_squares(&decoder, value_count / GROUP_SIZE, sums) ||
+        !kernels->add_squares(&decoder, remainder > 0, last_sums) || decoder.cursor != decoder.end)
+        return NAN;
+    double sum = 0;
+    for (size_t i = 0; i < GROUP_SIZE; i++) sum += (double)sums[i] + (i < remainder ? last_sums[i] : 0);
+    return sum;
+}
+
+typedef struct {
+    Py_buffer payload;
+    float weight;
+    Decoder decoder;
+} Term;
+
+static int fold_terms(uint8_t *output, const uint8_t *parent, size_t value_count, Term *terms,
+                      size_t term_count) {
+    Term *end = terms + term_count;
+    for (Term *term = terms; term < end; term++)
+        if (!open_decoder(&term->decoder, term->payload.buf, (size_t)term->payload.len, value_count))
+            return 0;
+    _Alignas(64) float sums[TILE_GROUPS * GROUP_SIZE];
+    for (size_t offset = 0; offset < 4 * value_count; offset += sizeof sums) {
+        size_t size = Py_MIN(4 * value_count - offset, sizeof sums);
+        if (!parent || size < sizeof sums) memset(sums, 0, sizeof sums);
+        if (parent) memcpy(sums, parent + offset, size);
+        for (Term *term = terms; term < end; term++)
+            if (!kernels->add_values(&term->decoder, count_groups(size / 4), term->weight, sums))
+                return 0;
+        memcpy(output + offset, sums, size);
+    }
+    for (Term *term = terms; term < end; term++)
+        if (term->decoder.cursor != term->decoder.end) return 0;
+    return 1;
+}
+
+#ifndef OMIT_PYTHON_INTERFACE /* the fuzz target includes this file */
+
+static int check_size(const Py_buffer *buffer, size_t expected_size) {
+    if ((size_t)buffer->len == expected_size) return 1;
+    PyErr_Format(PyExc_ValueError, "a buffer of %zd bytes does not hold exactly %zu", buffer->len,
+                 expected_size);
+    return 0;
+}
+
+static PyObject *fold(PyObject *module, PyObject *arguments) {
+    Py_buffer output, parent = {0};
+    PyObject *parent_object, *items;
+    if (!PyArg_ParseTuple(arguments, "w*OO!", &output, &parent_object, &PyTuple_Type, &items))
+        return NULL;
+    size_t value_count = (size_t)output.len / 4, term_count = (size_t)PyTuple_Size(items);
+    Term *terms = PyMem_Calloc(term_count, sizeof *terms);
+    if (!terms) PyErr_NoMemory();
+    int is_valid = terms && check_size(&output, 4 * value_count) &&
+                   (parent_object == Py_None ||
+                    (!PyObject_GetBuffer(parent_object, &parent, PyBUF_SIMPLE) &&
+                     check_size(&parent, 4 * value_count)));
+    for (size_t i = 0; is_valid && i < term_count; i++) {
+        PyObject *payload, *item = PyTuple_GetItem(items, (Py_ssize_t)i);
+        is_valid = PyArg_Parse(item, "(Of)", &payload, &terms[i].weight) &&
+                   !PyObject_GetBuffer(payload, &terms[i].payload, PyBUF_SIMPLE);
+    }
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        is_valid = fold_terms(output.buf, parent.buf, value_count, terms, term_count);
+        Py_END_ALLOW_THREADS
+        if (!is_valid) PyErr_Format(PyExc_ValueError, "a payload does not hold %zu values", value_count);
+    }
+    for (size_t i = 0; terms && i < term_count; i++) PyBuffer_Release(&terms[i].payload);
+    PyMem_Free(terms);
+    PyBuffer_Release(&parent);
+    PyBuffer_Release(&output);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *compute_squared_norm(PyObject *module, PyObject *arguments) {
+    Py_buffer payload;
+    Py_ssize_t value_count;
+    if (!PyArg_ParseTuple(arguments, "y*n", &payload, &value_count)) return NULL;
+    double sum = NAN;
+    Py_BEGIN_ALLOW_THREADS
+    if (value_count >= 0) sum = sum_squares(payload.buf, (size_t)payload.len, (size_t)value_count);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&payload);
+    return PyFloat_FromDouble(sum);
+}
+
+static PyObject *encode(PyObject *module, PyObject *arguments) {
+    Py_buffer values;
+    if (!PyArg_ParseTuple(arguments, "y*", &values)) return NULL;
+    size_t value_count = (size_t)values.len / 4, buffer_size = get_buffer_size(value_count), size;
+    PyObject *buffer = NULL, *result = NULL;
+    if (check_size(&values, 4 * value_count) &&
+        (buffer = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)buffer_size))) {
+        uint8_t *content = (uint8_t *)PyBytes_AsString(buffer);
+        Py_BEGIN_ALLOW_THREADS
+        size = encode_values(values.buf, value_count, content);
+        Py_END_ALLOW_THREADS
+        PyObject *view = PyMemoryView_FromObject(buffer);
+        if (view) result = PySequence_GetSlice(view, (Py_ssize_t)(buffer_size - size), (Py_ssize_t)buffer_size);
+        Py_XDECREF(view);
+    }
+    Py_XDECREF(buffer);
+    PyBuffer_Release(&values);
+    return result;
+}
+
+static PyObject *select_instruction_set(PyObject *module, PyObject *name) {
+    const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
+    if (!text) return NULL;
+    const Kernels *selected = find_kernels(text);
+    if (selected) kernels = selected;
+    return PyBool_FromLong(selected != NULL);
+}
+
+static PyMethodDef methods[] = {
+    {"fold", fold, METH_VARARGS, NULL},
+    {"compute_squared_norm", compute_squared_norm, METH_VARARGS, NULL},
+    {"encode", encode, METH_VARARGS, NULL},
+    {"select_instruction_set", select_instruction_set, METH_O, NULL},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_lossless", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__lossless(void) {
+    initialize_kernels();
+    return PyModuleDef_Init(&definition);
+}
+#endif
