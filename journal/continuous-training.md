@@ -65,7 +65,7 @@ identifies an update by one pattern, and kept or carried progress mixes two.
 ## Measurements
 
 [docs/continuous.md](../docs/continuous.md#cost) has the duty cycle. The slow-site benchmark ran on an overloaded machine,
-where the pathology encoder advanced in only 39 of 61 and 34 of 63 versions, and still reached 0.905 and 0.911. Seed 1
+where the pathology encoder advanced in only 34 to 39 of about 62 versions. The first run of seed 1
 crashed as its sites exited: 16 share a process, and PyTorch calls a global forward hook without keyword arguments
 if another thread removes it during the call. The hook now ignores such a call.
 
