@@ -117,7 +117,7 @@ class HttpNetwork:
         message = request.encode()
         description = f"the message for {endpoint.path}"
         framing.check_size(description, len(message), endpoint.max_request_bytes)
-        is_poll = "poll_seconds" in type(request).model_fields
+        is_poll = hasattr(request, "poll_seconds")
         stream, parser, head = await self._start_request(
             address, endpoint, message, timeout, is_poll
         )
