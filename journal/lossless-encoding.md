@@ -51,6 +51,18 @@ build is slow on x86-64, where SSE2 has no variable shifts; it has not been time
 - **The outbox keeps a stored update** when a retry has another encoding. Replacing its two files is not atomic.
 - **Admission reserves the uncompressed size**, because the sizes of all chunks do not fit in a declaration.
 
+## Submit rate
+
+BERT base over loopback to 4 workers, on 32 oversubscribed cores, in alternate runs. The differences are
+within the noise, so the encoder roughly pays for itself even without a slow link.
+
+| Update | float32, GB/s | lossless, GB/s | The site's CPU seconds: float32, lossless |
+|---|---|---|---|
+| 30 steps | 0.54, 0.70, 0.74 | 0.79, 0.91, 0.92 | 0.53-0.60, 0.53-0.55 |
+| 200 steps | 0.89, 0.74, 0.77 | 0.82, 0.82, 0.75 | 0.55-0.59, 0.52-0.62 |
+
+The workers' CPU time for a round has not been compared.
+
 ## Fuzzing
 
 `tests/aggregation/fuzz_lossless.c` ran 326,795 inputs of up to 20 kB in 200 s under AddressSanitizer and
