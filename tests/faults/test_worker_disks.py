@@ -40,6 +40,8 @@ def test_worker_whose_writes_hang_is_replaced(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(HANGING_WRITE_MODULE)
     with start_scenario(tmp_path, cluster_options={"staging_memory_bytes": 0}) as scenario:
         worker = scenario.cluster.workers[0]
+        worker.kill()  # until the leader notices, the old process would pass for the new one
+        wait_until(lambda: not is_assigned(scenario, worker), "the old process's eviction")
         with monkeypatch.context() as patch:
             patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
             scenario.restart_nodes([worker])
