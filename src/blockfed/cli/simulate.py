@@ -213,6 +213,7 @@ def _start_cluster(
             staging_disk_bytes=staging_disk_bytes,
             server_cores=cores,
             partitionable=False,
+            planned_site_count=workload.site_count,
         ) as cluster:
             model_path.unlink()
             yield cluster
