@@ -53,6 +53,10 @@ Where steps are invisible but reported, as under FSDP2 or a CUDA graph, the new 
 **A restart does not wait for the outbox.** That could idle the site for a round. The loaded version serves as the
 snapshot of an exchange that sends nothing, so no update starts before the resumed one is final.
 
+**A reader of a lookup table claims the examples of its steps.** The data set's size would pass the example threshold
+after one step, and a required count would change every loop. The forward hook counts the table's rows instead, from
+the largest call of a step: a sum would count a recomputation or a second view twice.
+
 **Ranks share a decision on the host at every step.** A broadcast over NCCL would synchronize the GPU. Entry and exit
 wait on a thread of the first rank, which broadcasts a heartbeat, so no timeout needs to be raised.
 
@@ -72,5 +76,5 @@ if another thread removes it during the call. The hook now ignores such a call.
 ## Not solved
 
 - A block whose buffers advance while its parameters are held has a new revision, so its progress is not kept.
-- An update claims the whole data set even after few steps, which weakens the example threshold.
+- A block that has a threshold only through `min_examples.BLOCK` claims the whole data set, even after few steps.
 - A checkpoint that is loaded inside the block cannot be told from training.

@@ -82,10 +82,17 @@ class ContinuousSite:
         self._is_ready = False  # False in a call, after its failure, and after the exit
         self._holds_whole_version = False
 
-    def finish_step(self, metrics: Mapping[str, SupportsFloat] | None = None) -> None:
+    def finish_step(
+        self,
+        metrics: Mapping[str, SupportsFloat] | None = None,
+        *,
+        example_count: int | None = None,
+    ) -> None:
         """Call this after each optimizer step. It may take a snapshot, or merge a new version.
 
         It never waits for the network. The next update reports the last value of each metric.
+        `example_count` replaces the inferred number of this step's examples, on all ranks together,
+        for the blocks that read a lookup table.
         After `AmbiguousTrainingError`, training can continue with other `example_counts`.
         """
         if not self._is_ready:
@@ -93,10 +100,12 @@ class ContinuousSite:
                 "finish_step cannot be called in on_version, after the join_continuously block, "
                 "or after it has raised an error; enter a new block"
             )
+        if example_count is not None:
+            example_count = validate_count("example_count", example_count)
         started_at, self._is_ready = time.monotonic(), False
         self._metrics.update(metrics or {})
         step_seconds = started_at - self._step_started_at
-        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds))
+        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, example_count))
         if action is not None:
             self._ranks.gather_state()
         if action == _Action.SNAPSHOT:
@@ -155,8 +164,8 @@ class ContinuousSite:
             self._ranks.run_on_owner(submit_progress)
             self._ranks.wait_on_owner(close_client)
 
-    def _select_action(self, step_seconds: float) -> _Action | None:
-        self._merger.count_step()
+    def _select_action(self, step_seconds: float, example_count: int | None) -> _Action | None:
+        self._merger.count_step(example_count)
         if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
             return _Action.SNAPSHOT
         return _Action.MERGE if self._merger.is_merge_due else None

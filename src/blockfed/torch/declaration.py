@@ -45,17 +45,17 @@ class BlockSelector:
 
     def __init__(self) -> None:
         self._gradient_log = GradientLog()
-        self._input_log = InputLog()
+        self.input_log = InputLog()
         self._decaying_blocks: set[str] = set()
 
     def start_round(self, binding: ModelBinding) -> None:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
-        self._input_log.start_round(binding.model)
+        self.input_log.start_round(binding.model)
 
     def close(self) -> None:
         """Remove the global forward hook, which otherwise lasts until garbage collection."""
-        self._input_log.close()
+        self.input_log.close()
 
     def select_blocks(
         self,
@@ -72,7 +72,7 @@ class BlockSelector:
         comparison = Comparison(binding, read_reference, self._gradient_log, self._decaying_blocks)
         candidates = [block for block in block_counts if _is_eligible(binding, block, block_counts)]
         inferred_blocks = [block for block in candidates if block not in explicit_blocks]
-        analysis = InputAnalysis(comparison, self._input_log)
+        analysis = InputAnalysis(comparison, self.input_log)
         zero_inputs = analysis.find_zero_input_blocks(inferred_blocks)
         modalities = {block.name: block.modalities for block in binding.schema.blocks}
         counts, buffer_only_blocks, decaying_blocks, ambiguities = {}, [], set(), {}

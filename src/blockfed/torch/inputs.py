@@ -9,7 +9,7 @@ counts after a capture or with several ranks.
 import threading
 import warnings
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -46,6 +46,7 @@ class InputLog:
     """A module's input is read until it differs between examples, normally in its first call."""
 
     def __init__(self) -> None:
+        self.on_call: Callable[[nn.Module, Any], None] | None = None  # also gets the output
         self._calls: dict[int, _Calls] = {}  # by the ID of the module
         self._has_zero_call = self._has_backward_pass = self._has_seen_capture = False
         self._remove_hook: weakref.finalize[[RemovableHandle], InputLog] | None = None
@@ -126,6 +127,8 @@ class InputLog:
             if threading.get_ident() == self._thread_id:
                 self._pending_call.is_unrecorded = True
             return
+        if self.on_call:
+            self.on_call(module, output)
         if module._parameters:  # the wrapper of a compiled module has none
             self._stepped_optimizer_ids.clear()
         if is_capturing_graph():

@@ -19,6 +19,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import Arrays
 from blockfed.torch.declaration import AmbiguousTrainingError
+from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.exchange import Exchange, ExchangeResult, run_in_background
 from blockfed.torch.held_blocks import KeptBlocks
 from blockfed.torch.member import Member, convert_metrics
@@ -44,6 +45,8 @@ class Merger:
         self._poll = member.client.start_round_poll(self._info.status.latest_version)
         self._member = member
         self._example_counts = dict(example_counts)  # as of the last snapshot
+        self._example_counter = ExampleCounter(member.binding)
+        member.selector.input_log.on_call = self._example_counter.record_call
         self._snapshot = Snapshot()
         self._snapshot_counts: dict[str, int] = {}  # by block in the snapshot
         self._exchange: Exchange | None = None
@@ -62,7 +65,8 @@ class Merger:
     def is_merge_due(self) -> bool:
         return self._exchange is not None and self._exchange.result.done()
 
-    def count_step(self) -> None:
+    def count_step(self, example_count: int | None) -> None:
+        self._example_counter.count_step(example_count)
         self._step_count += 1
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -86,6 +90,8 @@ class Merger:
         update = self._member.prepare_update(
             self.base, example_counts, metrics, step_count, self._progress_blocks
         )
+        counts = self._example_counter.limit_counts(update.selection.example_counts)
+        update = replace(update, selection=update.selection._replace(example_counts=counts))
         self._example_counts = dict(example_counts)
         self._take_snapshot()
         arrays = {name: convert_to_array(value) for name, value in self._snapshot.tensors.items()}
@@ -121,6 +127,7 @@ class Merger:
         member.binding.load_version({**self.base.tensors, **merged_arrays})
         if with_progress:
             self._merged_arrays = {}
+            self._example_counter.discard_calls()  # those of `on_version`
             member.selector.start_round(member.binding)
 
     def start_report(
@@ -173,16 +180,19 @@ class Merger:
             select_tensors(binding, self._snapshot_counts, TensorKind.PARAMETER, TensorKind.BUFFER)
         )
         self._member.selector.start_round(binding)
+        self._example_counter.record_snapshot()
         self.base, self._step_count = replace(self.base, tensors={}), 0
 
     def _find_carried_blocks(self) -> set[str]:
         """Return the blocks whose parameters have trained since the snapshot."""
         member, counts = self._member, self._snapshot_counts
         explicit_blocks = member.list_explicit_blocks(self._example_counts)
+        # The snapshot omits constants, such as a lookup table, so those compare as unchanged.
+        references = member.binding.tensors | self._snapshot.tensors
         while True:
             try:
                 selection = member.selector.select_blocks(
-                    member.binding, self._snapshot.tensors.__getitem__, counts, explicit_blocks
+                    member.binding, references.__getitem__, counts, explicit_blocks
                 )
             except AmbiguousTrainingError as error:
                 logger.warning("the changes of blocks %s are not carried", error.blocks)
@@ -203,6 +213,7 @@ class Merger:
             values[name].copy_(add_change(start, live, values[name], CARRY_FACTOR))
         self._merged_arrays = {name: convert_to_array(values[name]) for name in kept | carried}
         self._progress_blocks = carried_blocks.union(kept_blocks)
+        self._example_counter.record_merge(kept_blocks, carried_blocks)
         factor = 1 if kept else CARRY_FACTOR if carried else 0
         self._earlier_step_count = self._kept_blocks.step_count + round(factor * self._step_count)
         self._step_count = 0
