@@ -35,3 +35,12 @@ The download now starts after the commit, so a round grows by at most the durati
 | 64 server cores, where the whole commit took 10.9 s of 123.7 s | At most about 9%; not measured |
 
 Both rows come from earlier commits. `alternatives/candidate_prefetch.patch` restores the code.
+
+A small workload shows no cost beyond its noise. `simulate tuvara --scale 0.05 --rounds 2 --workers 12
+--site-processes 12` ran alternately on an idle 32-core AMD EPYC machine, with float32 on the wire. The later
+commit also has every other change since the release. The p99 turnaround, in seconds:
+
+| Commit | Round 1 | Round 2 | Server CPU in round 2 |
+|---|---|---|---|
+| 3979d57 | 13.8, 15.1, 14.0 | 4.6, 5.0, 5.5 | 42.7, 43.3, 47.2 |
+| 8c4945b | 14.9, 14.5, 18.3 | 4.8, 5.4, 4.9 | 41.1, 46.0, 43.6 |

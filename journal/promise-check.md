@@ -66,6 +66,9 @@ Deterministic seeds 2,000,000-2,002,999 on d2f6034 had the two failures above, i
 Seeds 2,003,000-2,005,999 passed on 3fbe490, with 19,070 node faults, 54,930 updates and 375 voided rounds.
 On 6bd0c36, 1,200 seeds reached the time limit with no failure reported. Seeds 3,020,000-3,020,299 passed on bcd5efa.
 
+After the last change to the servers and `Client`, d47b378 passed seeds 401 (`--extended`), 402 (`--extended`, 5 replicas)
+and 403 (`--int8`), with 1,073 submissions, and deterministic seeds 4,010,000-4,010,599. No run had continuous sites.
+
 ### Controls
 
 - Servers that ignore witnesses (seed 208) failed P1 at the first `expose_old_disk`: version 7 was served after 13.
