@@ -27,33 +27,33 @@ class Bug(NamedTuple):
 
 BUGS = {
     "fold_drops_parent": Bug(
-        "worker/shard.py", "command.parents.get(chunk.block)", "None", "kill_sites", "P7"
+        "server/worker/shard.py", "command.parents.get(chunk.block)", "None", "kill_sites", "P7"
     ),
     "one_chunk_skips_an_update": Bug(
-        "worker/shard.py",
+        "server/worker/shard.py",
         "member for member in command.members if",
         "member for member in command.members[chunk.index == 1 < len(command.members) :] if",
         "kill_sites",
         "P6",
     ),
     "one_vote_commits": Bug(
-        "coordinator/votes.py", "len(replicas) // 2 + 1", "1", "fill_majority_disks", "P1"
+        "server/coordinator/votes.py", "len(replicas) // 2 + 1", "1", "fill_majority_disks", "P1"
     ),
     "leader_answers_unconfirmed": Bug(
-        "coordinator/term.py",
+        "server/coordinator/term.py",
         "not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS)",
         "False",
         "partition_leader",
         "P5",
     ),
     "base_counts_twice": Bug(
-        "coordinator/round.py", "base <= last_counted_base", "False", "kill_sites", "P3"
+        "server/coordinator/round.py", "base <= last_counted_base", "False", "kill_sites", "P3"
     ),
     "minimum_is_one": Bug(
-        "coordinator/round.py", "if len(block_weights) >= ", "if 9 >= ", "kill_sites", "P4"
+        "server/coordinator/round.py", "if len(block_weights) >= ", "if 9 >= ", "kill_sites", "P4"
     ),
     "rollback_keeps_old_bases": Bug(
-        "coordinator/round.py", "base < state.min_base_version", "False", "roll_back", "P2"
+        "server/coordinator/round.py", "base < state.min_base_version", "False", "roll_back", "P2"
     ),
 }
 

@@ -17,8 +17,8 @@ from pathlib import Path
 
 import numpy as np
 
-from blockfed.deployment.model_file import write_safetensors
 from blockfed.model.schema import TensorHeader
+from blockfed.storage.model_file import write_safetensors
 from blockfed.testing import LocalCluster
 
 # Each entry is (block count, tensors per block, mean values per tensor, dtype).

@@ -141,7 +141,7 @@ def measure_command(*arguments):
 
 
 def write_trained_file(fetched_path, trained_path):
-    from blockfed.deployment.model_file import ModelFile, write_safetensors
+    from blockfed.storage.model_file import ModelFile, write_safetensors
 
     base = ModelFile(Path(fetched_path))
     write_safetensors(Path(trained_path), base.headers, lambda key: base[key] + 0.1, base.metadata)

@@ -12,8 +12,8 @@ from collections import defaultdict
 
 import numpy as np
 
-from blockfed.aggregation import _native, kernels, numpy_kernels
 from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.codec import _native, kernels, numpy_kernels
 from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Chunk

@@ -27,13 +27,9 @@ from benchmarks.link_site import (
     transfer_bytes,
 )
 from blockfed import Client
-from blockfed.deployment.connection import (
-    CONNECTION_FILE_NAME,
-    Connection,
-    read_record,
-    write_record,
-)
-from blockfed.deployment.gateway import render_haproxy_config
+from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
+from blockfed.server.deployment.gateway import render_haproxy_config
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
 
 GATEWAY_PORT = 8443

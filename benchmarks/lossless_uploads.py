@@ -20,9 +20,9 @@ from safetensors.numpy import load_file
 from safetensors.torch import save_file
 
 from blockfed import Client
-from blockfed.aggregation import kernels
-from blockfed.client.outbox import OutboxRecord
+from blockfed.codec import kernels
 from blockfed.model.record import compute_digest
+from blockfed.site.outbox import OutboxRecord
 from blockfed.testing import LocalCluster
 
 MODEL_CLASSES = {

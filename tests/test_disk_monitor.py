@@ -5,9 +5,9 @@ import threading
 
 import pytest
 
-from blockfed import disk_monitor
 from blockfed.concurrency import cancel_tasks
-from blockfed.disk_monitor import MEASUREMENT_SECONDS, MIN_FAULT_SECONDS, DiskMonitor
+from blockfed.storage import disk_monitor
+from blockfed.storage.disk_monitor import MEASUREMENT_SECONDS, MIN_FAULT_SECONDS, DiskMonitor
 
 
 class Clock:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from benchmarks import kernels
 
-SOURCE = Path("src/blockfed/aggregation/_native.c").read_text()
+SOURCE = Path("src/blockfed/codec/_native.c").read_text()
 VARIANTS = {  # (old text, new text)
     "current": ("", ""),
     "no-pf": ("__builtin_prefetch(", "(void)("),

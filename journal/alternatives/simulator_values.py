@@ -9,7 +9,7 @@ import time
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from blockfed.aggregation.kernels import fold_chunks, view_bytes
+from blockfed.codec.kernels import fold_chunks, view_bytes
 
 CHUNK_ELEMENTS = 1 << 18
 CHUNK_COUNT = 1000

@@ -3,9 +3,9 @@ import math
 import numpy as np
 import pytest
 
-from blockfed.aggregation.kernels import compute_squared_norm, encode_values, fold_payloads
 from blockfed.aggregation.optimizers import advance_chunk
 from blockfed.aggregation.weights import average_metrics
+from blockfed.codec.kernels import compute_squared_norm, encode_values, fold_payloads
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind

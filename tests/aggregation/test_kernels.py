@@ -3,8 +3,8 @@ import math
 import numpy as np
 import pytest
 
-from blockfed.aggregation import kernels, numpy_kernels
-from blockfed.aggregation.kernels import (
+from blockfed.codec import kernels, numpy_kernels
+from blockfed.codec.kernels import (
     compute_payload_squared_norm,
     decode_values,
     encode_values,

@@ -9,12 +9,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from blockfed.aggregation import kernels
-from blockfed.aggregation.kernels import compute_payload_squared_norm, encode_values, fold_payloads
-from blockfed.aggregation.numpy_lossless import decode_lossless
+from blockfed.codec import kernels
+from blockfed.codec.kernels import compute_payload_squared_norm, encode_values, fold_payloads
+from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.codec import Encoding, Payload
 
-native = pytest.importorskip("blockfed.aggregation._lossless")
+native = pytest.importorskip("blockfed.codec._lossless")
 
 INSTRUCTION_SETS = ["portable", "avx2", "avx512"]  # the fastest one is last
 SIZES = [1, 127, 128, 129, 4096, 9001]

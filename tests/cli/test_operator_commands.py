@@ -8,8 +8,8 @@ from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from blockfed.cli.output import print_json
-from blockfed.cluster.process import NodeProcess
 from blockfed.model.config import RoundConfig
+from blockfed.server.cluster.process import NodeProcess
 from blockfed.testing.ports import HOST, PortReservations
 from tests.cluster.federation import build_model, write_inputs
 from tests.support import run_blockfed

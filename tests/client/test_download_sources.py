@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from blockfed.client.fetch import Profile, VersionFetcher
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.model.config import parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import BlockEntry, Manifest, StoredChunk
@@ -16,6 +15,7 @@ from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing, VersionOffer
 from blockfed.simulation.sinks import DigestSink
 from blockfed.transport.leader import LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 WORKER, REPLICA = (Address(node=name, host=name, port=1) for name in "ab")
 PAYLOAD = memoryview(bytes(16))

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from ml_dtypes import bfloat16
 
-from blockfed.client.file_changes import BlockChange, classify_blocks
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.site.file_changes import BlockChange, classify_blocks
 
 GENERATOR = np.random.default_rng(0)
 BASE = {

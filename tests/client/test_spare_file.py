@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from blockfed.client.spare_file import claim_spare_file, open_locked_file, retire_file
+from blockfed.site.spare_file import claim_spare_file, open_locked_file, retire_file
 
 
 @pytest.fixture

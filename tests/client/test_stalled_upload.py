@@ -1,7 +1,6 @@
 import asyncio
 from types import SimpleNamespace
 
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS, UpdateSender
 from blockfed.model.config import parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
@@ -15,7 +14,9 @@ from blockfed.protocol.sites import (
     UploadPlan,
 )
 from blockfed.security.grants import sign_grant
+from blockfed.site.upload import UpdateSender
 from blockfed.transport.leader import LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 SILENT, REPLACEMENT, REPLICA = (Address(node=name, host=name, port=1) for name in "abc")
 

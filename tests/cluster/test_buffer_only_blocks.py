@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import UpdateRefusedError
-from blockfed.client.audit import list_contributions
+from blockfed.operator.audit import list_contributions
 from tests.cluster.federation import TIMEOUT, Federation, add_noise, assert_is_mean
 
 BLOCK, PARAMETER, BUFFER = "encoder.xray", "xray.weight", "xray.norm.running_var"

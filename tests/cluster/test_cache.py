@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from blockfed.chunk_file import ChunkFile
+from blockfed.storage.chunk_file import ChunkFile
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 
 

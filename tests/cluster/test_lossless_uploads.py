@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.aggregation import kernels
-from blockfed.client.outbox import OutboxRecord
+from blockfed.codec import kernels
 from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
+from blockfed.site.outbox import OutboxRecord
 from tests.cluster.federation import TIMEOUT, Federation, add_noise
 from tests.cluster.test_exited_sites import restart_nodes
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import RefusalReason, UpdateRefusedError
-from blockfed.client.rounds import RoundInfo, UploadTimer
+from blockfed.site.rounds import RoundInfo, UploadTimer
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 from tests.support import wait_until
 

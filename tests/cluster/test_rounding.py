@@ -5,7 +5,7 @@ import pytest
 from ml_dtypes import bfloat16
 
 from blockfed import Client
-from blockfed.client.rounding import round_base
+from blockfed.site.rounding import round_base
 from blockfed.testing import LocalCluster
 from tests.support import write_init_inputs
 

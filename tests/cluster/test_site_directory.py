@@ -11,9 +11,9 @@ import psutil
 import pytest
 
 from blockfed import Client
-from blockfed.client import outbox
-from blockfed.client.diagnosis import Diagnosis
-from blockfed.files import stage_file
+from blockfed.site import outbox
+from blockfed.site.diagnosis import Diagnosis
+from blockfed.storage.files import stage_file
 from tests.cluster.federation import TIMEOUT, add_noise
 
 
@@ -50,7 +50,7 @@ def test_check_names_an_unusable_directory(
 ):
     directory = federation.enroll_site(["xray"])
     paths = set(directory.iterdir())
-    monkeypatch.setattr("blockfed.client.diagnosis.PROBE_SECONDS", 0.01)
+    monkeypatch.setattr("blockfed.site.diagnosis.PROBE_SECONDS", 0.01)
     monkeypatch.setattr(module, function_name, build_failing_function(error_number))
 
     findings = asyncio.run(Diagnosis(directory).run_checks())

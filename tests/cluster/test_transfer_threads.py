@@ -5,7 +5,7 @@ import threading
 import pytest
 
 from blockfed import BlockfedError, Client
-from blockfed.client import client as client_module
+from blockfed.site import client as client_module
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 
 

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from blockfed import Client, RequestError, UpdateRefusedError, VersionUnavailableError
-from blockfed.deployment.connection import write_record
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
+from blockfed.storage.records import write_record
 from tests.cluster.federation import TIMEOUT, Federation, add_noise, assert_is_mean
 
 BLOCKS = {"fusion": 1, "encoder.xray": 1}

@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from blockfed import Client
-from blockfed.coordinator.feature_level import CHECK_INTERVAL_SECONDS
 from blockfed.model.record import compute_digest
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.server.coordinator.feature_level import CHECK_INTERVAL_SECONDS
 from blockfed.testing import LocalCluster
 from tests.compatibility.later_release import (
     ADDED_FIELD,

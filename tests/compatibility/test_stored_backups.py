@@ -9,14 +9,14 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
-from blockfed.client.audit import verify_history
-from blockfed.cluster.backup import restore_backup, write_backup
-from blockfed.deployment.connection import read_record
-from blockfed.deployment.federation import Federation
+from blockfed.operator.audit import verify_history
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.membership import LIST_SITES
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Empty
+from blockfed.server.cluster.backup import restore_backup, write_backup
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record
 from blockfed.testing import LocalCluster
 
 TIMEOUT = 120

@@ -10,9 +10,10 @@ import torch
 from safetensors.numpy import load_file
 
 from blockfed import Client
-from blockfed.deployment.connection import Connection, read_record, write_record
+from blockfed.client.connection import Connection
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
 from blockfed.torch.storage import PrivateStore
 

@@ -7,7 +7,7 @@ import pytest
 
 from blockfed import Client, UpdateRefusedError
 from blockfed.cli.output import format_csv_cell
-from blockfed.client.audit import BrokenChainError, list_actions, walk_chain
+from blockfed.operator.audit import BrokenChainError, list_actions, walk_chain
 from blockfed.protocol import control
 from blockfed.protocol.errors import RequestError
 from tests.control.harness import create_cluster, run_command, submit_increment

@@ -1,15 +1,15 @@
 import asyncio
 import shutil
 
-from blockfed.client.operator import Operator
-from blockfed.cluster.initialize import initialize_federation
-from blockfed.cluster.process import NodeProcess
-from blockfed.deployment.connection import read_record, write_record
-from blockfed.deployment.nodes import ReplicaConfig
-from blockfed.metadata.etcd import EtcdStore
-from blockfed.metadata.peers import MemberSpec
+from blockfed.operator.operator import Operator
 from blockfed.protocol.control import GET_SNAPSHOT
 from blockfed.protocol.rpc import Address, Empty
+from blockfed.server.cluster.initialize import initialize_federation
+from blockfed.server.cluster.process import NodeProcess
+from blockfed.server.deployment.nodes import ReplicaConfig
+from blockfed.server.metadata.etcd import EtcdStore
+from blockfed.server.metadata.peers import MemberSpec
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing.ports import HOST, PortReservations
 from tests.control.harness import create_cluster, write_federation_files
 

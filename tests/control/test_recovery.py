@@ -6,12 +6,12 @@ import time
 import pytest
 
 from blockfed import Client
-from blockfed.client.audit import list_actions, verify_history
-from blockfed.cluster.backup import restore_backup, write_backup
-from blockfed.deployment.connection import read_record
-from blockfed.deployment.federation import Federation
 from blockfed.errors import ConfigurationError
+from blockfed.operator.audit import list_actions, verify_history
 from blockfed.protocol.errors import RequestError
+from blockfed.server.cluster.backup import restore_backup, write_backup
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import wait_until
 

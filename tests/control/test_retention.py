@@ -8,14 +8,14 @@ import pytest
 from safetensors.numpy import load_file
 
 from blockfed import Client
-from blockfed.client.audit import verify_history
-from blockfed.cluster.backup import restore_backup, write_backup
-from blockfed.deployment.connection import read_record
-from blockfed.deployment.federation import Federation
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.operator.audit import verify_history
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import VersionNumber
+from blockfed.server.cluster.backup import restore_backup, write_backup
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster, run_command
 
 

@@ -1,8 +1,8 @@
-from blockfed.coordinator.admission import Admission
-from blockfed.coordinator.placement import place_chunks
-from blockfed.coordinator.uploads import PendingUpload
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Declaration
+from blockfed.server.coordinator.admission import Admission
+from blockfed.server.coordinator.placement import place_chunks
+from blockfed.server.coordinator.uploads import PendingUpload
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
 
 

@@ -7,11 +7,6 @@ import numpy as np
 import pytest
 
 from blockfed import ConfigurationError, RequestError
-from blockfed.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
-from blockfed.coordinator.api import evaluation, membership
-from blockfed.coordinator.round import OpenRound
-from blockfed.coordinator.uploads import MAX_BATCH_BYTES
-from blockfed.metadata.peers import MemberSpec
 from blockfed.model import capacity
 from blockfed.model.config import parse_config
 from blockfed.model.evaluation import EvaluationReport
@@ -22,6 +17,11 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.membership import SiteBatch, SiteChange, SiteRecord, SiteState
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.rpc import Address, Peer, Role
+from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
+from blockfed.server.coordinator.api import evaluation, membership
+from blockfed.server.coordinator.round import OpenRound
+from blockfed.server.coordinator.uploads import MAX_BATCH_BYTES
+from blockfed.server.metadata.peers import MemberSpec
 from tests.coordinator.test_store_limits import (
     PARENT,
     CheckedLeadership,
@@ -132,7 +132,7 @@ def test_enrollment_stops_at_the_capacity(monkeypatch):
 
 
 def test_update_counts_without_its_metrics_once_the_round_has_too_many(monkeypatch, caplog):
-    monkeypatch.setattr("blockfed.coordinator.round.MAX_METRIC_BYTES", 1000)
+    monkeypatch.setattr("blockfed.server.coordinator.round.MAX_METRIC_BYTES", 1000)
     recorder = build_recorder(1)
 
     for upload in create_uploads(3, metric_count=1):  # of 623 bytes

@@ -4,12 +4,12 @@ import random
 
 import pytest
 
-from blockfed.coordinator.guard import Guard
 from blockfed.model.config import BlockConfig, RoundConfig, Settings
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
 from blockfed.model.schema import Schema
 from blockfed.protocol.membership import SiteRecord
+from blockfed.server.coordinator.guard import Guard
 
 BLOCK = BlockConfig(name="encoder", tensors=("*",), modalities=("xray",))
 LAYOUT = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors={}))

@@ -1,9 +1,9 @@
 import pytest
 
-from blockfed.coordinator.refusals import STORED_REFUSAL_THRESHOLD, RefusalTable
-from blockfed.coordinator.state import RefusalRecord
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.sites import build_refusal
+from blockfed.server.coordinator.refusals import STORED_REFUSAL_THRESHOLD, RefusalTable
+from blockfed.server.coordinator.state import RefusalRecord
 
 REFUSAL = build_refusal(RefusalReason.SCHEMA_MISMATCH, "")
 

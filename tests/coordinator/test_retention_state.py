@@ -1,12 +1,12 @@
 import pytest
 
-from blockfed.coordinator.api.leases import MAX_SITE_LEASED_VERSIONS, add_site_lease
-from blockfed.coordinator.schedule import Schedule
-from blockfed.coordinator.state import ClusterState, Lease
 from blockfed.model.config import RetentionConfig, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
+from blockfed.server.coordinator.api.leases import MAX_SITE_LEASED_VERSIONS, add_site_lease
+from blockfed.server.coordinator.schedule import Schedule
+from blockfed.server.coordinator.state import ClusterState, Lease
 
 MANIFEST = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0).manifest
 SETTINGS = Settings(retention=RetentionConfig(recent_versions=1, daily_versions=0))

@@ -7,14 +7,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from blockfed.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
-from blockfed.coordinator.placement import Placement
-from blockfed.coordinator.recorder import Recorder
-from blockfed.coordinator.round import OpenRound
-from blockfed.coordinator.state import REFUSAL_PREFIX, BatchRecord, ClusterState
-from blockfed.coordinator.uploads import PendingUpload, limit_batch
 from blockfed.errors import ConfigurationError
-from blockfed.metadata.messages import build_transaction_request
 from blockfed.model.config import MAX_BLOCK_COUNT, MAX_STALENESS_LIMIT, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
@@ -23,6 +16,13 @@ from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Stamp, build_refusal
 from blockfed.protocol.workers import WorkerInfo
+from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
+from blockfed.server.coordinator.placement import Placement
+from blockfed.server.coordinator.recorder import Recorder
+from blockfed.server.coordinator.round import OpenRound
+from blockfed.server.coordinator.state import REFUSAL_PREFIX, BatchRecord, ClusterState
+from blockfed.server.coordinator.uploads import PendingUpload, limit_batch
+from blockfed.server.metadata.messages import build_transaction_request
 
 PARENT = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
 REFUSAL = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked")
@@ -124,7 +124,7 @@ def test_init_refuses_too_many_chunks(tmp_path):
     save_file({"w": np.zeros(128 * 4, np.float32)}, model_path)
 
     with (
-        mock.patch("blockfed.cluster.initialize.MAX_CHUNK_COUNT", 3),
+        mock.patch("blockfed.server.cluster.initialize.MAX_CHUNK_COUNT", 3),
         pytest.raises(ConfigurationError, match=r"4 chunks.*raise cluster\.chunk_bytes=512"),
     ):
         initialize_federation(config_path, model_path, tmp_path / "out", [mock.Mock()], [])

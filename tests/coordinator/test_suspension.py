@@ -2,9 +2,9 @@
 
 import asyncio
 
-from blockfed.coordinator.workers import WorkerPool
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import WorkerInfo, WorkerReport
+from blockfed.server.coordinator.workers import WorkerPool
 
 
 def create_pool(timeout):

@@ -1,5 +1,5 @@
 # promtool test rules tests/dashboard/alerts_test.yml
-rule_files: [../../src/blockfed/monitoring/alerts.yml]
+rule_files: [../../src/blockfed/server/monitoring/alerts.yml]
 tests:
   - name: a short election is tolerated, and a long outage is not
     interval: 1m

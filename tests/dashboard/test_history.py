@@ -2,8 +2,8 @@ import sys
 
 import pytest
 
-from blockfed.dashboard import history
-from blockfed.dashboard.history import Curve, VersionSummary, build_curves, select_numbers
+from blockfed.server.dashboard import history
+from blockfed.server.dashboard.history import Curve, VersionSummary, build_curves, select_numbers
 
 
 @pytest.mark.parametrize("latest_number", [1, 127, 128, 1000, 500_000])

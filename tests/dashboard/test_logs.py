@@ -2,11 +2,11 @@ import json
 import subprocess
 import sys
 
-from blockfed.monitoring.logs import MAX_QUEUED_LINE_COUNT
+from blockfed.server.monitoring.logs import MAX_QUEUED_LINE_COUNT
 
 PROGRAM = """
 import logging, sys
-from blockfed.monitoring.logs import configure_logging
+from blockfed.server.monitoring.logs import configure_logging
 
 configure_logging("replica-0")
 for index in range(int(sys.argv[1])):

@@ -11,11 +11,11 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
-from blockfed.client.operator import Operator
-from blockfed.monitoring.logs import JsonFormatter, TerminalFormatter
+from blockfed.operator.operator import Operator
 from blockfed.protocol import control, operators, replicas, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
+from blockfed.server.monitoring.logs import JsonFormatter, TerminalFormatter
 from blockfed.transport.tls import get_server_name
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import wait_until
@@ -64,7 +64,7 @@ def test_nodes_serve_every_metric_that_the_alerts_use(cluster):
     assert replica_metrics["blockfed_block_revision", "trunk"] == 1
     assert replica_metrics["blockfed_block_consecutive_holds", "encoder.xray"] == 1
     assert worker_metrics["blockfed_staging_budget_bytes", "memory"] > 0
-    rules = (files("blockfed.monitoring") / "alerts.yml").read_text()
+    rules = (files("blockfed.server.monitoring") / "alerts.yml").read_text()
     assert set(re.findall(r"blockfed_\w+", rules)) <= {key[0] for key in replica_metrics}
 
 

@@ -9,13 +9,13 @@ from unittest import mock
 
 from safetensors.numpy import save_file
 
-from blockfed.cluster.initialize import initialize_federation
-from blockfed.deployment import nodes
-from blockfed.metadata.peers import MemberSpec
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.replica.service import Replica
-from blockfed.worker.service import Worker
+from blockfed.server.cluster.initialize import initialize_federation
+from blockfed.server.deployment import nodes
+from blockfed.server.metadata.peers import MemberSpec
+from blockfed.server.replica.service import Replica
+from blockfed.server.worker.service import Worker
 from tests.deterministic.disk import Disk
 from tests.deterministic.loop import ProcessLoop
 from tests.deterministic.network import Fabric, SimulatedNetwork

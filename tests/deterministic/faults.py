@@ -5,7 +5,7 @@ import contextlib
 import math
 from typing import NamedTuple
 
-from blockfed.aggregation.kernels import view_bytes, view_values
+from blockfed.codec.kernels import view_bytes, view_values
 from blockfed.concurrency import run_all
 from blockfed.protocol import persistence, replicas, sites, workers
 from blockfed.protocol.errors import RequestError

@@ -5,17 +5,17 @@ import re
 
 import numpy as np
 
-from blockfed.coordinator.persisted import PersistedUpdate
-from blockfed.coordinator.state import (
+from blockfed.model.record import compute_digest
+from blockfed.protocol.replicas import VOTE
+from blockfed.protocol.workers import RECONCILE
+from blockfed.server.coordinator.persisted import PersistedUpdate
+from blockfed.server.coordinator.state import (
     BATCH_PREFIX,
     PERSISTED_PREFIX,
     STATE_KEY,
     BatchRecord,
     ClusterState,
 )
-from blockfed.model.record import compute_digest
-from blockfed.protocol.replicas import VOTE
-from blockfed.protocol.workers import RECONCILE
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 

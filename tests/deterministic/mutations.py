@@ -13,11 +13,11 @@ from unittest import mock
 
 import numpy as np
 
-from blockfed.metadata.leadership import LEADER_KEY
-from blockfed.metadata.store import StoreUnavailableError, TransactionResult
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.sites import Stamp
+from blockfed.server.metadata.leadership import LEADER_KEY
+from blockfed.server.metadata.store import StoreUnavailableError, TransactionResult
 from tests.deterministic.store import BATCH_STEP, STATE_STEP
 
 
@@ -117,20 +117,22 @@ def _ignore_rollback_when_checking(original, open_round, state, *arguments):
 
 
 TRANSACT = "tests.deterministic.store.SimulatedStore.transact"
-CHECK_DECLARATION = "blockfed.coordinator.round.OpenRound.check_declaration"
+CHECK_DECLARATION = "blockfed.server.coordinator.round.OpenRound.check_declaration"
 
 MUTATIONS = {
     "1_missing_parent_reads_as_empty": Mutation(
         {
-            "blockfed.coordinator.assignment._locate_accumulators": _ignore_lost_accumulators,
-            "blockfed.worker.accumulators.Accumulators.get_values": _read_missing_as_zero,
+            "blockfed.server.coordinator.assignment._locate_accumulators": (
+                _ignore_lost_accumulators
+            ),
+            "blockfed.server.worker.accumulators.Accumulators.get_values": _read_missing_as_zero,
         },
         "P[346]",
         ("cut_all_power",),
         (workers.FINALIZE.path,),
     ),
     "1_accumulators_are_mutable": Mutation(
-        {"blockfed.worker.shard.fold_payloads": _fold_in_place},
+        {"blockfed.server.worker.shard.fold_payloads": _fold_in_place},
         "P[36]",
         ("crash_node",),
         (workers.FOLD.path,),
@@ -148,30 +150,30 @@ MUTATIONS = {
         (STATE_STEP,),
     ),
     "3_reconcile_ignores_its_stamp": Mutation(
-        {"blockfed.worker.service.Worker._apply_reconcile": _apply_reconcile_out_of_order},
+        {"blockfed.server.worker.service.Worker._apply_reconcile": _apply_reconcile_out_of_order},
         "head accumulators",
         ("duplication", "delay"),
     ),
     "4_commit_ignores_incarnations": Mutation(
-        {"blockfed.coordinator.recorder.encode_votes": _return_constant({})},
+        {"blockfed.server.coordinator.recorder.encode_votes": _return_constant({})},
         "P1",
         ("replace_disk", "full_replica"),
         (replicas.VOTE.path,),
     ),
     "4_vote_does_not_pin_chunks": Mutation(
-        {"blockfed.replica.archive.Archive._collect_garbage": _collect_candidates}, "P1"
+        {"blockfed.server.replica.archive.Archive._collect_garbage": _collect_candidates}, "P1"
     ),
     "4_vote_does_not_sync_chunks": Mutation(
-        {"blockfed.replica.chunk_store.ChunkStore.sync_chunks": _return_constant(None)}, "P1"
+        {"blockfed.server.replica.chunk_store.ChunkStore.sync_chunks": _return_constant(None)}, "P1"
     ),
     "5_counted_bases_need_not_increase": Mutation(
         {CHECK_DECLARATION: _allow_duplicates}, "P3", ("twin_site",)
     ),
     "6_retry_is_validated_again": Mutation(
-        {"blockfed.coordinator.recorder.find_outcome": _ignore_older_outcomes}, "P7"
+        {"blockfed.server.coordinator.recorder.find_outcome": _ignore_older_outcomes}, "P7"
     ),
     "6_accepted_is_treated_as_final": Mutation(
-        {"blockfed.client.upload.UpdateSender.wait_until_accepted": _never_resend_after_acceptance},
+        {"blockfed.site.upload.UpdateSender.wait_until_accepted": _never_resend_after_acceptance},
         "liveness",
         ("cut_all_power",),
         (workers.FINALIZE.path,),
@@ -183,7 +185,7 @@ MUTATIONS = {
         (sites.STAGE_CHUNKS.path,),
     ),
     "7_staged_chunks_are_mutable": Mutation(
-        {"blockfed.worker.staging.Staging.add_chunk": _overwrite_staged_chunk},
+        {"blockfed.server.worker.staging.Staging.add_chunk": _overwrite_staged_chunk},
         "P[36]",
         ("blend_uploads",),
         (workers.FOLD.path,),

@@ -7,7 +7,7 @@ from collections import deque
 from contextlib import aclosing, asynccontextmanager
 from dataclasses import dataclass
 
-from blockfed.aggregation.numpy_lossless import decode_lossless
+from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload

@@ -6,9 +6,9 @@ apply, even after its process has crashed.
 
 import math
 
-from blockfed.coordinator.state import BATCH_PREFIX, PLACEMENT_KEY, STATE_KEY
-from blockfed.metadata.leadership import LEADER_KEY
-from blockfed.metadata.store import StoreUnavailableError, TransactionResult
+from blockfed.server.coordinator.state import BATCH_PREFIX, PLACEMENT_KEY, STATE_KEY
+from blockfed.server.metadata.leadership import LEADER_KEY
+from blockfed.server.metadata.store import StoreUnavailableError, TransactionResult
 
 TIMEOUT_SECONDS = 1
 _TIMED_OUT = object()

@@ -2,8 +2,8 @@
 
 import pytest
 
-from blockfed.coordinator import driver
-from blockfed.coordinator.schedule import Schedule
+from blockfed.server.coordinator import driver
+from blockfed.server.coordinator.schedule import Schedule
 from tests.deterministic.schedule import run_schedule
 
 

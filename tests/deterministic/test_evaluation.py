@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from blockfed.client.evaluation import build_evaluation_request
 from blockfed.protocol import replicas
 from blockfed.protocol.evaluation import GET_EVALUATION, REPORT_EVALUATION
 from blockfed.protocol.operators import GET_LATEST, VersionNumber
 from blockfed.protocol.rpc import Empty, Role
+from blockfed.site.evaluation import build_evaluation_request
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.cluster import Node
 from tests.deterministic.network import SimulatedNetwork

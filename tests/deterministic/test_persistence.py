@@ -5,8 +5,8 @@ import math
 
 import pytest
 
-from blockfed.client.persistence import OUTAGE_TIMEOUT_SECONDS
 from blockfed.protocol import control, membership, persistence, workers
+from blockfed.site.persistence import OUTAGE_TIMEOUT_SECONDS
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
 from tests.deterministic.test_regressions import (

@@ -2,9 +2,9 @@
 
 import asyncio
 
-from blockfed.coordinator.api import versions
 from blockfed.protocol.control import SET_PAUSED, PauseRequest
 from blockfed.protocol.sites import SUBMIT_UPDATE
+from blockfed.server.coordinator.api import versions
 from tests.deterministic.config import BASE_PROBE
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 

@@ -7,7 +7,6 @@ from unittest import mock
 
 import pytest
 
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.model.config import (
     ClusterConfig,
     ModalityConfig,
@@ -19,6 +18,7 @@ from blockfed.protocol import operators, replicas, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 
@@ -255,7 +255,7 @@ def test_version_that_expires_during_a_catch_up_raises_no_alert():
 
         assert auditor.state.oldest_recent_version > oldest_number
 
-    with mock.patch("blockfed.replica.service.logger") as logger:
+    with mock.patch("blockfed.server.replica.service.logger") as logger:
         run_scenario(scenario, recent_versions=3)
 
     logger.error.assert_not_called()

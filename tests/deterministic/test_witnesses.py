@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from blockfed.coordinator.version_loss import VERSION_LOSS_KEY, VersionLoss
+from blockfed.server.coordinator.version_loss import VERSION_LOSS_KEY, VersionLoss
 from tests.deterministic.test_regressions import run_scenario
 
 

@@ -7,9 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from unittest import mock
 
-from blockfed.client.delta import DeltaEncoder
 from blockfed.client.fetch import VersionUnavailableError
-from blockfed.client.site import Site
 from blockfed.client.version_cache import Version
 from blockfed.protocol import operators
 from blockfed.protocol.control import SET_PINNED, PinRequest
@@ -24,6 +22,8 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     VersionRequest,
 )
+from blockfed.site.delta import DeltaEncoder
+from blockfed.site.site import Site
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 from blockfed.transport.leader import LeaderClient

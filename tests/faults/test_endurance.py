@@ -7,8 +7,8 @@ import psutil
 import pytest
 
 from blockfed.client.fetch import VersionUnavailableError
-from blockfed.deployment.connection import read_record, write_record
-from blockfed.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
+from blockfed.server.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing.faults.experiment import wait_until
 from blockfed.testing.faults.plan import Plan
 from blockfed.testing.history import Probe

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from blockfed import Client
-from blockfed.client.audit import list_actions, verify_history
+from blockfed.operator.audit import list_actions, verify_history
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import run_blockfed, wait_until
 

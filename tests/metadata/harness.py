@@ -9,13 +9,13 @@ import socket
 import psutil
 
 from blockfed.concurrency import cancel_tasks
-from blockfed.metadata.binary import find_etcd_binary
-from blockfed.metadata.etcd import EtcdStore
-from blockfed.metadata.gateway import EtcdGateway, create_session
-from blockfed.metadata.member import MemberSpec, MemberSupervisor
-from blockfed.metadata.store import StoreUnavailableError, Transaction
 from blockfed.protocol.rpc import Address, Peer, Role, Router
 from blockfed.security.authority import CertificateAuthority
+from blockfed.server.metadata.binary import find_etcd_binary
+from blockfed.server.metadata.etcd import EtcdStore
+from blockfed.server.metadata.gateway import EtcdGateway, create_session
+from blockfed.server.metadata.member import MemberSpec, MemberSupervisor
+from blockfed.server.metadata.store import StoreUnavailableError, Transaction
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials

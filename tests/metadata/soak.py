@@ -14,8 +14,8 @@ from functools import partial
 from pathlib import Path
 
 from blockfed.concurrency import run_until_first
-from blockfed.metadata import maintenance, process
-from blockfed.metadata.store import StoreUnavailableError, Transaction
+from blockfed.server.metadata import maintenance, process
+from blockfed.server.metadata.store import StoreUnavailableError, Transaction
 from tests.metadata.harness import run_scenario
 
 FAULTS = ["crash", "power_loss", "wipe", "restore", "interrupted_rejoin"]

@@ -3,8 +3,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from blockfed.metadata import binary
-from blockfed.metadata.binary import EtcdBinaryError, find_etcd_binary
+from blockfed.server.metadata import binary
+from blockfed.server.metadata.binary import EtcdBinaryError, find_etcd_binary
 
 
 @pytest.fixture(autouse=True)

@@ -7,10 +7,10 @@ import ssl
 
 import pytest
 
-from blockfed.metadata import maintenance, member, process
-from blockfed.metadata.binary import parse_version
-from blockfed.metadata.gateway import EtcdGateway
-from blockfed.metadata.output import (
+from blockfed.server.metadata import maintenance, member, process
+from blockfed.server.metadata.binary import parse_version
+from blockfed.server.metadata.gateway import EtcdGateway
+from blockfed.server.metadata.output import (
     ExitCause,
     classify_entry,
     parse_plain_line,

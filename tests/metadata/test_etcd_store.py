@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from blockfed.metadata import etcd
-from blockfed.metadata.etcd import EtcdStore
-from blockfed.metadata.gateway import EtcdGateway, create_session
-from blockfed.metadata.store import StoreUnavailableError, Transaction, TransactionResult
+from blockfed.server.metadata import etcd
+from blockfed.server.metadata.etcd import EtcdStore
+from blockfed.server.metadata.gateway import EtcdGateway, create_session
+from blockfed.server.metadata.store import StoreUnavailableError, Transaction, TransactionResult
 from tests.metadata.harness import retry_until_available, run_scenario
 
 

@@ -8,8 +8,8 @@ import shutil
 
 import pytest
 
-from blockfed.metadata import identity, maintenance, startup
-from blockfed.metadata.member import GENERATION_INTERVAL_SECONDS
+from blockfed.server.metadata import identity, maintenance, startup
+from blockfed.server.metadata.member import GENERATION_INTERVAL_SECONDS
 from tests.metadata.harness import (
     OTHER_HOST,
     create_spec,

@@ -1,7 +1,7 @@
 import pytest
 
-from blockfed.metadata.messages import MAX_TRANSACTION_BYTES, build_transaction_request
-from blockfed.metadata.store import Transaction
+from blockfed.server.metadata.messages import MAX_TRANSACTION_BYTES, build_transaction_request
+from blockfed.server.metadata.store import Transaction
 from tests.metadata.harness import run_scenario
 
 KEYS = [f"key/{index}" for index in range(129)]

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from blockfed.metadata.identity import DiskIdentity, IdentityFile
-from blockfed.metadata.peers import EXCHANGE_IDENTITY, ExchangeReply, PeerGroup
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Role, Router
+from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
+from blockfed.server.metadata.peers import EXCHANGE_IDENTITY, ExchangeReply, PeerGroup
 from tests.metadata.harness import create_spec
 
 

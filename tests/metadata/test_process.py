@@ -5,7 +5,7 @@ import os
 import psutil
 import pytest
 
-from blockfed.metadata.binary import EtcdBinaryError
+from blockfed.server.metadata.binary import EtcdBinaryError
 from tests.metadata.harness import HOST, MemberCluster, allocate_port, run_scenario, wait_until
 
 

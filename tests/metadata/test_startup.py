@@ -2,10 +2,10 @@
 
 import pytest
 
-from blockfed.metadata.identity import DiskIdentity, IdentityFile
-from blockfed.metadata.maintenance import TURN_SECONDS, is_defragmentation_due
-from blockfed.metadata.messages import StatusReply
-from blockfed.metadata.startup import StartupAction, StartupView, choose_startup_action
+from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
+from blockfed.server.metadata.maintenance import TURN_SECONDS, is_defragmentation_due
+from blockfed.server.metadata.messages import StatusReply
+from blockfed.server.metadata.startup import StartupAction, StartupView, choose_startup_action
 
 EMPTY = DiskIdentity(disk_id="empty")
 FOUNDER = DiskIdentity(disk_id="x", founder_disk_ids=("x", "y", "z"))

@@ -8,8 +8,8 @@ import pytest
 import torch
 from safetensors.torch import save_file
 
-from blockfed.deployment.checkpoint import Checkpoint
 from blockfed.errors import ConfigurationError
+from blockfed.storage.checkpoint import Checkpoint
 
 STATE = {
     "encoder.weight": torch.arange(6.0).reshape(2, 3),

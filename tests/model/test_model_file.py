@@ -4,8 +4,8 @@ from unittest import mock
 import numpy as np
 from safetensors.numpy import load_file
 
-from blockfed.deployment.model_file import write_safetensors
 from blockfed.model.schema import TensorHeader
+from blockfed.storage.model_file import write_safetensors
 
 
 def test_written_file_is_private_and_synced_before_it_replaces_the_old_one(tmp_path):

@@ -17,16 +17,16 @@ if __name__ == "__main__":
 
     atheris.instrument_imports(include=["blockfed", "h11", "tomllib"]).__enter__()
 
-from blockfed.coordinator.api.certificates import _parse_public_key
-from blockfed.deployment.connection import Connection
-from blockfed.deployment.roster import parse_roster
-from blockfed.deployment.token import TOKEN_PREFIX, Invitation, decode_token, encode_token
+from blockfed.client.connection import Connection
+from blockfed.client.token import TOKEN_PREFIX, Invitation, decode_token, encode_token
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
+from blockfed.operator.roster import parse_roster
 from blockfed.protocol import evaluation, membership, sites
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Call, Download, Empty, Frame, Peer, Role, Router, Upload
 from blockfed.security.authority import encode_public_key, generate_private_key
+from blockfed.server.coordinator.api.certificates import _parse_public_key
 from blockfed.transport.exchange import Exchange
 from blockfed.transport.framing import decode_message
 from blockfed.transport.versioning import VERSION_QUERY

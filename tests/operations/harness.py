@@ -7,10 +7,11 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from blockfed.deployment.connection import open_network, read_record
-from blockfed.deployment.federation import Federation
+from blockfed.client.connection import open_network
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.sites import SUBMIT_UPDATE, Declaration, SubmitRequest, UpdateState
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
 from tests.support import run_blockfed, write_init_inputs

@@ -14,12 +14,12 @@ import pytest
 
 from blockfed import Client, protocol
 from blockfed.concurrency import run_all
-from blockfed.metadata import peers
 from blockfed.protocol.errors import ErrorCode
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
 from blockfed.protocol.rpc import Endpoint, Frame, Page, Peer, Role
 from blockfed.protocol.sites import LIST_STAGED_CHUNKS, STAGE_CHUNKS, SUBMIT_UPDATE, SubmitRequest
 from blockfed.security.authority import CertificateAuthority
+from blockfed.server.metadata import peers
 from blockfed.transport.tls import Credentials
 from blockfed.transport.versioning import VERSION_QUERY
 from tests.operations.harness import (

@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.client import client as client_module
-from blockfed.client.diagnosis import Diagnosis
+from blockfed.site import client as client_module
+from blockfed.site.diagnosis import Diagnosis
 from blockfed.transport import pool
 from tests.operations.harness import start_cluster, submit_delta
 from tests.operations.proxy import Proxy, Tunnel

@@ -9,14 +9,14 @@ import numpy as np
 import pytest
 
 from blockfed import Client, UpdateRefusedError
-from blockfed.client import enrollment
-from blockfed.client.invitation import invite_sites
-from blockfed.deployment.roster import RosterEntry
-from blockfed.deployment.token import decode_token
+from blockfed.client.token import decode_token
 from blockfed.errors import BlockfedError
+from blockfed.operator.invitation import invite_sites
+from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import LIST_SITES, REVOKE_SITE, SiteName
 from blockfed.protocol.rpc import Empty
+from blockfed.site import enrollment
 from tests.operations.harness import run_command, start_cluster, submit_delta
 
 

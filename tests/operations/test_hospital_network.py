@@ -14,13 +14,14 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.client import diagnosis
-from blockfed.deployment.connection import Connection, read_record, write_record
+from blockfed.client.connection import Connection
 from blockfed.protocol.membership import REVOKE_SITE, RoundRequirements, SiteName
 from blockfed.protocol.rpc import Peer, Role, Router
-from blockfed.replica.enrollment import add_enrollment_routes
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
+from blockfed.server.replica.enrollment import add_enrollment_routes
+from blockfed.site import diagnosis
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing.ports import PortReservations
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials

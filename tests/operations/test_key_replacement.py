@@ -9,12 +9,12 @@ from datetime import timedelta
 import pytest
 
 from blockfed import BlockfedError, Client
-from blockfed.cluster.backup import restore_backup
-from blockfed.coordinator.state import SECONDS_PER_DAY, ClusterState
-from blockfed.deployment.connection import read_record
-from blockfed.deployment.federation import Federation
 from blockfed.protocol.errors import RequestError
 from blockfed.security import renewal
+from blockfed.server.cluster.backup import restore_backup
+from blockfed.server.coordinator.state import SECONDS_PER_DAY, ClusterState
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials

@@ -12,20 +12,20 @@ import pytest
 from cryptography import x509
 
 from blockfed import Client
-from blockfed.client.handshake import fetch_certificate
-from blockfed.client.operator import Operator
-from blockfed.cluster.expansion import reissue_node
-from blockfed.cluster.initialize import initialize_federation
-from blockfed.cluster.process import NodeProcess
-from blockfed.deployment.connection import read_record
-from blockfed.deployment.nodes import ReplicaConfig
 from blockfed.errors import ConfigurationError
-from blockfed.metadata.peers import MemberSpec
+from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
 from blockfed.security.renewal import RENEWAL_MARGIN, get_seconds_to_renewal, request_certificate
+from blockfed.server.cluster.expansion import reissue_node
+from blockfed.server.cluster.initialize import initialize_federation
+from blockfed.server.cluster.process import NodeProcess
+from blockfed.server.deployment.nodes import ReplicaConfig
+from blockfed.server.metadata.peers import MemberSpec
+from blockfed.site.handshake import fetch_certificate
+from blockfed.storage.records import read_record
 from blockfed.testing.ports import PortReservations
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient

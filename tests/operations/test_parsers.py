@@ -6,7 +6,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from blockfed.deployment.token import TOKEN_PREFIX, decode_token, encode_token
+from blockfed.client.token import TOKEN_PREFIX, decode_token, encode_token
 from blockfed.errors import ConfigurationError
 from tests.operations.fuzz_targets import INVITATION, TARGETS
 

@@ -1,7 +1,7 @@
 import pytest
 
-from blockfed.deployment.roster import RosterEntry, parse_roster, read_roster
 from blockfed.errors import ConfigurationError
+from blockfed.operator.roster import RosterEntry, parse_roster, read_roster
 
 MODALITIES = ["report", "xray"]
 HEADER = "name,modalities,weight_multiplier\n"

@@ -1,5 +1,5 @@
-from blockfed.coordinator.example_threshold import count_examples_without_largest
 from blockfed.model.ledger import AcceptedUpdate
+from blockfed.server.coordinator.example_threshold import count_examples_without_largest
 
 
 def build_update(example_counts, buffer_only_blocks=()):

@@ -9,7 +9,7 @@ from safetensors.numpy import load_file, save_file
 from torch import nn
 
 from blockfed import Client, ConfigurationError, PolicyError
-from blockfed.client.policy import EGRESS_STATEMENT, SitePolicy, read_policy, write_default_policy
+from blockfed.site.policy import EGRESS_STATEMENT, SitePolicy, read_policy, write_default_policy
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation
 from tests.control.harness import run_command

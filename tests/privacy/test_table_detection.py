@@ -6,11 +6,11 @@ import pytest
 import torch
 from torch import nn
 
-from blockfed.deployment.model_file import ModelFile
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
 from blockfed.model.schema import Schema, TensorHeader, TensorKind, build_schema
 from blockfed.model.table_readers import compute_min_examples, find_table_readers
+from blockfed.storage.model_file import ModelFile
 from blockfed.torch import write_initial_model
 
 ONE_BLOCK = 'name = "x"\nblocks = [{ name = "all", tensors = ["*"] }]\n'

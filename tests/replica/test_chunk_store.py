@@ -3,7 +3,7 @@ import sys
 from unittest import mock
 
 from blockfed.model.record import compute_digest
-from blockfed.replica.chunk_store import ChunkStore
+from blockfed.server.replica.chunk_store import ChunkStore
 
 
 def test_chunk_names_are_not_interned(tmp_path):

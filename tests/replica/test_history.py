@@ -7,9 +7,9 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import Chain
 from blockfed.protocol.rpc import Address
-from blockfed.replica import record_store
-from blockfed.replica.history import MAX_CHAIN_LENGTH, ForkedHistoryError, History
-from blockfed.replica.record_store import RecordStore
+from blockfed.server.replica import record_store
+from blockfed.server.replica.history import MAX_CHAIN_LENGTH, ForkedHistoryError, History
+from blockfed.server.replica.record_store import RecordStore
 
 
 def build_chain(count, parent=None, created_at=0):

@@ -4,7 +4,7 @@ from unittest import mock
 
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
-from blockfed.replica.record_store import RecordStore
+from blockfed.server.replica.record_store import RecordStore
 
 RECORD = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
 

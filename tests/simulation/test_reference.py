@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from blockfed.aggregation.kernels import fold_payloads, view_bytes
 from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.codec.kernels import fold_payloads, view_bytes
 from blockfed.model.codec import Payload
 from blockfed.model.config import EncodingConfig
 from blockfed.simulation.federation import build_layout

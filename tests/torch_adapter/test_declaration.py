@@ -9,7 +9,7 @@ from torch._dynamo.testing import CompileCounter
 from torch.nn.utils import parametrizations, parametrize, prune
 from torch.utils.checkpoint import checkpoint
 
-from blockfed.client.counts import compute_block_counts
+from blockfed.site.counts import compute_block_counts
 from blockfed.torch.declaration import BlockSelector
 from tests.torch_adapter.models import (
     MODALITIES,

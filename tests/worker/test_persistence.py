@@ -9,7 +9,7 @@ from blockfed.concurrency import cancel_tasks
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import Stamp
-from blockfed.worker.persistence import MAX_WRITES_PER_CHUNK, PersistedChunks
+from blockfed.server.worker.persistence import MAX_WRITES_PER_CHUNK, PersistedChunks
 from tests.deterministic.cluster import create_federation
 from tests.deterministic.config import BASE_PROBE
 

@@ -11,7 +11,7 @@ from blockfed.model.config import ClusterConfig
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest
-from blockfed.worker.service import Worker
+from blockfed.server.worker.service import Worker
 
 REPLICAS = [Address(node=f"replica-{index}", host="127.0.0.1", port=1) for index in range(5)]
 

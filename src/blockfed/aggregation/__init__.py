@@ -1,1 +1,1 @@
-"""Weights, fold kernels, the norm guard and server optimizers. No I/O."""
+"""Weights, the norm guard and server optimizers. No I/O."""

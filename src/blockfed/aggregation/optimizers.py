@@ -6,8 +6,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.aggregation.kernels import Values, compute_squared_norm, decode_values, encode_values
-from blockfed.aggregation.steps import apply_step
+from blockfed.codec.kernels import Values, compute_squared_norm, decode_values, encode_values
+from blockfed.codec.steps import apply_step
 from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig
 from blockfed.model.dtypes import MAX_VALUES

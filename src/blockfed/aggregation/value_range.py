@@ -2,7 +2,7 @@
 
 import math
 
-from blockfed.aggregation.kernels import view_values
+from blockfed.codec.kernels import view_values
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, MAX_VALUES
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind, format_names

@@ -23,9 +23,9 @@ from blockfed.cli.output import (
     print_json,
     print_table,
 )
-from blockfed.client import audit
-from blockfed.client.operator import Operator
 from blockfed.errors import ConfigurationError
+from blockfed.operator import audit
+from blockfed.operator.operator import Operator
 
 
 def list_contributions(

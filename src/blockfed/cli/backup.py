@@ -15,11 +15,11 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.cli.output import print_result
-from blockfed.client.operator import Operator
-from blockfed.cluster.backup import DEFAULT_KEPT_BACKUP_COUNT, restore_backup, write_backup
-from blockfed.deployment import nodes
-from blockfed.deployment.connection import read_record
-from blockfed.deployment.federation import Federation
+from blockfed.operator.operator import Operator
+from blockfed.server.cluster.backup import DEFAULT_KEPT_BACKUP_COUNT, restore_backup, write_backup
+from blockfed.server.deployment import nodes
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record
 
 
 def create_backup(

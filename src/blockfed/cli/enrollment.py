@@ -13,11 +13,11 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.cli.output import print_result
-from blockfed.client.diagnosis import Diagnosis
-from blockfed.client.enrollment import enroll_site
-from blockfed.client.policy import EGRESS_STATEMENT, POLICY_FILE_NAME
-from blockfed.deployment.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
+from blockfed.client.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.site.diagnosis import Diagnosis
+from blockfed.site.enrollment import enroll_site
+from blockfed.site.policy import EGRESS_STATEMENT, POLICY_FILE_NAME
 
 
 def join_with_token(

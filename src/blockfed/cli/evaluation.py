@@ -7,9 +7,9 @@ import typer
 
 from blockfed.cli.exchange import WaitOption, parse_assignments
 from blockfed.cli.options import SiteDirectoryArgument
-from blockfed.client.client import Client
-from blockfed.client.exchange import read_version_id
 from blockfed.errors import ConfigurationError
+from blockfed.site.client import Client
+from blockfed.site.exchange import read_version_id
 
 
 def report_evaluation(

@@ -16,12 +16,12 @@ from blockfed.cli.output import (
     print_json,
     show_transfer,
 )
-from blockfed.client.client import Client
-from blockfed.client.counts import compute_block_counts
-from blockfed.client.exchange import TrainedFile, read_base_version, write_base_file
-from blockfed.client.file_changes import BlockChange, classify_blocks
 from blockfed.errors import BlockfedError
 from blockfed.model.config import list_modalities
+from blockfed.site.client import Client
+from blockfed.site.counts import compute_block_counts
+from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
+from blockfed.site.file_changes import BlockChange, classify_blocks
 
 Number = TypeVar("Number", int, float)
 

@@ -14,15 +14,15 @@ from blockfed.cli.options import (
     DirectoryOption,
     parse_host_and_port,
 )
-from blockfed.cluster.initialize import initialize_federation
-from blockfed.deployment import nodes
 from blockfed.errors import ConfigurationError
-from blockfed.metadata.peers import MemberSpec
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
 from blockfed.model.config import Settings
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.model.table_readers import compute_min_examples
 from blockfed.protocol.rpc import Address
+from blockfed.server.cluster.initialize import initialize_federation
+from blockfed.server.deployment import nodes
+from blockfed.server.metadata.peers import MemberSpec
 
 LOCAL_REPLICAS = [f"127.0.0.1:{REPLICA_PORT + 10 * index}" for index in range(3)]
 

@@ -25,9 +25,9 @@ from blockfed.cli import (
     topology,
     versions,
 )
-from blockfed.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.errors import BlockfedError
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.server.cluster.process import EXPECTED_ERROR_STATUS
 
 app = typer.Typer(
     help="Federated training that aggregates each block of a model from the sites that trained it.",

@@ -12,16 +12,15 @@ from blockfed.cli.options import (
     DirectoryOption,
     TimeoutOption,
 )
-from blockfed.client.operator import Operator
-from blockfed.cluster.shutdown import wait_for_shutdown
-from blockfed.dashboard.forwarder import Forwarder
-from blockfed.deployment.connection import open_network
-from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
+from blockfed.client.connection import open_network
 from blockfed.errors import ConfigurationError
-from blockfed.monitoring.prometheus import CONFIG_FILE_NAME, write_prometheus_files
-from blockfed.monitoring.tensorboard import write_events
+from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Role
-from blockfed.security.authority import CertificateAuthority
+from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
+from blockfed.server.cluster.shutdown import wait_for_shutdown
+from blockfed.server.dashboard.forwarder import Forwarder
+from blockfed.server.monitoring.prometheus import CONFIG_FILE_NAME, write_prometheus_files
+from blockfed.server.monitoring.tensorboard import write_events
 
 OutputArgument = Annotated[Path, typer.Argument(help="A new or empty directory.")]
 

@@ -12,14 +12,14 @@ from blockfed.cli.options import (
     parse_positive_number,
     parse_size,
 )
-from blockfed.cluster.initialize import get_listen_host
-from blockfed.cluster.process import NodeProcess, supervise_processes
-from blockfed.cluster.replica_node import run_replica
-from blockfed.cluster.worker_node import count_cores, run_workers
-from blockfed.deployment import nodes
-from blockfed.deployment.connection import read_record
 from blockfed.errors import ConfigurationError
-from blockfed.monitoring.logs import configure_logging
+from blockfed.server.cluster.initialize import get_listen_host
+from blockfed.server.cluster.process import NodeProcess, supervise_processes
+from blockfed.server.cluster.replica_node import run_replica
+from blockfed.server.cluster.worker_node import count_cores, run_workers
+from blockfed.server.deployment import nodes
+from blockfed.server.monitoring.logs import configure_logging
+from blockfed.storage.records import read_record
 
 MAX_LOCAL_WORKER_COUNT = 8
 

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from blockfed.cli.options import DEFAULT_DIRECTORY, DirectoryOption, TimeoutOption
-from blockfed.client.operator import Operator
+from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.witnesses import ACCEPT_LOSS, LossAcceptance
 

@@ -11,7 +11,7 @@ from blockfed.cli.options import (
 from blockfed.cli.output import (
     print_result,
 )
-from blockfed.client.operator import Operator
+from blockfed.operator.operator import Operator
 from blockfed.protocol.control import SET_PAUSED, PauseRequest
 
 

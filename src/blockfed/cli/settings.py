@@ -17,9 +17,9 @@ from blockfed.cli.options import (
 from blockfed.cli.output import (
     print_json,
 )
-from blockfed.client.operator import Operator
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import Settings
+from blockfed.operator.operator import Operator
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 
 

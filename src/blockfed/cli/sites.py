@@ -22,15 +22,15 @@ from blockfed.cli.output import (
     print_json,
     print_table,
 )
-from blockfed.client.invitation import invite_sites, is_invitation_expired
-from blockfed.client.operator import Operator
-from blockfed.deployment.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.errors import ConfigurationError
-from blockfed.files import create_directory, write_file_durably
 from blockfed.model.schema import format_names
+from blockfed.operator.invitation import invite_sites, is_invitation_expired
+from blockfed.operator.operator import Operator
+from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.protocol import membership
 from blockfed.protocol.membership import Registry, SiteChange, SiteName, SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty
+from blockfed.storage.files import create_directory, write_file_durably
 
 COLUMNS = ("name", "state", "modalities", "weight_multiplier")
 REVOCATION_TIMEOUT_SECONDS = 120

@@ -14,9 +14,9 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.cli.output import console, print_json, print_table
-from blockfed.client.operator import Operator
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
+from blockfed.operator.operator import Operator
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS
 from blockfed.protocol.rpc import Address, Empty

@@ -13,21 +13,17 @@ from blockfed.cli.options import (
     TimeoutOption,
     parse_host_and_port,
 )
-from blockfed.client.operator import Operator
-from blockfed.cluster import expansion
-from blockfed.cluster.initialize import get_listen_host
-from blockfed.deployment import nodes
-from blockfed.deployment.connection import (
-    GATEWAY_FILE_NAME,
-    Gateway,
-    read_site_connection,
-    write_record,
-)
-from blockfed.deployment.gateway import render_haproxy_config
+from blockfed.client.connection import GATEWAY_FILE_NAME, Gateway, read_site_connection
 from blockfed.errors import ConfigurationError
-from blockfed.files import write_file_durably
+from blockfed.operator.operator import Operator
 from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
 from blockfed.protocol.rpc import Role
+from blockfed.server.cluster import expansion
+from blockfed.server.cluster.initialize import get_listen_host
+from blockfed.server.deployment import nodes
+from blockfed.server.deployment.gateway import render_haproxy_config
+from blockfed.storage.files import write_file_durably
+from blockfed.storage.records import write_record
 from blockfed.transport.tls import Credentials
 
 GATEWAY_PORT = 443

@@ -21,8 +21,8 @@ from blockfed.cli.output import (
     print_table,
     show_transfer,
 )
-from blockfed.client.operator import Operator
 from blockfed.model.version import VersionRecord
+from blockfed.operator.operator import Operator
 from blockfed.protocol.control import SET_PINNED, PinRequest
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import VersionNumber

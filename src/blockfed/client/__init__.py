@@ -1,1 +1,1 @@
-"""The site's and the operator's side of the protocol."""
+"""What sites and operators share: the connection, leases and fetches."""

@@ -11,7 +11,6 @@ from typing import Protocol
 from blockfed.client.leases import VersionLease
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
-from blockfed.client.upload import TRANSFER_TIMEOUT_SECONDS
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
@@ -22,6 +21,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5

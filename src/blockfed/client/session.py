@@ -9,8 +9,8 @@ from concurrent.futures import CancelledError, Future
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from blockfed.client.connection import open_network
 from blockfed.concurrency import cancel_tasks
-from blockfed.deployment.connection import open_network
 from blockfed.errors import BlockfedError
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.leader import LeaderClient

@@ -15,17 +15,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.aggregation.kernels import Values, view_bytes
-from blockfed.aggregation.steps import rebuild_chunk
-from blockfed.chunk_file import ChunkFile
 from blockfed.client.threads import map_chunks
-from blockfed.files import create_directory
+from blockfed.codec.kernels import Values, view_bytes
+from blockfed.codec.steps import rebuild_chunk
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorKind
+from blockfed.storage.chunk_file import ChunkFile
+from blockfed.storage.files import create_directory
 
 
 class CorruptBaseError(OSError):

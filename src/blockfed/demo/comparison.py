@@ -9,13 +9,13 @@ from functools import partial
 
 import psutil
 
-from blockfed.cluster.worker_node import count_cores
 from blockfed.demo.child_process import ChildProcess
 from blockfed.demo.evaluation import TaskAucs, get_common_auc, get_pathology_auc
 from blockfed.demo.federation import Federation
 from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.in_memory import InMemoryServer, train_in_memory
 from blockfed.demo.on_cluster import RoundResult, train_on_cluster
+from blockfed.server.cluster.worker_node import count_cores
 
 SITES_PER_CORE = 50
 MAX_PROCESS_COUNT = 12  # beyond this, the coordinator limits the round rate

@@ -13,7 +13,6 @@ import tomli_w
 from safetensors.numpy import save_file
 
 from blockfed import Client
-from blockfed.client.policy import POLICY_FILE_NAME
 from blockfed.demo.child_process import ChildProcess
 from blockfed.demo.dataset import Arrays, Site
 from blockfed.demo.evaluation import TaskAucs, evaluate_version
@@ -22,6 +21,7 @@ from blockfed.demo.site_host import ROUND_TIMEOUT_SECONDS, RoundPlan, SiteHost
 from blockfed.demo.training import SiteTrainer
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.errors import RefusalReason
+from blockfed.site.policy import POLICY_FILE_NAME
 from blockfed.testing import LocalCluster
 
 UNREACHED_DEADLINE_SECONDS = 86400  # each round is closed as soon as its sites have submitted

@@ -8,15 +8,15 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from blockfed.client.connection import open_network
 from blockfed.client.progress import ProgressCallback
-from blockfed.client.site import PendingUpdate, Site
 from blockfed.client.version_cache import Version
 from blockfed.concurrency import run_all
 from blockfed.demo.federation import Federation
 from blockfed.demo.schedule import TrainingJob
 from blockfed.demo.training import SiteTrainer, Update
-from blockfed.deployment.connection import open_network
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.site.site import PendingUpdate, Site
 from blockfed.transport.leader import LeaderClient
 
 ROUND_TIMEOUT_SECONDS = 120

@@ -15,8 +15,8 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from blockfed.errors import ConfigurationError
-from blockfed.files import create_directory, replace_file, write_file_durably
 from blockfed.protocol.rpc import Peer, Role
+from blockfed.storage.files import create_directory, replace_file, write_file_durably
 from blockfed.transport.tls import (
     CA_FILE_NAME,
     CREDENTIAL_FILE_NAME,
@@ -24,6 +24,7 @@ from blockfed.transport.tls import (
     get_wildcard_name,
 )
 
+AUTHORITY_DIRECTORY_NAME = "authority"
 CA_KEY_FILE_NAME = "ca-key.pem"
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 AUTHORITY_VALIDITY = timedelta(days=20 * 365)

@@ -14,7 +14,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from blockfed.errors import BlockfedError
-from blockfed.files import write_file_durably
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE, SigningRequest
 from blockfed.security.authority import (
@@ -24,6 +23,7 @@ from blockfed.security.authority import (
     generate_private_key,
     write_certificate,
 )
+from blockfed.storage.files import write_file_durably
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import CREDENTIAL_FILE_NAME, RENEWAL_KEY_FILE_NAME, Credentials
 

@@ -4,7 +4,6 @@ import json
 from pathlib import Path
 from typing import Any
 
-from blockfed.deployment.model_file import write_safetensors
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import FederationConfig, parse_config
 from blockfed.model.layout import Layout
@@ -12,6 +11,7 @@ from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT
 from blockfed.simulation.values import ValueTable
 from blockfed.simulation.workload import BlockSpec, Workload
+from blockfed.storage.model_file import write_safetensors
 
 # A workload that closes on completion must never meet a deadline.
 UNREACHED_DEADLINE_SECONDS = 365 * 86400

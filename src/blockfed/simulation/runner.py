@@ -7,16 +7,15 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn
 
+from blockfed.client.connection import CONNECTION_FILE_NAME, open_network
 from blockfed.client.fetch import fetch_profile
-from blockfed.client.operator import Operator
 from blockfed.concurrency import run_all, run_until_first
-from blockfed.deployment.connection import CONNECTION_FILE_NAME, open_network
-from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import Schema
+from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE
-from blockfed.security.authority import CertificateAuthority
+from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.simulation.collector import Collector
 from blockfed.simulation.control import SimulationError
 from blockfed.simulation.display import ProgressDisplay

@@ -8,8 +8,8 @@ import shutil
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from blockfed.aggregation.steps import rebuild_chunk
 from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
+from blockfed.codec.steps import rebuild_chunk
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, StoredChunk, VersionId
 from blockfed.model.record import Digest

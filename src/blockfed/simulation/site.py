@@ -5,10 +5,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from blockfed.client.connection import open_network
 from blockfed.client.fetch import Profile, VersionFetcher
-from blockfed.client.upload import UpdateSender
 from blockfed.concurrency import run_all
-from blockfed.deployment.connection import open_network
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import compute_digest
@@ -20,6 +19,7 @@ from blockfed.simulation.links import LinkNetwork
 from blockfed.simulation.population import SitePlan
 from blockfed.simulation.sinks import DigestSink, StepBases
 from blockfed.simulation.values import ValueTable
+from blockfed.site.upload import UpdateSender
 from blockfed.testing.history.events import Fetch
 from blockfed.transport.leader import LeaderClient
 

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from blockfed.client.fetch import Profile, fetch_profile
 from blockfed.concurrency import run_all, run_until_first
-from blockfed.deployment.connection import read_record
 from blockfed.errors import BlockfedError
 from blockfed.model.record import compute_digest
 from blockfed.simulation.control import (
@@ -30,6 +29,7 @@ from blockfed.simulation.sinks import StepBases
 from blockfed.simulation.site import SimulatedSite, SiteConnection
 from blockfed.simulation.values import ValueTable
 from blockfed.simulation.versions import fetch_manifest
+from blockfed.storage.records import read_record
 from blockfed.transport.runtime import tune_process
 
 CONNECT_BATCH_SIZE = 16

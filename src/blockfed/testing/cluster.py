@@ -8,17 +8,17 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
 
-from blockfed.client.operator import Operator
-from blockfed.cluster.initialize import initialize_federation, write_worker_directory
-from blockfed.cluster.process import NodeProcess
-from blockfed.cluster.worker_node import resolve_staging_budgets
-from blockfed.deployment import nodes
-from blockfed.deployment.connection import read_record, write_record
 from blockfed.errors import BlockfedError
-from blockfed.metadata.binary import find_etcd_binary
-from blockfed.metadata.peers import MemberSpec
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
+from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Address
+from blockfed.server.cluster.initialize import initialize_federation, write_worker_directory
+from blockfed.server.cluster.process import NodeProcess
+from blockfed.server.cluster.worker_node import resolve_staging_budgets
+from blockfed.server.deployment import nodes
+from blockfed.server.metadata.binary import find_etcd_binary
+from blockfed.server.metadata.peers import MemberSpec
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing.ports import HOST, PortReservations
 from blockfed.testing.relay import Relay
 from blockfed.testing.relay_process import SITES

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from pydantic import TypeAdapter
 
-from blockfed.files import create_directory, sync_directory
+from blockfed.storage.files import create_directory, sync_directory
 from blockfed.testing.history import Event
 
 _EVENT_ADAPTER: TypeAdapter[Event] = TypeAdapter(Event)

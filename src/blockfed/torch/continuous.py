@@ -9,9 +9,9 @@ from typing import SupportsFloat
 
 from torch import nn
 
-from blockfed.client.client import Client
-from blockfed.client.counts import validate_count
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.site.client import Client
+from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
 from blockfed.torch.member import Member
 from blockfed.torch.merger import Merger

@@ -6,9 +6,9 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple, TypeVar
 
-from blockfed.client.rounds import RoundInfo
 from blockfed.client.version_cache import Version
 from blockfed.protocol.sites import Outcome
+from blockfed.site.rounds import RoundInfo
 from blockfed.torch.binding import Arrays
 from blockfed.torch.member import Member, Update, log_refusal, wait_for_outcome
 

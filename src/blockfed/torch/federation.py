@@ -12,11 +12,11 @@ from typing import SupportsFloat
 
 from torch import nn
 
-from blockfed.client.client import Client, Submission
-from blockfed.client.counts import validate_step_count
-from blockfed.client.rounds import UploadTimer
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
+from blockfed.site.client import Client, Submission
+from blockfed.site.counts import validate_step_count
+from blockfed.site.rounds import UploadTimer
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks

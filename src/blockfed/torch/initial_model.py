@@ -10,7 +10,6 @@ from pathlib import Path
 import torch
 from torch import nn
 
-from blockfed.files import write_file_durably
 from blockfed.model.config import parse_config
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, TRAINABLE_DTYPES
 from blockfed.model.lookup_tables import METADATA_KEY, IndexSource, LookupTables
@@ -19,6 +18,7 @@ from blockfed.model.schema import (
     TensorHeader,
     build_schema,
 )
+from blockfed.storage.files import write_file_durably
 from blockfed.torch.arrays import get_dtype_name
 from blockfed.torch.lookup_tables import classify_tables
 from blockfed.torch.naming import find_ties, get_unwrapped_tensors, normalize_name

@@ -10,15 +10,15 @@ from typing import SupportsFloat
 
 from torch import Tensor, nn
 
-from blockfed.client.client import Client, Submission
-from blockfed.client.counts import compute_block_counts
-from blockfed.client.outbox import CorruptOutboxError
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
 from blockfed.model.config import list_modalities
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
+from blockfed.site.client import Client, Submission
+from blockfed.site.counts import compute_block_counts
+from blockfed.site.outbox import CorruptOutboxError
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector

@@ -12,10 +12,10 @@ from concurrent.futures import Future
 from dataclasses import replace
 from typing import SupportsFloat
 
-from blockfed.client.counts import compute_block_counts
-from blockfed.client.evaluation import build_evaluation_request
-from blockfed.client.rounds import RoundInfo, UploadTimer
 from blockfed.model.schema import TensorKind
+from blockfed.site.counts import compute_block_counts
+from blockfed.site.evaluation import build_evaluation_request
+from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import Arrays
 from blockfed.torch.declaration import AmbiguousTrainingError

@@ -14,8 +14,8 @@ from typing import Any, SupportsFloat
 
 from torch import distributed, nn
 
-from blockfed.client.client import Submission
 from blockfed.errors import BlockfedError
+from blockfed.site.client import Submission
 from blockfed.torch.replica import HostReplica
 from blockfed.torch.steps import StepCounter
 

@@ -13,8 +13,8 @@ from safetensors import SafetensorError
 from safetensors.torch import load_file, save_file
 
 from blockfed.errors import ConfigurationError
-from blockfed.files import TEMPORARY_SUFFIX, stage_file
 from blockfed.model.schema import format_names
+from blockfed.storage.files import TEMPORARY_SUFFIX, stage_file
 from blockfed.torch.binding import copy_tensors
 
 PRIVATE_FILE_NAME = "private.safetensors"

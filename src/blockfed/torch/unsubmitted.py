@@ -3,10 +3,10 @@
 import logging
 from pathlib import Path
 
-from blockfed.client.exchange import BASE_VERSION_KEY
 from blockfed.client.version_cache import Version
-from blockfed.deployment.model_file import write_safetensors
 from blockfed.model.schema import TensorHeader, TensorKind, format_names
+from blockfed.site.exchange import BASE_VERSION_KEY
+from blockfed.storage.model_file import write_safetensors
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor, get_dtype_name
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.changes import ChangeKind, classify_change

@@ -18,6 +18,7 @@ from blockfed.transport.client import HttpNetwork
 from blockfed.transport.stream_count import StreamCountController
 from blockfed.transport.threaded import run_transfer
 
+TRANSFER_TIMEOUT_SECONDS = 10  # without progress
 MAX_PARALLEL_STREAMS = 8  # on a short path, where one stream saturates a worker process
 MAX_LIMITED_BATCH_ITEMS = 16  # under a connection limit, other requests wait for a batch's end
 

@@ -8,9 +8,9 @@ from typing import Annotated
 
 import typer
 
-from blockfed.client.operator import Operator
 from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
+from blockfed.operator.operator import Operator
 from blockfed.testing.faults.catalog import EXTENDED_FAULT_TYPES, FAULT_TYPES
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory

@@ -6,8 +6,8 @@ import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 
+from blockfed.client.connection import open_network
 from blockfed.concurrency import run_all
-from blockfed.deployment.connection import open_network
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import GET_LATEST, ClusterStatus
 from blockfed.protocol.rpc import Empty

@@ -6,10 +6,10 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from blockfed.client.client import Client, Submission
 from blockfed.protocol.control import CHANGE_SETTINGS, SET_PAUSED, PauseRequest, SettingsChange
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
+from blockfed.site.client import Client, Submission
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
 from blockfed.testing.faults.injectors import kill_nodes, pause_nodes
 from blockfed.testing.faults.targets import Nodes

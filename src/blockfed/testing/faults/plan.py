@@ -5,10 +5,10 @@ from pathlib import Path
 
 from safetensors.numpy import save_file
 
-from blockfed.client.operator import Operator
-from blockfed.deployment.connection import read_record, write_record
-from blockfed.files import create_directory
 from blockfed.model.record import Record
+from blockfed.operator.operator import Operator
+from blockfed.storage.files import create_directory
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing.history import Probe, Violation, check_history
 from blockfed.testing.history.events import OBSERVER
 from blockfed.testing.record import read_events

@@ -9,13 +9,17 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 
-from blockfed.deployment.connection import CONNECTION_FILE_NAME, write_record
-from blockfed.deployment.nodes import AUTHORITY_DIRECTORY_NAME
+from blockfed.client.connection import CONNECTION_FILE_NAME
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer, Role
-from blockfed.security.authority import CertificateAuthority, generate_credential_id
+from blockfed.security.authority import (
+    AUTHORITY_DIRECTORY_NAME,
+    CertificateAuthority,
+    generate_credential_id,
+)
+from blockfed.storage.records import write_record
 from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.catalog import EXTENDED_FAULT_TYPES, FAULT_TYPES, NESTED_FAULT_TYPES

@@ -11,13 +11,13 @@ from typing import Self
 
 import numpy as np
 
-from blockfed.chunk_file import ChunkFile
-from blockfed.client import persistence
-from blockfed.client.client import Client, Submission
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
-from blockfed.files import write_file_durably
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.site import persistence
+from blockfed.site.client import Client, Submission
+from blockfed.storage.chunk_file import ChunkFile
+from blockfed.storage.files import write_file_durably
 from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.history.events import Accept, Exit, Failure, Fetch, Outcome, Report, Submit
 from blockfed.testing.record import Recorder, read_events

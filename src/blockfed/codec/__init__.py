@@ -1,0 +1,1 @@
+"""The wire encodings of a chunk's values, and their kernels. No I/O."""

@@ -1,0 +1,60 @@
+"""Registers sites as invited, and creates their tokens."""
+
+import time
+from collections.abc import Iterator, Sequence
+from datetime import timedelta
+
+from blockfed.client.connection import read_site_connection
+from blockfed.client.token import Invitation, encode_token
+from blockfed.operator.operator import Operator
+from blockfed.operator.roster import RosterEntry
+from blockfed.protocol.membership import (
+    ADD_SITES,
+    MAX_SITES_PER_REQUEST,
+    SiteBatch,
+    SiteRecord,
+    SiteState,
+)
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.security.authority import (
+    AUTHORITY_DIRECTORY_NAME,
+    CertificateAuthority,
+    encode_private_key,
+    generate_credential_id,
+    generate_private_key,
+)
+
+
+def invite_sites(
+    operator: Operator,
+    entries: Sequence[RosterEntry],
+    validity: timedelta,
+    timeout: float | None = None,
+) -> Iterator[tuple[str, str]]:
+    """Yield each site's name and token once it is registered. Its earlier token becomes invalid."""
+    authority = CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
+    connection = read_site_connection(operator.directory)
+    for start in range(0, len(entries), MAX_SITES_PER_REQUEST):
+        sites = tuple(
+            SiteRecord(
+                **entry.model_dump(),
+                credential_id=generate_credential_id(),
+                state=SiteState.INVITED,
+                invitation_expires_at=time.time() + validity.total_seconds(),
+            )
+            for entry in entries[start : start + MAX_SITES_PER_REQUEST]
+        )
+        operator.call(ADD_SITES, SiteBatch(sites=sites), timeout)
+        for site in sites:
+            key, peer = generate_private_key(), Peer(Role.INVITEE, site.name, site.credential_id)
+            certificate_pem = authority.sign_public_key(peer, key.public_key(), validity)
+            invitation = Invitation(
+                connection=connection,
+                ca_pem=authority.certificate_pem.decode(),
+                credential_pem=(encode_private_key(key) + certificate_pem).decode(),
+            )
+            yield site.name, encode_token(invitation)
+
+
+def is_invitation_expired(site: SiteRecord) -> bool:
+    return site.state is SiteState.INVITED and site.invitation_expires_at < time.time()

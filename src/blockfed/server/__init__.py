@@ -1,0 +1,1 @@
+"""The replicas and the workers. Nothing here is imported at a hospital."""

@@ -1,0 +1,212 @@
+"""Creates a federation's directory: authorities, node directories and version 0."""
+
+import ipaddress
+import shutil
+import tempfile
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
+from blockfed.errors import ConfigurationError
+from blockfed.model.capacity import (
+    DEFAULT_PLANNED_SITE_COUNT,
+    MAX_CONTRIBUTION_COUNT,
+    MAX_SITE_COUNT,
+    find_capacity_fault,
+)
+from blockfed.model.config import FederationConfig, parse_config
+from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
+from blockfed.model.layout import Chunk, Layout, get_storage_dtype
+from blockfed.model.ledger import Ledger
+from blockfed.model.manifest import BlockEntry, StoredChunk
+from blockfed.model.record import compute_digest
+from blockfed.model.schema import TensorKind, build_schema
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.rpc import Address, Peer, Role
+from blockfed.security.authority import (
+    AUTHORITY_DIRECTORY_NAME,
+    CertificateAuthority,
+    generate_credential_id,
+)
+from blockfed.server.cluster.keys import issue_node_credentials
+from blockfed.server.deployment import nodes
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
+from blockfed.server.metadata.peers import MemberSpec
+from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.record_store import RecordStore
+from blockfed.storage.checkpoint import Checkpoint
+from blockfed.storage.files import create_directory, sync_directory
+from blockfed.storage.records import write_record
+
+PARALLEL_WRITES = 16
+MAX_CHUNK_COUNT = 200_000  # one etcd value, of at most 1.5 MiB, names every chunk's owner
+
+
+def read_config(path: Path) -> FederationConfig:
+    try:
+        return parse_config(path.read_text("utf-8-sig"))
+    except (OSError, UnicodeDecodeError, ConfigurationError) as error:
+        raise ConfigurationError(f"{path}: {error}") from None
+
+
+def initialize_federation(
+    config_path: Path,
+    model_path: Path,
+    directory: Path,
+    members: Sequence[MemberSpec],
+    workers: Sequence[Address],
+    planned_site_count: int = DEFAULT_PLANNED_SITE_COUNT,
+) -> Federation:
+    """Create `directory` whole or not at all. It must not exist, or be empty."""
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise ConfigurationError(f"{directory} already exists and is not empty")
+    if len(members) % 2 == 0:
+        raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
+    config, model = read_config(config_path), Checkpoint(model_path)
+    layout = Layout(build_schema(config, model.headers, model.metadata))
+    if len(layout.chunks) > MAX_CHUNK_COUNT:
+        raise ConfigurationError(
+            f"the model has {len(layout.chunks)} chunks, above the limit of {MAX_CHUNK_COUNT}; "
+            f"raise cluster.chunk_bytes={config.cluster.chunk_bytes}"
+        )
+    block_count = len(layout.blocks)
+    if fault := find_capacity_fault(planned_site_count, planned_site_count * block_count):
+        max_site_count = min(MAX_SITE_COUNT, MAX_CONTRIBUTION_COUNT // block_count)
+        raise ConfigurationError(
+            f"with {block_count:,} shared blocks, {fault}; merge blocks, or pass --sites "
+            f"{max_site_count} if no more sites than that will train every block"
+        )
+
+    directory = directory.absolute()
+    draft = Path(
+        tempfile.mkdtemp(prefix=f".{directory.name}-", dir=create_directory(directory.parent))
+    )
+    try:
+        first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
+        record = _store_initial_version(layout, model, first_replica / nodes.DATA_DIRECTORY_NAME)
+        federation = Federation(
+            name=config.name,
+            encoded_schema=layout.schema.model_dump_json(),
+            cluster=config.cluster,
+            initial_version=record.id,
+            initial_settings=config.settings,
+        )
+        shutil.copyfile(config_path, draft / "federation.toml")
+        _write_operator_files(draft, federation, members)
+        for member in members:
+            write_replica_directory(draft, federation, members, member.address)
+        for address in workers:
+            write_worker_directory(draft, federation, [m.address for m in members], address)
+        draft.replace(directory)
+        sync_directory(directory.parent)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+    return federation
+
+
+def write_replica_directory(
+    directory: Path, federation: Federation, members: Sequence[MemberSpec], address: Address
+) -> Path:
+    config = ReplicaConfig(
+        name=address.node, members=tuple(members), listen_host=get_listen_host(address.host)
+    )
+    node_directory = _write_node_files(directory, federation, config)
+    write_record(node_directory / nodes.REPLICA_FILE_NAME, config)
+    return node_directory
+
+
+def write_worker_directory(
+    directory: Path, federation: Federation, replicas: Sequence[Address], address: Address
+) -> Path:
+    config = WorkerConfig(
+        address=address, replicas=tuple(replicas), listen_host=get_listen_host(address.host)
+    )
+    node_directory = _write_node_files(directory, federation, config)
+    write_record(node_directory / nodes.WORKER_FILE_NAME, config)
+    return node_directory
+
+
+def get_listen_host(host: str) -> str:
+    """Return what to bind: a node that advertises a loopback address stays off the network."""
+    try:
+        address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
+    except ValueError:
+        return "0.0.0.0"
+    return str(address if address.is_loopback else type(address)(0))
+
+
+def _write_operator_files(
+    directory: Path, federation: Federation, members: Sequence[MemberSpec]
+) -> None:
+    CertificateAuthority.create(directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME, "etcd")
+    authority = CertificateAuthority.create(directory / AUTHORITY_DIRECTORY_NAME, federation.name)
+    authority.issue_credentials(
+        Peer(Role.OPERATOR, "operator", generate_credential_id()), directory
+    )
+    replicas = tuple(member.address for member in members)
+    write_record(
+        directory / CONNECTION_FILE_NAME, Connection(federation=federation.name, replicas=replicas)
+    )
+    write_record(directory / nodes.FEDERATION_FILE_NAME, federation)
+
+
+def _write_node_files(
+    directory: Path, federation: Federation, config: ReplicaConfig | WorkerConfig
+) -> Path:
+    node_directory = create_directory(directory / nodes.NODES_DIRECTORY_NAME / config.address.node)
+    issue_node_credentials(directory, config, node_directory)
+    write_record(node_directory / nodes.FEDERATION_FILE_NAME, federation)
+    return node_directory
+
+
+def _store_initial_version(
+    layout: Layout, model: Checkpoint, data_directory: Path
+) -> VersionRecord:
+    """Store version 0 as a candidate. The other replicas copy it when they vote for it."""
+    chunk_store = ChunkStore(data_directory / "chunks")
+
+    def store_chunk(chunk: Chunk) -> StoredChunk:
+        payload = _read_chunk(model, chunk)
+        digest = compute_digest(payload)
+        chunk_store.write_chunk(digest, payload)
+        return StoredChunk(digest=digest)
+
+    with ThreadPoolExecutor(PARALLEL_WRITES) as executor:
+        stored_chunks = list(executor.map(store_chunk, layout.chunks))
+    entries = {
+        name: BlockEntry(
+            revision=0,
+            contributor_count=0,
+            chunks=tuple(stored_chunks[chunk.index] for chunk in block.chunks),
+        )
+        for name, block in layout.blocks.items()
+    }
+    chunk_store.sync_chunks()
+    schema_digest = compute_digest(layout.schema.encode())
+    record = VersionRecord.build(None, schema_digest, entries, Ledger(), time.time())
+    RecordStore(data_directory).write_candidate(record)
+    return record
+
+
+def _read_chunk(model: Checkpoint, chunk: Chunk) -> memoryview:
+    payload = np.empty(chunk.size, np.uint8)
+    values = payload.view(get_storage_dtype(chunk.kind, chunk.dtype))
+    for piece in chunk.slices:
+        stored = values[piece.chunk_range]
+        stored[:] = model[piece.name].reshape(-1)[piece.start : piece.stop]
+        if chunk.kind is not TensorKind.CONSTANT and not np.isfinite(stored).all():
+            raise ConfigurationError(
+                f"tensor {piece.name!r} has a NaN or an infinity; if it is a mask or another "
+                "fixed value, list it in model.constants"
+            )
+        if chunk.kind is TensorKind.BUFFER and np.abs(stored).max() > MAX_INITIAL_BUFFER_VALUE:
+            raise ConfigurationError(
+                f"buffer {piece.name!r} has a magnitude above {MAX_INITIAL_BUFFER_VALUE:g}, so its "
+                "weighted sum could overflow; if it is a mask, list it in model.constants"
+            )
+    return payload.data

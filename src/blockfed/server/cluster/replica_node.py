@@ -1,0 +1,101 @@
+"""Runs one replica, with its etcd member, from its directory."""
+
+import asyncio
+import logging
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+from blockfed.concurrency import run_until_first
+from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
+from blockfed.server.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
+from blockfed.server.cluster.keys import build_replica_renewers
+from blockfed.server.cluster.shutdown import wait_for_shutdown
+from blockfed.server.dashboard.service import add_dashboard
+from blockfed.server.deployment import nodes
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.deployment.nodes import ReplicaConfig
+from blockfed.server.metadata.binary import find_etcd_binary
+from blockfed.server.metadata.etcd import EtcdStore
+from blockfed.server.metadata.member import MemberSupervisor
+from blockfed.server.metadata.prefix import PrefixedStore
+from blockfed.server.metadata.store import MetadataStore
+from blockfed.server.monitoring.metrics import monitor_replica
+from blockfed.server.replica.enrollment import add_enrollment_routes
+from blockfed.server.replica.service import Replica
+from blockfed.storage.files import create_directory
+from blockfed.storage.records import read_record
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.runtime import tune_process
+from blockfed.transport.server import serve_router
+from blockfed.transport.tls import Credentials
+
+logger = logging.getLogger(__name__)
+
+
+def run_replica(directory: Path, data_directory: Path | None = None) -> None:
+    """Run until SIGTERM or SIGINT."""
+    config = read_record(directory / nodes.REPLICA_FILE_NAME, ReplicaConfig)
+    binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)
+    data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
+    tune_process()
+    with hold_lock(data_directory / REPLICA_LOCK_FILE_NAME):
+        asyncio.run(_serve_replica(directory, data_directory, config, binary))
+
+
+async def _serve_replica(
+    directory: Path, data_directory: Path, config: ReplicaConfig, etcd_binary: Path | None
+) -> None:
+    federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
+    credentials = Credentials(directory)
+    etcd_credentials_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
+    renewers = build_replica_renewers(config, credentials)
+    async with AsyncExitStack() as stack:
+        network = await stack.enter_async_context(HttpNetwork(credentials))
+        supervisor = etcd_binary and MemberSupervisor(
+            name=config.name,
+            members=config.members,
+            data_directory=data_directory / "etcd",
+            credentials_directory=etcd_credentials_directory,
+            binary=etcd_binary,
+            network=network,
+            listen_host=config.listen_host,
+            peer_listen_port=config.etcd_peer_listen_port,
+        )
+        endpoints = [supervisor.client_url] if supervisor else config.external_etcd_endpoints
+        is_single_member = bool(supervisor) and len(config.members) == 1
+        store: MetadataStore = await stack.enter_async_context(
+            EtcdStore(endpoints, etcd_credentials_directory, is_single_member)
+        )
+        if not supervisor:
+            prefix = f"blockfed/{federation.initial_version.digest[:16]}/"
+            logger.info("using the external etcd's keys under %s", prefix)
+            store = PrefixedStore(store, prefix)
+        authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
+        attestation_key = authority.derive_secret("attestation")
+        replica = Replica(
+            config.name,
+            federation,
+            config.replicas,
+            network,
+            store,
+            data_directory,
+            attestation_key,
+            supervisor or None,
+        )
+        add_enrollment_routes(replica.router, replica.coordinator, authority)
+        monitor_replica(replica, credentials)
+        add_dashboard(replica, config.replicas, network)
+        if supervisor:
+            supervisor.add_routes(replica.router)
+        port = config.listen_port or config.address.port
+        await stack.enter_async_context(
+            serve_router(replica.router, credentials, config.listen_host, port)
+        )
+        logger.info("serving as %s", config.address)
+        services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]
+        await run_until_first(*services, *(renewer.run() for renewer in renewers))
+
+
+async def _run_until_shutdown(replica: Replica) -> None:
+    await run_until_first(wait_for_shutdown(), replica.run(), replica.disk.run_probes())
+    await replica.coordinator.election.resign_leadership()  # while the etcd member still runs

@@ -1,0 +1,128 @@
+"""Runs a machine's worker processes from their directory."""
+
+import asyncio
+import logging
+import os
+import secrets
+import shutil
+import time
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from blockfed.codec.kernels import IS_NATIVE
+from blockfed.concurrency import run_until_first
+from blockfed.errors import ConfigurationError
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.security.renewal import Renewer, request_certificate
+from blockfed.server.cluster.data_directory import WORKER_LOCK_FILE_NAME, hold_lock
+from blockfed.server.cluster.process import NodeProcess, supervise_processes
+from blockfed.server.cluster.shutdown import wait_for_shutdown
+from blockfed.server.deployment import nodes
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.deployment.nodes import WorkerConfig
+from blockfed.server.monitoring.metrics import monitor_worker
+from blockfed.server.worker.service import Worker
+from blockfed.storage.files import create_directory
+from blockfed.storage.records import read_record
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.leader import LeaderClient
+from blockfed.transport.runtime import tune_process
+from blockfed.transport.server import serve_router
+from blockfed.transport.tls import Credentials
+
+DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles
+DEFAULT_DISK_FRACTION = 0.4  # of the free space, which a replica may share
+DRAIN_TIMEOUT_SECONDS = 30
+
+logger = logging.getLogger(__name__)
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | None = None) -> None:
+    """Run until SIGTERM or SIGINT, then hand the chunks to the other workers."""
+    federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
+    data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
+    process_count = config.process_count or count_cores()
+    memory_bytes, disk_bytes = resolve_staging_budgets(
+        federation, config, process_count, data_directory
+    )
+    if process_count > 1:
+        options = {
+            "--processes": 1,
+            "--host": config.address.host,
+            "--machine": config.machine or config.address.host,
+            "--staging-memory": memory_bytes,
+            "--staging-disk": disk_bytes,
+            "--weight": config.weight,
+            "--data": data_directory,
+        }
+        arguments = ["worker", str(directory), *(f"{k}={v}" for k, v in options.items())]
+        ports = range(config.address.port, config.address.port + process_count)
+        supervise_processes([NodeProcess([*arguments, f"--port={port}"]) for port in ports])
+        return
+    info = WorkerInfo(
+        worker_id=secrets.token_hex(8),
+        address=config.address,
+        machine=config.machine or config.address.host,
+        memory_bytes=memory_bytes,
+        disk_bytes=disk_bytes,
+        weight=config.weight,
+    )
+    tune_process(memory_bytes)
+    with hold_lock(data_directory / WORKER_LOCK_FILE_NAME, is_shared=True):
+        asyncio.run(_serve_worker(Credentials(directory), data_directory, federation, config, info))
+
+
+def resolve_staging_budgets(
+    federation: Federation, config: WorkerConfig, process_count: int, directory: Path
+) -> tuple[int, int]:
+    """Return each process's (memory, disk) budget. Together they must hold any one update."""
+    layout = federation.layout
+    update_bytes = sum(chunk.upload_size for chunk in layout.get_trainable_chunks(layout.blocks))
+    memory_bytes, disk_bytes = config.staging_memory_bytes, config.staging_disk_bytes
+    if memory_bytes is None:
+        share_count = max(process_count, os.cpu_count() or 1)
+        memory_bytes = int(psutil.virtual_memory().total * DEFAULT_MEMORY_FRACTION / share_count)
+    if disk_bytes is None:
+        disk_share = shutil.disk_usage(directory).free * DEFAULT_DISK_FRACTION / process_count
+        disk_bytes = max(int(disk_share), update_bytes - memory_bytes)
+    if memory_bytes + disk_bytes < update_bytes:
+        raise ConfigurationError(
+            f"the staging budgets, {memory_bytes} bytes of memory and {disk_bytes} of disk, are "
+            f"below the largest possible update of {update_bytes} bytes"
+        )
+    return memory_bytes, disk_bytes
+
+
+async def _serve_worker(
+    credentials: Credentials,
+    data_directory: Path,
+    federation: Federation,
+    config: WorkerConfig,
+    info: WorkerInfo,
+) -> None:
+    async with HttpNetwork(credentials) as network:
+        worker = Worker(
+            info, federation, config.replicas, network, data_directory, time.process_time
+        )
+        monitor_worker(worker, credentials)
+        leader, directory = LeaderClient(network, config.replicas), credentials.directory
+        renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)
+
+        async def drain_at_shutdown() -> None:
+            await wait_for_shutdown()
+            await worker.drain_shard(DRAIN_TIMEOUT_SECONDS)
+
+        port = config.listen_port or config.address.port
+        async with serve_router(worker.router, credentials, config.listen_host, port):
+            logger.info("serving as %s", config.address)
+            if not IS_NATIVE:
+                logger.warning("folding with NumPy, which is slower; reinstall with a C compiler")
+            await run_until_first(
+                drain_at_shutdown(), worker.run(), worker.disk.run_probes(), renewer.run()
+            )

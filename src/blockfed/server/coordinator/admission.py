@@ -1,0 +1,153 @@
+"""Decides which uploads may use staging space. Pure, with time as an input.
+
+Fast uploads are admitted within the workers' memory, so a burst never touches a disk. Slow ones
+would occupy that memory for minutes, so they draw on the disk budget, and those that will miss
+the deadline on half of it at most.
+"""
+
+import math
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.model.layout import Layout
+from blockfed.protocol.sites import POLL_SECONDS, UpdateState
+from blockfed.protocol.workers import WorkerReport
+from blockfed.server.coordinator.placement import Placement
+from blockfed.server.coordinator.uploads import PendingUpload
+
+SLOW_UPLOAD_SECONDS = 10
+# Above either mean for each worker, a long upload may be the workers' fault, not its link's.
+BUSY_BYTES_PER_SECOND = 100e6
+BUSY_CPU_UTILIZATION = 0.25  # the kernel's network stack can use several times as much
+MIN_IDLE_SECONDS = 5  # longer than the gap between two waves of uploads
+ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
+RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
+
+
+class _Demand(NamedTuple):
+    """What an upload needs. It is computed once, because every admission visits every upload."""
+
+    size: NDArray[np.int64]
+    total_bytes: int
+    exceeds_memory: bool
+    min_site_count: int  # of its rarest block
+    declared_second: int
+
+
+class Admission:
+    """The staging accounts of one placement. Every vector has one byte count for each worker."""
+
+    def __init__(
+        self, layout: Layout, placement: Placement, site_counts: Mapping[str, int]
+    ) -> None:
+        self._site_counts = site_counts
+        self._rare_site_count = RARE_BLOCK_FRACTION * max(site_counts.values(), default=0)
+        self._memory_budget = np.array([worker.memory_bytes for worker in placement.workers])
+        self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
+        self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
+        for chunk in layout.get_trainable_chunks(layout.blocks):
+            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.upload_size
+        self._demands: dict[PendingUpload, _Demand] = {}
+        self._busy_at = -math.inf
+
+    def select_uploads(
+        self,
+        uploads: Collection[PendingUpload],
+        now: float,
+        seconds_to_deadline: float,
+        reports: Collection[WorkerReport],
+        *,
+        use_disks: bool = True,
+    ) -> list[PendingUpload]:
+        """Return the waiting uploads to admit, and update every upload's `is_slow`."""
+        self._demands = {u: self._demands.get(u) or self._compute_demand(u, now) for u in uploads}
+        free_memory, free_disk = self._memory_budget.copy(), self._disk_budget * use_disks
+        free_late_disk = free_disk // 2
+        are_workers_idle = self._update_idle_state(reports, now)
+        admitted = [upload for upload in uploads if upload.grant]
+        for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
+            size = self._demands[upload].size
+            is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
+            if is_overdue and are_workers_idle and not upload.is_slow:
+                upload.is_slow = not upload.completion and bool((size <= free_disk).all())
+            if upload.is_slow and use_disks:
+                free_disk -= size
+                if self._estimate_seconds(upload) > seconds_to_deadline + now - upload.granted_at:
+                    free_late_disk -= size
+            else:
+                free_memory -= size
+
+        selected: list[PendingUpload] = []
+        is_memory_full = False  # later, smaller uploads must not starve a large one
+        waiting = sorted((u for u in uploads if not u.grant), key=self._get_arrival_order)
+        for upload in sorted(waiting, key=self._get_priority):
+            demand, seconds = self._demands[upload], self._estimate_seconds(upload)
+            size = demand.size
+            if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
+                is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
+                fits_disk = (size <= free_disk).all() and (
+                    size * is_late <= free_late_disk.clip(0)
+                ).all()
+                is_first = not admitted and not selected  # one update always fits the budgets
+                if fits_disk or (is_first and (use_disks or demand.exceeds_memory)):
+                    upload.is_slow = True
+                    free_disk -= size
+                    free_late_disk -= size * is_late
+                    selected.append(upload)
+                    continue
+                if is_late and not is_first:
+                    continue
+            is_memory_full = is_memory_full or bool((size > free_memory).any())
+            if not is_memory_full:
+                free_memory -= size
+                selected.append(upload)
+        return selected
+
+    def _update_idle_state(self, reports: Collection[WorkerReport], now: float) -> bool:
+        worker_count = len(self._memory_budget)
+        if (
+            sum(r.ingest_bytes_per_second for r in reports) >= BUSY_BYTES_PER_SECOND * worker_count
+            or sum(r.cpu_utilization for r in reports) >= BUSY_CPU_UTILIZATION * worker_count
+        ):
+            self._busy_at = now
+        return now - self._busy_at >= MIN_IDLE_SECONDS
+
+    def _compute_demand(self, upload: PendingUpload, now: float) -> _Demand:
+        blocks = upload.declaration.example_counts
+        size = np.sum([self._block_sizes[block] for block in blocks], axis=0)
+        exceeds_memory = bool((size > self._memory_budget).any())
+        min_site_count = min(self._site_counts[block] for block in blocks)
+        return _Demand(size, int(size.sum()), exceeds_memory, min_site_count, int(now))
+
+    def _estimate_seconds(self, upload: PendingUpload) -> float:
+        rate = upload.bytes_per_second
+        return self._demands[upload].total_bytes / rate if rate else 0
+
+    def _get_arrival_order(self, upload: PendingUpload) -> tuple[int, str]:
+        """Shuffle each second's arrivals: sites that declare back to back may share one link."""
+        return self._demands[upload].declared_second, upload.declaration.update_id
+
+    def _get_priority(self, upload: PendingUpload) -> tuple[float, float, int]:
+        """Rare blocks go first, then long transfers, which decide when the last upload ends."""
+        site_count = self._demands[upload].min_site_count
+        return min(site_count, self._rare_site_count), -self._estimate_seconds(upload), site_count
+
+
+def find_expired_uploads(
+    uploads: Collection[PendingUpload], now: float, stall_seconds: float, expiry_seconds: float
+) -> list[PendingUpload]:
+    """Return the uploads to remove, right after an admission.
+
+    A stalled upload keeps its chunks until `expiry_seconds`, unless another one waits for space.
+    """
+    waiting = [upload for upload in uploads if not upload.grant]
+    absent = [upload for upload in waiting if now - upload.active_at > ABSENT_SITE_SECONDS]
+    timeout = stall_seconds if len(waiting) > len(absent) else max(stall_seconds, expiry_seconds)
+    return absent + [
+        upload
+        for upload in uploads
+        if upload.state is UpdateState.UPLOADING and now - upload.progressed_at > timeout
+    ]

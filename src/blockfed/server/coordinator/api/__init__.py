@@ -1,0 +1,29 @@
+"""The request handlers of the leader. `coordinator.service` maps each endpoint to one."""
+
+from blockfed.server.coordinator.api import (
+    activity,
+    commits,
+    control,
+    evaluation,
+    leases,
+    membership,
+    persistence,
+    rounds,
+    status,
+    updates,
+    versions,
+)
+
+__all__ = [
+    "activity",
+    "commits",
+    "control",
+    "evaluation",
+    "leases",
+    "membership",
+    "persistence",
+    "rounds",
+    "status",
+    "updates",
+    "versions",
+]

@@ -1,0 +1,107 @@
+"""The handlers that issue certificates."""
+
+import time
+from dataclasses import replace
+
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from blockfed.model.record import compute_digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import (
+    Certificate,
+    SigningRequest,
+    SiteRecord,
+    SiteState,
+)
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.security.authority import CLOCK_SKEW_ALLOWANCE, CertificateAuthority
+from blockfed.security.renewal import RENEWAL_MARGIN
+from blockfed.security.revocation import build_replaced_key_error
+from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.state import RENEWAL_COMMAND, ClusterState
+from blockfed.server.coordinator.term import Term
+from blockfed.transport.tls import compute_key_id
+
+MAX_EARLY_RENEWALS = 2  # each replaced key stays in the cluster's state until it expires
+
+
+async def join_site(
+    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
+) -> Certificate:
+    """Redeem the caller's invitation. A request with the same public key is a retry."""
+    public_key = _parse_public_key(request)
+    key_digest = compute_digest(request.public_key_pem.encode())
+
+    def enroll_site() -> list[SiteRecord]:
+        site = term.recorder.registry.get(peer.name)
+        if site is None or site.credential_id != peer.credential_id:
+            problem = "was replaced by a newer one"
+        elif site.state is SiteState.REVOKED:
+            problem = "is revoked"
+        elif site.join_key_digest == key_digest:
+            return [site]
+        elif site.state is SiteState.ENROLLED:
+            problem = "was already used; unless that was you, have the operator revoke the site"
+        elif time.time() > site.invitation_expires_at:
+            problem = "has expired; ask the operator for a new one"
+        else:
+            return [site.replace(state=SiteState.ENROLLED, join_key_digest=key_digest)]
+        raise RequestError(ErrorCode.FORBIDDEN, f"the token of site {peer.name!r} {problem}")
+
+    await term.confirm_leadership()
+    await term.recorder.save_sites(enroll_site, build_action(peer, "site join"))
+    return Certificate(
+        pem=authority.sign_public_key(replace(peer, role=Role.SITE), public_key).decode()
+    )
+
+
+async def renew_certificate(
+    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
+) -> Certificate:
+    """Replace the caller's key. Afterwards, the old key can only repeat this same request."""
+    public_key = _parse_public_key(request)
+    new_key_id = compute_key_id(peer.credential_id, public_key)
+    if peer.role is Role.SITE:
+        await term.get_enrolled_site(peer)
+    await term.confirm_leadership()
+    action = build_action(
+        peer, RENEWAL_COMMAND, key_id=peer.key_id, new_key_id=new_key_id, expires_at=peer.expires_at
+    )
+    await term.recorder.change_state(lambda state: _replace_key(state, peer, new_key_id), action)
+    term.pool.request_reconcile()
+    return Certificate(pem=authority.sign_public_key(peer, public_key).decode())
+
+
+def _replace_key(state: ClusterState, peer: Peer, new_key_id: str) -> ClusterState:
+    replacements, now = state.key_replacements, time.time()
+    if peer.key_id in replacements:
+        if replacements[peer.key_id][0] != new_key_id or new_key_id in replacements:
+            raise build_replaced_key_error(peer)
+        return state
+    if new_key_id == peer.key_id or new_key_id in replacements:
+        raise RequestError(ErrorCode.BAD_REQUEST, "public_key_pem is not a new key")
+    is_early = peer.expires_at - now > (RENEWAL_MARGIN + CLOCK_SKEW_ALLOWANCE).total_seconds()
+    if is_early and _count_predecessors(state, peer.key_id) >= MAX_EARLY_RENEWALS:
+        detail = f"the certificate of {peer.name!r} is not due for renewal; check the clock"
+        raise RequestError(ErrorCode.FORBIDDEN, detail)
+    return state.add_key_replacement(peer.key_id, new_key_id, peer.expires_at, now)
+
+
+def _count_predecessors(state: ClusterState, key_id: str) -> int:
+    predecessors = {new_id: old_id for old_id, (new_id, _) in state.key_replacements.items()}
+    count = 0
+    while key_id in predecessors:
+        key_id, count = predecessors.pop(key_id), count + 1
+    return count
+
+
+def _parse_public_key(request: SigningRequest) -> ec.EllipticCurvePublicKey:
+    try:
+        key = serialization.load_pem_public_key(request.public_key_pem.encode())
+    except (ValueError, UnsupportedAlgorithm):
+        key = None
+    if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
+        return key
+    raise RequestError(ErrorCode.BAD_REQUEST, "public_key_pem is not a P-256 public key")

@@ -1,0 +1,146 @@
+"""The handlers for pauses, pins, settings, the audit log and snapshots."""
+
+from typing import Any
+
+from pydantic import ValidationError
+
+from blockfed.concurrency import run_to_completion
+from blockfed.model.config import Settings, list_modalities
+from blockfed.model.record import describe_validation_error
+from blockfed.protocol.control import (
+    PauseRequest,
+    PinRequest,
+    RecentActions,
+    SettingsChange,
+    Snapshot,
+)
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty, Peer
+from blockfed.server.coordinator import state as keys
+from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.term import Term
+from blockfed.server.metadata.leadership import LEADER_KEY
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
+
+TRANSIENT_KEY_PREFIXES = (
+    LEADER_KEY,
+    keys.PLACEMENT_KEY,
+    keys.BATCH_PREFIX,
+    keys.PERSISTED_PREFIX,
+    keys.ACTION_PREFIX,
+    keys.EVALUATION_PREFIX,
+    keys.INCARNATION_PREFIX,
+)
+
+
+async def set_paused(term: Term, peer: Peer, request: PauseRequest) -> Empty:
+    await term.confirm_leadership()  # a deposed leader would find nothing to change
+    action = build_action(peer, "round pause" if request.is_paused else "round resume")
+    await term.recorder.change_state(lambda old: old.replace(is_paused=request.is_paused), action)
+    term.driver_signal.notify()
+    return Empty()
+
+
+async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
+    def change_pins(state: ClusterState) -> ClusterState:
+        numbers = set(state.pinned_versions) - {request.number}
+        if request.is_pinned:
+            state.check_retained(request.number)
+            numbers.add(request.number)
+        return state.replace(pinned_versions=tuple(sorted(numbers)))
+
+    await term.confirm_leadership()
+    command = "version pin" if request.is_pinned else "version unpin"
+    action = build_action(peer, command, number=request.number)
+    await term.recorder.change_state(change_pins, action)
+    return Empty()
+
+
+async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Settings:
+    """Apply the change to the open round too. Its deadline moves with the round's duration."""
+    known_modalities = list_modalities(term.layout.schema.blocks)
+
+    def replace_settings(state: ClusterState) -> ClusterState:
+        old, state = state.settings, apply_change(state, request)
+        new = state.settings
+        if unknown := sorted(new.modalities.keys() - known_modalities):
+            detail = f"the modalities {unknown} are not among {known_modalities}"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        if unknown := sorted(
+            new.min_examples.keys() - old.min_examples.keys() - term.layout.blocks.keys()
+        ):
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
+        added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
+        return state.replace(deadline=state.deadline + added_seconds)
+
+    async def apply_settings() -> None:
+        action = build_action(peer, "config set", values=request.values)
+        await term.recorder.change_state(replace_settings, action)
+        term.schedule.deadline = term.build_schedule().deadline
+
+    await term.confirm_leadership()
+    await run_to_completion(apply_settings())  # the caller may disconnect between its two steps
+    return term.recorder.state.settings
+
+
+def apply_change(state: ClusterState, change: SettingsChange) -> ClusterState:
+    """Return `state` with the new settings. Only a key in `[retention]` shortens retention."""
+    peak_staleness = 0
+    if "retention.recent_versions" not in change.values:
+        # Release 0.1.0 did not store the peak.
+        age = state.latest.number - state.oldest_recent_version
+        peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
+    settings = _build_settings(state.settings, change)
+    return state.replace(settings=settings, peak_staleness=peak_staleness)
+
+
+def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
+    document: dict[str, Any] = settings.model_dump()
+    for key, value in change.values.items():
+        # Only the name of a modality or a block can contain a dot.
+        section, _, remainder = key.partition(".")
+        modality, _, name = remainder.rpartition(".")
+        if section == "min_examples":
+            modality, name = "", remainder
+        if section not in document or not name or bool(modality) != (section == "modalities"):
+            detail = (
+                f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
+                "min_examples.BLOCK or modalities.NAME.min_contributors"
+            )
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        table = document[section].setdefault(modality, {}) if modality else document[section]
+        if value is None and (name in table or section == "min_examples"):
+            table.pop(name, None)
+        else:
+            table[name] = value
+    try:
+        return Settings.model_validate(document)
+    except ValidationError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, describe_validation_error(error)) from None
+
+
+async def get_recent_actions(term: Term, _peer: Peer, _request: Empty) -> RecentActions:
+    await term.confirm_leadership()
+    return RecentActions(latest=term.recorder.state.latest, actions=tuple(term.recorder.actions))
+
+
+async def get_snapshot(store: MetadataStore, term: Term, _peer: Peer, _request: Empty) -> Snapshot:
+    async with term.recorder.lock:
+        try:
+            values = await store.get_prefix("")
+        except StoreUnavailableError as error:
+            raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
+        state, actions = term.recorder.state, tuple(term.recorder.actions)
+        evaluations = tuple(term.recorder.evaluations)
+    await term.confirm_leadership()
+    values[keys.STATE_KEY] = state.replace(grant_key="").encode()
+    return Snapshot(
+        values={
+            key: value.decode()
+            for key, value in values.items()
+            if not key.startswith(TRANSIENT_KEY_PREFIXES)
+        },
+        actions=actions,
+        evaluations=evaluations,
+    )

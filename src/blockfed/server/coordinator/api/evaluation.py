@@ -1,0 +1,166 @@
+"""The handlers for evaluations, which pass through etcd into the next ledger."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+from blockfed.aggregation.evaluation_means import compute_count_limits, group_by_metric
+from blockfed.model.capacity import MAX_EVALUATION_BYTES
+from blockfed.model.evaluation import (
+    EVALUATION_WINDOW,
+    MAX_METRICS_PER_SITE,
+    MAX_METRICS_PER_VERSION,
+    MAX_REPORT_DELAY_ROUNDS,
+    EvaluationReport,
+)
+from blockfed.model.schema import format_names
+from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
+from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, EvaluationSummary
+from blockfed.protocol.membership import SiteState
+from blockfed.protocol.operators import VersionNumber
+from blockfed.protocol.rpc import Peer
+from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.server.coordinator.recorder import Recorder, serialize_calls
+from blockfed.server.coordinator.term import Term
+
+MAX_VALUES_PER_ROUND = 256  # for each site
+REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
+
+
+async def report_evaluation(
+    term: Term, peer: Peer, request: EvaluationRequest
+) -> EvaluationReceipt:
+    site = await term.get_enrolled_site(peer)
+    await term.confirm_leadership()  # a deposed leader would refuse the newest version as unknown
+    return EvaluationReceipt(refusal=await _record_report(term.recorder, site.name, request))
+
+
+async def get_evaluation(term: Term, _: Peer, request: VersionNumber) -> EvaluationSummary:
+    """Return the means of every acknowledged report, including those of the open round."""
+    await term.confirm_leadership()
+    recorder, number = term.recorder, request.number
+    if number + MAX_REPORT_DELAY_ROUNDS < recorder.round.number:
+        summaries = await recorder.evaluation_history.read_final_summaries(number)
+        return EvaluationSummary(metrics=summaries)
+    evaluations = await recorder.evaluation_history.build_evaluations(
+        recorder.state,
+        recorder.round.parent,
+        [report for report in recorder.evaluations if report.version_number == number],
+    )
+    return EvaluationSummary(metrics=evaluations.summaries.get(number, {}))
+
+
+@serialize_calls
+async def _record_report(
+    recorder: Recorder, site: str, request: EvaluationRequest
+) -> Refusal | None:
+    """Record the metrics that `site` has not yet reported, and refuse other values of the rest."""
+    number, latest = request.version.number, recorder.state.latest.number
+    if number > latest or recorder.history.get_digest(number) != request.version.digest:
+        detail = f"no version {number} with digest {request.version.digest} was committed"
+        return build_refusal(RefusalReason.UNKNOWN_BASE_VERSION, detail)
+    if latest - number >= EVALUATION_WINDOW:
+        detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
+        return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
+    all_reports = await recorder.evaluation_history.list_reports(number, recorder.round.parent)
+    all_reports += [report for report in recorder.evaluations if report.version_number == number]
+    reports = [report for report in all_reports if report.site == site]
+    reported_names = {name for report in reports for name in report.metrics}
+    new_names = [name for name in request.metrics if name not in reported_names]
+    new_counts = {name: request.example_counts[name] for name in new_names}
+    if count_limits := _find_inflated_counts(recorder, new_counts, all_reports):
+        new_names = [name for name in new_names if name not in count_limits]
+    names = _limit_names(recorder, number, new_names)[: MAX_METRICS_PER_SITE - len(reported_names)]
+    if names:
+        _check_rate(recorder, site, len(names))
+        await recorder.write_evaluations(_build_reports(site, request, names))
+    if count_limits:
+        name, limit = min(count_limits.items())
+        detail = (
+            f"metric {name!r} has example count {new_counts[name]}, above the limit of {limit:.0f} "
+            "from the other sites' counts and "
+            f"max_count_ratio={recorder.state.settings.rounds.max_count_ratio:g}; it would decide "
+            f"the mean alone. Version {number} did not record {format_names(count_limits)}"
+        )
+        return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+    if excess_names := set(new_names).difference(names):
+        detail = (
+            f"a version has at most {MAX_METRICS_PER_VERSION} metric names, and "
+            f"{MAX_METRICS_PER_SITE} from one site; version {number} recorded all but "
+            f"{format_names(excess_names)}"
+        )
+        return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+    return _find_conflict(request, reports)
+
+
+def _find_inflated_counts(
+    recorder: Recorder, counts: Mapping[str, int], reports: Sequence[EvaluationReport]
+) -> dict[str, float]:
+    """Return the limit of each metric whose count is inflated, whichever sites report later.
+
+    A count that only later reports expose is recorded, and then left out of the mean.
+    """
+    max_ratio = recorder.state.settings.rounds.max_count_ratio
+    site_count = sum(site.state is not SiteState.REVOKED for site in recorder.registry.values())
+    groups, limits = group_by_metric(reports), {}
+    for name in counts.keys() & groups.keys():
+        samples = [counts[name], *(report.example_count for report in groups[name])]
+        unreported_count = max(0, site_count - len(samples))
+        if limit := compute_count_limits(samples, max_ratio, unreported_count).get(counts[name]):
+            limits[name] = limit
+    return limits
+
+
+def _limit_names(recorder: Recorder, number: int, names: Sequence[str]) -> list[str]:
+    """Return the `names` that version `number` has, and then as many others as its limit allows."""
+    known_names = set[str]().union(
+        recorder.round.parent.ledger.evaluations.summaries.get(number, ()),
+        *(report.metrics for report in recorder.evaluations if report.version_number == number),
+    )
+    free_count = max(0, MAX_METRICS_PER_VERSION - len(known_names))
+    unknown_names = [name for name in names if name not in known_names]
+    return [name for name in names if name in known_names] + unknown_names[:free_count]
+
+
+def _check_rate(recorder: Recorder, site: str, new_value_count: int) -> None:
+    value_count = sum(len(report.metrics) for report in recorder.evaluations if report.site == site)
+    if value_count + new_value_count > MAX_VALUES_PER_ROUND:
+        detail = f"site {site!r} can report {MAX_VALUES_PER_ROUND} metric values in one round"
+        raise RequestError(ErrorCode.RATE_LIMITED, detail)
+    if sum(report.encoded_size for report in recorder.evaluations) >= MAX_EVALUATION_BYTES:
+        detail = f"the open round holds its limit of {MAX_EVALUATION_BYTES:,} bytes of evaluations"
+        raise RequestError(ErrorCode.RATE_LIMITED, detail)
+
+
+def _build_reports(
+    site: str, request: EvaluationRequest, names: Sequence[str]
+) -> list[EvaluationReport]:
+    metrics_by_count: dict[int, dict[str, float]] = defaultdict(dict)
+    for name in names:
+        metrics_by_count[request.example_counts[name]][name] = request.metrics[name]
+    return [
+        EvaluationReport(
+            site=site, version_number=request.version.number, example_count=count, metrics=metrics
+        )
+        for count, metrics in metrics_by_count.items()
+    ]
+
+
+def _find_conflict(
+    request: EvaluationRequest, reports: Sequence[EvaluationReport]
+) -> Refusal | None:
+    names = [
+        name
+        for report in reports
+        for name in report.metrics.keys() & request.metrics.keys()
+        if report.example_count != request.example_counts[name]
+        or not math.isclose(report.metrics[name], request.metrics[name], rel_tol=REPEAT_TOLERANCE)
+    ]
+    if not names:
+        return None
+    detail = (
+        f"this site has already reported another value or example count of {format_names(names)} "
+        f"for version {request.version.number}, which stays; any other metrics were recorded. "
+        "Give each task and each test set its own metric names"
+    )
+    return build_refusal(RefusalReason.DUPLICATE_UPDATE, detail)

@@ -1,0 +1,53 @@
+"""The handler for leases on versions."""
+
+import time
+
+from blockfed.protocol.leases import LEASE_SECONDS, LeasedVersions, LeaseRequest
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.server.coordinator.state import ClusterState, Lease
+from blockfed.server.coordinator.term import Term
+
+# These bound the disk space and the size of the state that sites can claim.
+MAX_LEASES_PER_SITE = 2
+MAX_SITE_LEASES = 256
+MAX_SITE_LEASED_VERSIONS = 8
+
+
+async def set_lease(term: Term, peer: Peer, request: LeaseRequest) -> LeasedVersions:
+    site = (await term.get_enrolled_site(peer)).name if peer.role is Role.SITE else None
+    await term.confirm_leadership()
+    key = f"{peer.role}/{peer.name}/{request.lease_id}"
+
+    def replace_lease(state: ClusterState) -> ClusterState:
+        leases = {other_key: lease for other_key, lease in state.leases.items() if other_key != key}
+        numbers = tuple(sorted(set(request.numbers).intersection(state.retained_versions)))
+        lease = Lease(numbers=numbers, expires_at=time.time() + LEASE_SECONDS, site=site)
+        if numbers and site is None:
+            leases[key] = lease
+        # An explicit `recent_versions` is a disk budget, which sites cannot extend.
+        elif numbers and state.settings.retention.recent_versions is None:
+            leases = add_site_lease(leases, key, lease)
+        # The limit bounds the writes to etcd. A release needs a grant, and the rest write nothing.
+        if site and key in leases:
+            term.lease_limiter.acquire_units(site)
+        return state.replace(leases=leases)
+
+    await term.recorder.change_state(replace_lease, None)
+    lease = term.recorder.state.leases.get(key)
+    return LeasedVersions(numbers=lease.numbers if lease else ())
+
+
+def add_site_lease(leases: dict[str, Lease], key: str, lease: Lease) -> dict[str, Lease]:
+    """Return `leases` with `lease` if the limits allow it. It may replace the site's oldest."""
+    new_leases = leases | {key: lease}
+    own_keys = [own_key for own_key, other in new_leases.items() if other.site == lease.site]
+    for own_key in own_keys[:-MAX_LEASES_PER_SITE]:
+        del new_leases[own_key]
+    site_leases = [other for other in new_leases.values() if other.site]
+    numbers = {number for other in site_leases for number in other.numbers}
+    is_allowed = (
+        len(lease.numbers) == 1
+        and len(site_leases) <= MAX_SITE_LEASES
+        and len(numbers) <= MAX_SITE_LEASED_VERSIONS
+    )
+    return new_leases if is_allowed else leases

@@ -1,0 +1,191 @@
+"""The handlers for the registry of sites, and for revocations."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from blockfed.model.capacity import find_capacity_fault
+from blockfed.model.config import list_modalities
+from blockfed.model.schema import format_names
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import (
+    Registry,
+    Revocation,
+    RevocationResult,
+    RoundRequirements,
+    SiteBatch,
+    SiteChange,
+    SiteName,
+    SiteRecord,
+    SiteState,
+)
+from blockfed.protocol.rpc import Empty, Peer
+from blockfed.protocol.sites import POLL_SECONDS
+from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.term import Term
+
+REVOCATION_POLL_SECONDS = 0.05
+
+
+async def list_sites(term: Term, _peer: Peer, _request: Empty) -> Registry:
+    await term.confirm_leadership()
+    sites = tuple(site for _, site in sorted(term.recorder.registry.items()))
+    return Registry(sites=sites, modalities=tuple(list_modalities(term.layout.schema.blocks)))
+
+
+async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
+    """Register `request.sites`. Each replaces an invited or revoked site of the same name."""
+    recorder = term.recorder
+
+    def select_new_sites() -> list[SiteRecord]:
+        sites_by_lowercase = {name.lower(): site for name, site in recorder.registry.items()}
+        new_sites = []
+        for site in request.sites:
+            _check_modalities(term, site)
+            old_site = sites_by_lowercase.get(site.name.lower())
+            if old_site is None or old_site.credential_id != site.credential_id:  # else a retry
+                _check_replacement(term, old_site, site)
+                sites_by_lowercase[site.name.lower()] = site
+                new_sites.append(site)
+        _check_capacity(term, new_sites)
+        return new_sites
+
+    fields = {"name", "modalities", "weight_multiplier", "state"}
+    action = build_action(
+        peer, "site add", sites=[s.model_dump(include=fields) for s in request.sites]
+    )
+    await recorder.save_sites(select_new_sites, action)
+    return Empty()
+
+
+async def update_site(term: Term, peer: Peer, request: SiteChange) -> SiteRecord:
+    changes = request.model_dump(exclude_none=True)
+
+    def change_site() -> list[SiteRecord]:
+        site = _get_record(term, request.name).replace(**changes)
+        if site.state is SiteState.REVOKED:
+            raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
+        _check_modalities(term, site)
+        _check_capacity(term, [site])
+        return [site]
+
+    await term.confirm_leadership()
+    await term.recorder.save_sites(change_site, build_action(peer, "site update", **changes))
+    return term.recorder.registry[request.name]
+
+
+async def revoke_site(term: Term, peer: Peer, request: SiteName) -> RevocationResult:
+    """Reply once no version that is committed later can count the site."""
+    recorder, name = term.recorder, request.name
+    await term.confirm_leadership()
+    result = _describe_rebuild(term, name)
+    await recorder.save_sites(
+        lambda: [_get_record(term, name).replace(state=SiteState.REVOKED)],
+        build_action(peer, "site revoke", name=name),
+    )
+    if name in recorder.round.updates:  # it may have been accepted during the write
+        result = _describe_rebuild(term, name)
+    if upload := term.uploads.by_site.get(name):
+        term.uploads.remove_upload(upload)
+    term.publish_changes([name])
+    term.driver_signal.notify()
+    for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
+        if name not in recorder.round.updates:
+            return result
+        await term.site_signals[name].wait(REVOCATION_POLL_SECONDS)
+    raise RequestError(ErrorCode.UNAVAILABLE, f"the open round still holds an update of {name!r}")
+
+
+async def revoke_credential(term: Term, peer: Peer, request: Revocation) -> Empty:
+    """Revoke a worker's or a monitor's credential. A revoked worker counts as lost."""
+
+    def add_credential(state: ClusterState) -> ClusterState:
+        credential_ids = dict.fromkeys([*state.revoked_credentials, request.credential_id])
+        return state.replace(revoked_credentials=tuple(credential_ids))
+
+    await term.confirm_leadership()
+    action = build_action(peer, "node revoke", **request.model_dump())
+    await term.recorder.change_state(add_credential, action)
+    term.pool.request_reconcile()
+    return Empty()
+
+
+async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirements:
+    layout = term.layout
+    block_names = layout.get_permitted_blocks((await term.get_enrolled_site(peer)).modalities)
+    return RoundRequirements(
+        workers=tuple(member.info.address for member in term.pool.list_responsive_members()),
+        upload_bytes=sum(c.upload_size for c in layout.get_trainable_chunks(block_names)),
+        download_bytes=sum(
+            c.download_size for name in block_names for c in layout.blocks[name].chunks
+        ),
+        duration_seconds=term.recorder.state.settings.rounds.duration_seconds,
+    )
+
+
+def _describe_rebuild(term: Term, revoked_site: str) -> RevocationResult:
+    updates = term.recorder.round.updates
+    if revoked_site not in updates:
+        return RevocationResult()
+    persisted_ids = {
+        (update.site, update.declaration.update_id)
+        for update in term.persisted.updates.values()
+        if update.checksum is not None
+    }
+    other_sites = sorted(updates.keys() - {revoked_site})
+    resending_sites = [s for s in other_sites if (s, updates[s].update_id) not in persisted_ids]
+    return RevocationResult(
+        is_update_dropped=True,
+        replayed_count=len(other_sites) - len(resending_sites),
+        resending_sites=tuple(resending_sites),
+    )
+
+
+def _get_record(term: Term, name: str) -> SiteRecord:
+    if site := term.recorder.registry.get(name):
+        return site
+    raise RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
+
+
+def _check_modalities(term: Term, site: SiteRecord) -> None:
+    known_names = list_modalities(term.layout.schema.blocks)
+    if unknown_names := sorted(set(site.modalities).difference(known_names)):
+        detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+def _check_capacity(term: Term, changed_sites: Sequence[SiteRecord]) -> None:
+    """Refuse growth beyond what one round can commit. An invitation reserves its site's share."""
+
+    def count_load(sites: Iterable[SiteRecord]) -> tuple[int, int]:
+        groups = Counter(site.modalities for site in sites if site.state is not SiteState.REVOKED)
+        get_blocks = term.layout.get_permitted_blocks
+        return groups.total(), sum(n * len(get_blocks(key)) for key, n in groups.items())
+
+    registry = term.recorder.registry
+    old_load = count_load(registry.values())
+    new_load = count_load((registry | {site.name: site for site in changed_sites}).values())
+    has_grown = any(new > old for new, old in zip(new_load, old_load, strict=True))
+    if has_grown and (fault := find_capacity_fault(*new_load)):
+        detail = (
+            f"with {format_names([site.name for site in changed_sites])}, {fault}; revoke unused "
+            "sites and invitations, or give sites fewer modalities"
+        )
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+def _check_replacement(term: Term, old_site: SiteRecord | None, site: SiteRecord) -> None:
+    if site.credential_id in term.recorder.state.revoked_credentials:
+        problem = "has a revoked credential"
+    elif old_site is None:
+        return
+    elif old_site.name != site.name:  # their files would collide on some file systems
+        problem = f"differs from site {old_site.name!r} only in letter case"
+    elif old_site.state is SiteState.ENROLLED:
+        problem = "is already enrolled; to give it a new key, revoke it first"
+    elif site.name in term.recorder.round.updates:
+        detail = f"the open round still holds an update of the revoked site {site.name!r}"
+        raise RequestError(ErrorCode.UNAVAILABLE, detail)
+    else:
+        return
+    raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} {problem}")

@@ -1,0 +1,151 @@
+"""The snapshot of the cluster that operators see."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Sequence
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.model.ledger import BlockHealth, HoldReason
+from blockfed.model.table_readers import compute_min_examples
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
+from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
+from blockfed.protocol.rpc import Address, Empty, Network, Peer
+from blockfed.protocol.sites import UpdateState
+from blockfed.server.coordinator.example_threshold import count_examples_without_largest
+from blockfed.server.coordinator.term import Term
+
+REPLICA_STATUS_TIMEOUT_SECONDS = 1
+ALERT_HOLD_COUNT = 3
+
+
+async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
+    await term.confirm_leadership()
+    replicas = await get_replica_statuses(term.network, term.replicas)
+    recorder, state = term.recorder, term.recorder.state
+    blocks = describe_blocks(term)
+    return ClusterStatus(
+        federation=term.federation.name,
+        leader=term.leadership.replica,
+        latest=state.latest,
+        retained_versions=tuple(state.retained_versions),
+        pinned_versions=state.pinned_versions,
+        best_versions=state.best_versions,
+        seconds_to_deadline=term.schedule.deadline - get_monotonic_time(),
+        is_paused=state.is_paused,
+        settings=state.settings,
+        site_count=len(recorder.sites),
+        update_counts=count_updates(term),
+        blocks=blocks,
+        workers=_describe_workers(term),
+        replicas=replicas,
+        feature_level=state.feature_level,
+        sites_by_release=_group_sites_by_release(term),
+        alerts=tuple(_list_alerts(term, blocks, replicas)),
+    )
+
+
+async def get_replica_statuses(
+    network: Network, replicas: Sequence[Address]
+) -> dict[str, ReplicaStatus | None]:
+    statuses = await asyncio.gather(*(_get_replica_status(network, a) for a in replicas))
+    return {address.node: status for address, status in zip(replicas, statuses, strict=True)}
+
+
+async def _get_replica_status(network: Network, address: Address) -> ReplicaStatus | None:
+    try:
+        return await network.call(
+            address, GET_REPLICA_STATUS, Empty(), REPLICA_STATUS_TIMEOUT_SECONDS
+        )
+    except RequestError:
+        return None
+
+
+def count_updates(term: Term) -> dict[str, int]:
+    """Return the number of the open round's updates in each state."""
+    counts = Counter(upload.state.value for upload in term.uploads.by_site.values())
+    counts[UpdateState.ACCEPTED] = len(term.recorder.round.updates)
+    counts[UpdateState.REFUSED] = term.recorder.refusals.round_counts.total()
+    return counts
+
+
+def describe_blocks(term: Term) -> dict[str, BlockStatus]:
+    open_round, settings = term.recorder.round, term.recorder.state.settings
+    thresholds = compute_min_examples(term.layout.schema, settings)
+    example_counts = count_examples_without_largest(open_round.updates.values())
+    last_health = {  # A block of constants never advances, which is no reason for an alert.
+        name: health
+        for name, health in open_round.parent.ledger.blocks.items()
+        if term.layout.blocks[name].trainable_chunks
+    }
+    return {
+        name: BlockStatus(
+            revision=open_round.parent.manifest.blocks[name].revision,
+            min_contributors=settings.get_min_contributors(block.config),
+            contributor_count=open_round.contributor_counts[name],
+            last_round=last_health.get(name, BlockHealth()),
+            min_examples=thresholds.get(name, 0),
+            example_count=example_counts.get(name, 0),
+        )
+        for name, block in term.layout.blocks.items()
+    }
+
+
+def _group_sites_by_release(term: Term) -> dict[str, list[str]]:
+    groups: dict[str, list[str]] = {}
+    for name in sorted(term.recorder.sites):
+        groups.setdefault(term.site_releases.get(name, "unknown"), []).append(name)
+    return groups
+
+
+def _describe_workers(term: Term) -> tuple[WorkerStatus, ...]:
+    chunk_counts = {}
+    if term.assignment:
+        placement = term.assignment.placement
+        for worker, shard in zip(placement.workers, placement.shards, strict=True):
+            chunk_counts[worker.worker_id] = len(shard)
+    return tuple(
+        WorkerStatus(
+            address=member.info.address,
+            machine=member.info.machine,
+            release=member.info.release,
+            is_assigned=worker_id in chunk_counts,
+            chunk_count=chunk_counts.get(worker_id, 0),
+            staged_memory_bytes=member.report.staged_memory_bytes,
+            staged_disk_bytes=member.report.staged_disk_bytes,
+        )
+        for worker_id, member in term.pool.members.items()
+        if member.report
+    )
+
+
+def _list_alerts(
+    term: Term, blocks: dict[str, BlockStatus], replicas: dict[str, ReplicaStatus | None]
+) -> list[str]:
+    alerts = [] if term.assignment else ["no worker is available"]
+    if term.last_error:
+        alerts.append(f"a step of the open round failed and was retried: {term.last_error}")
+    alerts += dict.fromkeys(  # the processes of a node share its disk
+        f"{member.info.address.node}: {member.report.disk_alert}"
+        for member in term.pool.members.values()
+        if member.report and member.report.disk_alert
+    )
+    for name, replica in replicas.items():
+        alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
+    example_counts = count_examples_without_largest(term.recorder.round.parent.ledger.updates)
+    for name, block in blocks.items():
+        health = block.last_round
+        is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT
+        if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES:
+            alerts.append(
+                f"block {name} was held in the last round: {health.hold_reason}. Without the "
+                f"largest, its contributors had {example_counts[name]:,} examples, and "
+                f"min_examples.{name} is {block.min_examples:,}; a step from fewer can reveal "
+                "their tokens. Have the sites train on more examples in each round"
+            )
+        elif is_non_finite or health.consecutive_holds >= ALERT_HOLD_COUNT:
+            alerts.append(
+                f"block {name} was held in the last {health.consecutive_holds} rounds: "
+                f"{health.hold_reason}"
+            )
+    return alerts

@@ -1,0 +1,121 @@
+"""Moves the chunks, and their accumulators, to the workers that are eligible now."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Mapping
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.workers import (
+    ASSIGN,
+    LIST_ACCUMULATORS,
+    AccumulatorSource,
+    Assign,
+    ListAccumulators,
+    WorkerInfo,
+)
+from blockfed.server.coordinator.admission import Admission
+from blockfed.server.coordinator.balance import Balancer
+from blockfed.server.coordinator.placement import Placement, place_chunks
+from blockfed.server.coordinator.term import Assignment, Term
+from blockfed.server.coordinator.voiding import void_round
+
+# A live worker registers again within this time, so waiting for it can save the round.
+VOID_DELAY_SECONDS = 3
+
+Holders = Mapping[int, list[WorkerInfo]]  # by chunk index: the workers with its accumulator
+
+logger = logging.getLogger(__name__)
+
+
+async def assign_chunks(
+    term: Term, measured_weights: Mapping[str, float] | None, *, may_copy: bool
+) -> Assignment | None:
+    """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
+
+    Returns None if no worker is eligible. `may_copy=False` discards the accumulators.
+    """
+    recorder = term.recorder
+    holders = await _locate_accumulators(term) if may_copy else None
+    workers = term.pool.list_eligible_workers()
+    if not workers:
+        return None
+    if holders is None:
+        await void_round(term, {}, "an accumulator is lost with its owner and its backup")
+
+    placement = place_chunks(
+        term.layout, workers, recorder.site_counts, recorder.placement, measured_weights
+    )
+    stored_chunks = recorder.round.parent.manifest.index_chunks(term.layout)
+    stamp = term.issue_stamp()
+
+    def build_command(worker_index: int, worker: WorkerInfo) -> Assign:
+        backup = placement.backups[worker_index]
+        return Assign(
+            stamp=stamp,
+            worker_id=worker.worker_id,
+            owned_chunks={index: stored_chunks[index] for index in placement.shards[worker_index]},
+            backup=None if backup is None else placement.workers[backup],
+            mirror=placement.select_mirror(worker_index),
+            heads=recorder.round.heads,
+            sources=_select_sources(placement, worker_index, holders or {}),
+        )
+
+    bytes_per_worker = 2 * term.layout.size / len(workers)
+    await term.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    if placement != recorder.placement:
+        await recorder.save_placement(placement)
+        logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
+    admission = Admission(term.layout, placement, recorder.site_counts)
+    return Assignment(stamp, placement, admission, Balancer(placement, get_monotonic_time()))
+
+
+async def _locate_accumulators(term: Term) -> Holders | None:
+    """Return the holders of every accumulator of the round, or None if one has no holder."""
+    heads = term.recorder.round.heads
+    needed_count = len(term.layout.get_trainable_chunks(heads))
+    holders: dict[int, list[WorkerInfo]] = defaultdict(list)
+
+    async def list_accumulators(worker: WorkerInfo) -> None:
+        command = ListAccumulators(
+            stamp=term.issue_stamp(), worker_id=worker.worker_id, heads=heads
+        )
+        timeout = term.federation.cluster.worker_timeout_seconds
+        try:
+            reply = await term.pool.send_command(LIST_ACCUMULATORS, command, timeout)
+        except RequestError:
+            return
+        for chunk_index in reply.chunk_indexes:
+            holders[chunk_index].append(worker)
+
+    for delay in (0, VOID_DELAY_SECONDS) if needed_count else ():
+        await asyncio.sleep(delay)
+        holders.clear()
+        members = term.pool.list_responsive_members()
+        await asyncio.gather(*(list_accumulators(member.info) for member in members))
+        if len(holders) == needed_count:
+            break
+    return holders if len(holders) == needed_count else None
+
+
+def _select_sources(
+    placement: Placement, worker_index: int, holders: Holders
+) -> tuple[AccumulatorSource, ...]:
+    """Return where a worker can copy the accumulators that it must own or back up, but lacks."""
+    worker = placement.workers[worker_index]
+    owners = [
+        worker_index,
+        *(i for i, backup in enumerate(placement.backups) if backup == worker_index),
+    ]
+    indexes_by_source: dict[WorkerInfo, list[int]] = defaultdict(list)
+    for owner in owners:
+        for index in placement.shards[owner]:
+            if index in holders and worker not in holders[index]:
+                # A holder outside the placement may be slow or half reachable.
+                source = max(holders[index], key=lambda w: w.worker_id in placement.worker_ids)
+                indexes_by_source[source].append(index)
+    return tuple(
+        AccumulatorSource(worker=source, chunk_indexes=tuple(indexes))
+        for source, indexes in indexes_by_source.items()
+    )

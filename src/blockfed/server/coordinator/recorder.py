@@ -1,0 +1,317 @@
+"""The state in etcd, mirrored in the leader's memory. Every write goes through here."""
+
+import asyncio
+import functools
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from dataclasses import replace
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from blockfed.concurrency import run_to_completion
+from blockfed.model.evaluation import EvaluationReport
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import Action
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
+from blockfed.server.coordinator import state as keys
+from blockfed.server.coordinator.audit import list_new_actions
+from blockfed.server.coordinator.evaluations import EvaluationHistory
+from blockfed.server.coordinator.history import VersionHistory, find_outcome
+from blockfed.server.coordinator.placement import Placement
+from blockfed.server.coordinator.refusals import RefusalTable
+from blockfed.server.coordinator.round import OpenRound
+from blockfed.server.coordinator.state import BatchRecord, ClusterState, RefusalRecord
+from blockfed.server.metadata.leadership import Leadership
+from blockfed.server.metadata.store import MetadataStore, Transaction
+
+# An etcd transaction holds at most 128 operations and 1.5 MiB.
+MAX_REFUSALS_PER_TRANSACTION = 100
+MAX_VOIDED_SITES = 10_000  # a new leader extends the deadline only for these
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+def serialize_calls(
+    method: Callable[Concatenate["Recorder", Parameters], Awaitable[Result]],
+) -> Callable[Concatenate["Recorder", Parameters], Coroutine[Any, Any, Result]]:
+    """Run `method` alone, and to its end even if a disconnecting caller is cancelled."""
+
+    @functools.wraps(method)
+    async def run_serialized(
+        recorder: "Recorder", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        async def run_locked() -> Result:
+            async with recorder.lock:
+                return await method(recorder, *args, **kwargs)
+
+        return await run_to_completion(run_locked())
+
+    return run_serialized
+
+
+class Recorder:
+    """Memory changes only after etcd has, and each decision is rechecked under the lock."""
+
+    def __init__(
+        self,
+        leadership: Leadership,
+        history: VersionHistory,
+        state: ClusterState,
+        open_round: OpenRound,
+    ) -> None:
+        self.lock = asyncio.Lock()
+        self.history = history
+        self.evaluation_history = EvaluationHistory(history)
+        self.state = state
+        self.round = open_round
+        self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
+        self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
+        self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
+        self.placement: Placement | None = None
+        self.refusals = RefusalTable()
+        self.actions: list[Action] = []  # those that no committed ledger holds yet
+        self.evaluations: list[EvaluationReport] = []  # likewise
+        self._leadership = leadership
+
+    @classmethod
+    async def load_state(
+        cls,
+        store: MetadataStore,
+        leadership: Leadership,
+        history: VersionHistory,
+        layout: Layout,
+        state: ClusterState,
+    ) -> Self:
+        await history.load_chain(state.latest)
+        open_round = OpenRound(layout, await history.read_record(state.latest))
+        for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
+            open_round.append_batch(BatchRecord.decode(value))
+            await asyncio.sleep(0)  # a large round takes longer than the leader timeout
+        recorder = cls(leadership, history, state, open_round)
+        site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
+        recorder._index_sites([SiteRecord.decode(value) for value in site_values])
+        refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
+        recorder.refusals.add_records(map(RefusalRecord.decode, refusal_values), open_round.number)
+        actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
+        recorder.actions = list_new_actions(open_round.parent.ledger, actions)
+        report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
+        reports = map(EvaluationReport.decode, report_values)
+        recorder.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
+        if placement_value := await store.get(keys.PLACEMENT_KEY):
+            recorder.placement = Placement.decode(placement_value)
+        return recorder
+
+    async def read_retained_version(self, number: int) -> VersionRecord:
+        self.state.check_retained(number)
+        return await self.history.read_version(number)
+
+    async def look_up_update(self, site: str, declaration: Declaration) -> UpdateStatus | None:
+        """Return the update's recorded state, if it has one at the instant of the return."""
+        while True:
+            open_round = self.round
+            outcome = await find_outcome(self.history, open_round.parent, site, declaration)
+            if outcome:
+                return UpdateStatus(state=UpdateState.COMMITTED, outcome=outcome)
+            if self.round is open_round:
+                break
+        if record := self.refusals.records.get((site, declaration.update_id)):
+            return UpdateStatus(state=UpdateState.REFUSED, refusal=record.refusal)
+        accepted = open_round.updates.get(site)
+        if accepted and accepted.update_id == declaration.update_id:
+            return UpdateStatus(state=UpdateState.ACCEPTED)
+        return None
+
+    def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
+        base_digest = self.history.get_digest(declaration.base.number)
+        return self.round.check_declaration(self.state, site, declaration, base_digest)
+
+    @serialize_calls
+    async def refuse_declaration(
+        self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
+    ) -> None:
+        """Make the declaration's refusal final, unless it has a state or no longer has a fault."""
+        if await self.look_up_update(site.name, declaration) is None and (
+            refusal := select_refusal([fault, self.check_declaration(site, declaration)])
+        ):
+            self.refusals.check_limit(site.name)
+            records = self._build_refusals({(site.name, declaration.update_id): refusal})
+            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(records)))
+            self.refusals.add_records(records, self.round.number)
+
+    @serialize_calls
+    async def record_batch(
+        self,
+        batch: BatchRecord,
+        refusals: Mapping[tuple[str, str], Refusal],
+        is_still_valid: Callable[[], bool],
+    ) -> bool:
+        """Append `batch` to the round. Returns False if `is_still_valid` abandons it."""
+        if not is_still_valid():
+            return False
+        records = self._build_refusals(refusals)
+        key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
+        await self._leadership.write_transaction(
+            Transaction(puts={key: batch.encode()} | _encode_refusals(records))
+        )
+        self.round.append_batch(batch)
+        self.refusals.add_records(records, self.round.number)
+        return True
+
+    @serialize_calls
+    async def void_round(self, refusals_by_site: Mapping[str, Refusal]) -> None:
+        """Drop every batch. The given accepted sites are refused, and the others must resend."""
+        updates = self.round.updates
+        records = self._build_refusals(
+            {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
+        )
+        voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
+        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)[:MAX_VOIDED_SITES]))
+        first_part, *other_parts = _split_refusals(records) or [[]]
+        await self._leadership.write_transaction(
+            Transaction(
+                puts={keys.STATE_KEY: state.encode()} | _encode_refusals(first_part),
+                deleted_prefixes=[keys.BATCH_PREFIX],
+            )
+        )
+        for part in other_parts:  # if the term ends here, these sites resend and are judged again
+            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(part)))
+        self.state = state
+        self.round = OpenRound(self.round.layout, self.round.parent)
+        self.refusals.add_records(records, self.round.number)
+
+    @serialize_calls
+    async def commit_version(
+        self,
+        record: VersionRecord,
+        votes: Mapping[str, str],
+        is_still_valid: Callable[[], bool] = lambda: True,
+    ) -> bool:
+        """Publish `record` and open the next round.
+
+        Returns False if `is_still_valid` abandons it, or if a voter has restarted since its vote.
+        """
+        if not is_still_valid():
+            return False
+        await self._prune_refusals()
+        state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
+        state = state.apply_commit(record.id, record.manifest, time.time())
+        transaction = Transaction(
+            expected=encode_votes(votes),
+            puts={keys.STATE_KEY: state.encode()},
+            deleted_prefixes=[
+                keys.BATCH_PREFIX,
+                # An entry of this round may be newer than `record`; none of the previous round is.
+                f"{keys.ACTION_PREFIX}{self.round.number - 1}/",
+                f"{keys.EVALUATION_PREFIX}{self.round.number - 1}/",
+            ],
+        )
+        if not await self._leadership.write_transaction(transaction):
+            return False
+        self.history.append_record(record)
+        self.state = state
+        self.round = OpenRound(self.round.layout, record)
+        self.actions = list_new_actions(record.ledger, self.actions)
+        self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
+        self.refusals.round_counts.clear()
+        return True
+
+    @serialize_calls
+    async def save_placement(self, placement: Placement) -> None:
+        await self._leadership.write_transaction(
+            Transaction(puts={keys.PLACEMENT_KEY: placement.encode()})
+        )
+        self.placement = placement
+
+    @serialize_calls
+    async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:
+        """Store the records from `build`, which may raise. A retry is not logged again."""
+        if not (sites := [site for site in build() if self.registry.get(site.name) != site]):
+            return
+        state, puts = self.state, {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
+        if revoked := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
+            state = state.replace(revoked_credentials=(*state.revoked_credentials, *revoked))
+            puts[keys.STATE_KEY] = state.encode()
+        await self.write_with_action(Transaction(puts=puts), action)
+        self.state = state
+        self._index_sites(sites)
+
+    @serialize_calls
+    async def change_state(
+        self, change: Callable[[ClusterState], ClusterState], action: Action | None
+    ) -> None:
+        """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
+        if (state := change(self.state)) != self.state:
+            transaction = Transaction(puts={keys.STATE_KEY: state.encode()})
+            if action:
+                await self.write_with_action(transaction, action)
+            else:
+                await self._leadership.write_transaction(transaction)
+            self.state = state
+
+    @serialize_calls
+    async def log_request(self, action: Action) -> None:
+        """Log `action` before the driver performs it, unless that was done in this round."""
+        if not any(
+            (logged.command, logged.arguments) == (action.command, action.arguments)
+            for logged in self.actions
+        ):
+            await self.write_with_action(Transaction(), action)
+
+    async def write_with_action(self, transaction: Transaction, action: Action) -> None:
+        """Apply `transaction` and log `action`, atomically. The caller holds the lock."""
+        action = action.replace(sequence=self.round.parent.ledger.action_count + len(self.actions))
+        key = f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"
+        puts = {**transaction.puts, key: action.encode()}
+        if await self._leadership.write_transaction(replace(transaction, puts=puts)):
+            self.actions.append(action)
+
+    async def write_evaluations(self, reports: Sequence[EvaluationReport]) -> None:
+        """Store `reports` until a ledger holds them. The caller holds the lock."""
+        prefix = f"{keys.EVALUATION_PREFIX}{self.round.number}"
+        puts = {
+            f"{prefix}/{report.site}/{report.version_number}/{index}": report.encode()
+            for index, report in enumerate(reports, start=len(self.evaluations))
+        }
+        await self._leadership.write_transaction(Transaction(puts=puts))
+        self.evaluations += reports
+
+    async def _prune_refusals(self) -> None:
+        for part in _split_refusals(self.refusals.list_expired_records(self.state.latest.number)):
+            await self._leadership.write_transaction(
+                Transaction(deletes=[record.key for record in part])
+            )
+            self.refusals.remove_records(part)
+
+    def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
+        get_permitted_blocks = self.round.layout.get_permitted_blocks
+        for site in sites:
+            self.registry[site.name] = site
+            if old_site := self.sites.pop(site.name, None):
+                self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
+            if site.state is SiteState.ENROLLED:
+                self.site_counts.update(get_permitted_blocks(site.modalities))
+                self.sites[site.name] = site
+
+    def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
+        number = self.round.number
+        return [
+            RefusalRecord(site=site, update_id=update_id, round_number=number, refusal=refusal)
+            for (site, update_id), refusal in refusals.items()
+        ]
+
+
+def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:
+    """Return the comparisons that hold while no voter has restarted."""
+    return {keys.INCARNATION_PREFIX + name: value.encode() for name, value in votes.items()}
+
+
+def _encode_refusals(records: Sequence[RefusalRecord]) -> dict[str, bytes]:
+    return {record.key: record.encode() for record in records}
+
+
+def _split_refusals(records: list[RefusalRecord]) -> list[list[RefusalRecord]]:
+    size = MAX_REFUSALS_PER_TRANSACTION
+    return [records[start : start + size] for start in range(0, len(records), size)]

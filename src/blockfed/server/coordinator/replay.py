@@ -1,0 +1,180 @@
+"""Submits a persisted update for its absent site, whenever the open round lacks it.
+
+It is admitted, validated and folded like any other upload. Only the source of its chunks differs.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections import defaultdict
+from typing import NoReturn
+
+from blockfed.concurrency import run_all
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import (
+    LIST_PERSISTED,
+    RESTAGE,
+    ListPersisted,
+    PersistedSource,
+    ReadPersisted,
+    Restage,
+)
+from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.server.coordinator.api.updates import advance_update
+from blockfed.server.coordinator.persisted import PersistedUpdate
+from blockfed.server.coordinator.term import (
+    COMMAND_TIMEOUT_SECONDS,
+    MIN_COMMAND_BYTES_PER_SECOND,
+    Term,
+)
+from blockfed.server.metadata.leadership import LeadershipLostError
+from blockfed.transport.leader import Backoff
+
+SCAN_INTERVAL_SECONDS = 0.5
+MAX_RETRY_SECONDS = 8  # below the shortest extension of a voided round
+
+Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can read
+
+logger = logging.getLogger(__name__)
+
+
+async def run_replays(term: Term) -> NoReturn:
+    """Remove the persisted updates that can no longer count, and replay the missing ones."""
+    replays: dict[str, asyncio.Task[None]] = {}  # by key
+    try:
+        while True:
+            await asyncio.sleep(SCAN_INTERVAL_SECONDS)
+            obsolete_keys = []
+            for key, update in list(term.persisted.updates.items()):
+                if key in replays and replays[key].done():
+                    replays.pop(key).result()
+                with contextlib.suppress(RequestError):  # an old ledger is unavailable
+                    if await _is_obsolete(term, update):
+                        obsolete_keys.append(key)
+                    elif key not in replays and _is_replayable(term, update):
+                        replays[key] = asyncio.create_task(_replay_with_retries(term, update))
+            for key in obsolete_keys:
+                if replay := replays.pop(key, None):
+                    replay.cancel()
+            await term.persisted.remove_updates(obsolete_keys)
+    finally:
+        for replay in replays.values():
+            replay.cancel()
+
+
+async def _is_obsolete(term: Term, update: PersistedUpdate) -> bool:
+    status = await term.recorder.look_up_update(update.site, update.declaration)
+    site = term.recorder.sites.get(update.site)
+    if site is None or site.credential_id != update.credential_id:
+        return True
+    if status:
+        return status.state is not UpdateState.ACCEPTED
+    return term.recorder.check_declaration(site, update.declaration) is not None
+
+
+def _is_replayable(term: Term, update: PersistedUpdate) -> bool:
+    site = term.recorder.sites.get(update.site)
+    return (
+        update.checksum is not None
+        and site is not None
+        and site.credential_id == update.credential_id
+        and update.site not in term.recorder.round.updates
+        and term.assignment is not None
+    )
+
+
+async def _replay_with_retries(term: Term, update: PersistedUpdate) -> None:
+    backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
+    while _is_replayable(term, update):
+        try:
+            await _replay_update(term, update)
+        except LeadershipLostError:
+            return
+        except RequestError as error:
+            if error.code is not last_error:
+                logger.warning("cannot replay the update of site %s yet: %s", update.site, error)
+            last_error = error.code
+            await backoff.sleep()
+        else:
+            return
+
+
+async def _replay_update(term: Term, update: PersistedUpdate) -> None:
+    """Return once the update is accepted or final, or no longer replayable."""
+    inventory = await _locate_chunks(term, update)
+    request, is_staged = SubmitRequest(declaration=update.declaration), False
+    while _is_replayable(term, update):
+        status = await advance_update(term, term.recorder.sites[update.site], request)
+        request = request.replace(completion=None)
+        if status.plan and update.checksum is not None:
+            if is_staged:
+                raise RequestError(ErrorCode.MISSING_STATE, "the staged chunks were not accepted")
+            await _restage_chunks(term, update, status.plan.grant, inventory)
+            completion = Completion(upload_id=status.plan.grant.upload_id, checksum=update.checksum)
+            request, is_staged = request.replace(completion=completion), True
+        elif status.state in (UpdateState.WAITING, UpdateState.COMPLETE):
+            await term.site_signals[update.site].wait(SCAN_INTERVAL_SECONDS)
+        else:
+            return
+
+
+async def _locate_chunks(term: Term, update: PersistedUpdate) -> Inventory:
+    """Return the chunks that each worker can read, or raise unless they cover the update."""
+    missing_indexes = set(update.list_chunk_indexes(term.layout))
+    inventory: Inventory = {}
+
+    async def list_chunks(worker: WorkerInfo) -> None:
+        command = ListPersisted(
+            stamp=term.issue_stamp(), worker_id=worker.worker_id, persisted_id=update.persisted_id
+        )
+        timeout = term.federation.cluster.worker_timeout_seconds
+        with contextlib.suppress(RequestError):
+            reply = await term.network.call(worker.address, LIST_PERSISTED, command, timeout)
+            inventory[worker] = frozenset(reply.chunk_indexes)
+            missing_indexes.difference_update(reply.chunk_indexes)
+
+    await run_all(list_chunks(member.info) for member in term.pool.list_responsive_members())
+    if missing_indexes:
+        detail = f"no worker has its persisted chunk {min(missing_indexes)}"
+        raise RequestError(ErrorCode.MISSING_STATE, detail)
+    return inventory
+
+
+async def _restage_chunks(
+    term: Term, update: PersistedUpdate, grant: Grant, inventory: Inventory
+) -> None:
+    """Have each owner read its chunks. A failure suspends no worker: a disk may have caused it."""
+    if (assignment := term.assignment) is None:
+        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
+    placement, stamp = assignment.placement, term.issue_stamp()
+    indexes_by_owner: dict[int, set[int]] = defaultdict(set)
+    for index in update.list_chunk_indexes(term.layout):
+        indexes_by_owner[placement.owners[index]].add(index)
+    timeout = COMMAND_TIMEOUT_SECONDS + term.layout.size / MIN_COMMAND_BYTES_PER_SECOND
+
+    async def restage_shard(owner: WorkerInfo, indexes: set[int]) -> None:
+        sources = []
+        for holder in random.sample(list(inventory), len(inventory)):  # spreads the reads
+            if held_indexes := indexes & inventory[holder]:
+                request = ReadPersisted(
+                    stamp=stamp,
+                    worker_id=holder.worker_id,
+                    persisted_id=update.persisted_id,
+                    chunk_indexes=tuple(sorted(held_indexes)),
+                )
+                sources.append(PersistedSource(address=holder.address, request=request))
+        command = Restage(
+            stamp=stamp,
+            worker_id=owner.worker_id,
+            assignment_id=assignment.id,
+            grant=grant,
+            sources=tuple(sources),
+        )
+        await term.network.call(owner.address, RESTAGE, command, timeout)
+
+    await run_all(
+        restage_shard(placement.workers[owner], indexes)
+        for owner, indexes in indexes_by_owner.items()
+    )

@@ -1,0 +1,208 @@
+"""The open round, and every decision about it, as pure functions of recorded state."""
+
+import logging
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping
+
+from pydantic_core import to_json
+
+from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.model.capacity import MAX_METRIC_BYTES
+from blockfed.model.config import Settings
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger, Quantity
+from blockfed.model.record import Digest
+from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
+from blockfed.protocol.workers import Heads
+from blockfed.server.coordinator.guard import Guard
+from blockfed.server.coordinator.metrics import average_training_metrics
+from blockfed.server.coordinator.state import BatchRecord, ClusterState
+
+Norms = Mapping[str, float]  # by block
+
+logger = logging.getLogger(__name__)
+
+
+class OpenRound:
+    """The round that builds on `parent`. Its content is exactly its recorded batches."""
+
+    def __init__(self, layout: Layout, parent: VersionRecord) -> None:
+        self.layout = layout
+        self.parent = parent
+        self.number = parent.manifest.number + 1
+        self.batch_count = 0
+        self.updates: dict[str, AcceptedUpdate] = {}  # by site
+        self.heads: Heads = {}
+        self.contributor_counts: Counter[str] = Counter()
+        self.guard = Guard(layout, parent.ledger)
+        self._metric_bytes = 0
+
+    def append_batch(self, batch: BatchRecord) -> None:
+        self.batch_count += 1
+        for update in batch.updates:
+            self.updates[update.site] = update
+            self.contributor_counts.update(update.example_counts.keys())
+            self.heads = self.heads | dict.fromkeys(update.example_counts, batch.batch_id)
+            self.guard.add_update(update)
+            self._metric_bytes += len(to_json(update.metrics))
+        for site, norms in batch.refused_norms.items():
+            self.guard.add_norms(site, norms)
+
+    def check_declaration(
+        self,
+        state: ClusterState,
+        site: SiteRecord,
+        declaration: Declaration,
+        base_digest: Digest | None,
+    ) -> Refusal | None:
+        """Return the first fault, in order of precedence, that needs no tensor to be found."""
+        return (
+            self._check_base(state, site, declaration, base_digest)
+            or self._check_blocks(site, declaration.example_counts)
+            or self._check_buffer_only_blocks(declaration)
+        )
+
+    def build_accepted_update(
+        self, site: SiteRecord, declaration: Declaration, norms: Norms, buffer_norms: Norms
+    ) -> AcceptedUpdate:
+        staleness = self.number - 1 - declaration.base.number
+        metrics = declaration.metrics
+        if metrics and self._metric_bytes >= MAX_METRIC_BYTES:
+            logger.warning(
+                "the update of site %s counts without its metrics: round %d has %d bytes of them",
+                site.name,
+                self.number,
+                self._metric_bytes,
+            )
+            metrics = {}
+        return AcceptedUpdate(
+            site=site.name,
+            update_id=declaration.update_id,
+            base_version=declaration.base.number,
+            example_counts=declaration.example_counts,
+            weight_factor=compute_weight_factor(site.weight_multiplier, staleness),
+            norms=dict(norms),
+            metrics=metrics,
+            buffer_norms=dict(buffer_norms),
+            step_count=declaration.step_count,
+            buffer_only_blocks=declaration.buffer_only_blocks,
+        )
+
+    def compute_total_weights(
+        self, settings: Settings, kind: TensorKind = TensorKind.BUFFER
+    ) -> dict[str, float]:
+        """Return the denominator of each block whose tensors of `kind` have K contributors.
+
+        Every contributor to a block contributes to its buffers.
+        """
+        weights: dict[str, list[float]] = defaultdict(list)
+        for update in self.updates.values():
+            for block, weight in update.weights.items():
+                if kind is TensorKind.BUFFER or block not in update.buffer_only_blocks:
+                    weights[block].append(weight)
+        return {
+            block: math.fsum(block_weights)
+            for block, block_weights in weights.items()
+            if len(block_weights) >= settings.get_min_contributors(self.layout.blocks[block].config)
+        }
+
+    def build_ledger(
+        self,
+        step_norms: Norms,
+        non_finite_blocks: Iterable[str],
+        parameter_blocks: Collection[str],
+    ) -> Ledger:
+        """Return the round's ledger.
+
+        Exactly the blocks in `step_norms` advance: in their buffers only, unless they are also in
+        `parameter_blocks`.
+        """
+        updates = tuple(self.updates.values())
+        hold_reasons = dict.fromkeys(non_finite_blocks, HoldReason.NON_FINITE_RESULT)
+        trained_blocks = {block for update in updates for block in update.norms}
+        for block in (step_norms.keys() & trained_blocks).difference(parameter_blocks):
+            hold_reasons[block] = HoldReason.TOO_FEW_PARAMETER_CONTRIBUTORS
+        health = {}
+        for block in self.layout.blocks:
+            count = self.contributor_counts[block]
+            if block in step_norms and block not in hold_reasons:
+                health[block] = BlockHealth(contributor_count=count, step_norm=step_norms[block])
+            else:
+                previous = self.parent.ledger.blocks.get(block, BlockHealth())
+                health[block] = BlockHealth(
+                    contributor_count=count,
+                    hold_reason=hold_reasons.get(block, HoldReason.TOO_FEW_CONTRIBUTORS),
+                    consecutive_holds=previous.consecutive_holds + 1,
+                )
+        return Ledger(
+            updates=updates,
+            blocks=health,
+            metrics=average_training_metrics(self.layout, updates),
+            last_counted_bases=self.parent.ledger.last_counted_bases
+            | {update.site: update.base_version for update in updates},
+            latest_norms=self.guard.get_samples(Quantity.NORM),
+            latest_samples={q: self.guard.get_samples(q) for q in Quantity if q != Quantity.NORM},
+        )
+
+    def _check_base(
+        self,
+        state: ClusterState,
+        site: SiteRecord,
+        declaration: Declaration,
+        base_digest: Digest | None,
+    ) -> Refusal | None:
+        base, latest = declaration.base.number, self.number - 1
+        max_staleness = state.settings.rounds.max_staleness
+        last_counted_base = self.parent.ledger.last_counted_bases.get(site.name, -1)
+        if base > latest or declaration.base.digest != base_digest:
+            reason = RefusalReason.UNKNOWN_BASE_VERSION
+            detail = f"no version {base} with digest {declaration.base.digest} was committed"
+        elif base < state.min_base_version:
+            reason = RefusalReason.BASE_ROLLED_BACK
+            detail = f"base version {base} precedes the rollback at {state.min_base_version}"
+        elif latest - base > max_staleness:
+            reason = RefusalReason.STALE_BASE_VERSION
+            detail = f"base version {base} is {latest - base} rounds old, and {max_staleness=}"
+        elif base <= last_counted_base:
+            reason = RefusalReason.DUPLICATE_UPDATE
+            detail = f"this site was already counted with base version {last_counted_base}"
+        else:
+            return None
+        return build_refusal(reason, f"{detail}; train on a newer version")
+
+    def _check_buffer_only_blocks(self, declaration: Declaration) -> Refusal | None:
+        for name in set(declaration.buffer_only_blocks):
+            chunks = self.layout.blocks[name].chunks if name in declaration.example_counts else ()
+            if not any(chunk.kind is TensorKind.BUFFER for chunk in chunks):
+                detail = f"{name!r} of buffer_only_blocks is not a declared block with buffers"
+                return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        return None
+
+    def _check_blocks(self, site: SiteRecord, example_counts: Mapping[str, int]) -> Refusal | None:
+        known_names = {block.name for block in self.layout.schema.blocks}
+        if unknown_names := example_counts.keys() - known_names:
+            detail = f"the model has no block {format_names(unknown_names)}"
+            return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        for name in example_counts:
+            block = self.layout.blocks.get(name)
+            if block is None:
+                detail = f"block {name!r} is private and is never uploaded"
+                return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+            if not block.is_permitted(site.modalities):
+                detail = (
+                    f"block {name!r} needs the modalities {list(block.config.modalities)}, and "
+                    f"site {site.name!r} is enrolled with {list(site.modalities)}"
+                )
+                return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        if not example_counts:
+            return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, "no block is declared")
+        for name, count in example_counts.items():
+            if not 1 <= count <= MAX_EXAMPLE_COUNT:
+                detail = f"block {name!r} has example count {count}, outside 1..{MAX_EXAMPLE_COUNT}"
+                return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+        return None

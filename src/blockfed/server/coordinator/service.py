@@ -1,0 +1,233 @@
+"""The coordinator of one replica: it campaigns, leads for a term, and campaigns again."""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import NoReturn
+
+from blockfed.concurrency import Signal, run_until_first
+from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import PERSIST_UPDATE
+from blockfed.protocol.replicas import VoteRequest
+from blockfed.protocol.rounds import GET_ROUND
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
+from blockfed.protocol.sites import Stamp
+from blockfed.protocol.versioning import check_protocol_version
+from blockfed.protocol.witnesses import WitnessReport
+from blockfed.security.grants import generate_grant_key
+from blockfed.server.coordinator import api
+from blockfed.server.coordinator.driver import Driver
+from blockfed.server.coordinator.feature_level import maintain_feature_level
+from blockfed.server.coordinator.history import VersionHistory
+from blockfed.server.coordinator.persisted import PersistedTable
+from blockfed.server.coordinator.recorder import Recorder, encode_votes
+from blockfed.server.coordinator.restore import load_restore_point
+from blockfed.server.coordinator.state import STATE_KEY, ClusterState
+from blockfed.server.coordinator.term import Term
+from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
+from blockfed.server.coordinator.votes import collect_votes
+from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.transport.leader import Backoff
+
+TERM_START_TIMEOUT_SECONDS = 1
+BOOTSTRAP_ATTEMPT_COUNT = 10
+
+logger = logging.getLogger(__name__)
+
+
+class Coordinator:
+    def __init__(
+        self,
+        name: str,
+        federation: Federation,
+        replicas: Sequence[Address],
+        network: Network,
+        store: MetadataStore,
+        history: VersionHistory,
+        witnesses: WitnessTable,
+    ) -> None:
+        self.term: Term | None = None
+        self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
+        self._name = name
+        self._federation = federation
+        self._replicas = replicas
+        self._network = network
+        self._store = store
+        self._history = history
+        self._witnesses = witnesses
+        self._loss_guard: LossGuard | None = None  # while this replica leads
+        self._term_started = Signal()
+
+    def add_routes(self, router: Router) -> None:
+        self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
+        self.add_route(router, sites.GET_VERSION, _get_attested_version)
+        self.add_route(router, GET_ROUND, api.rounds.get_round)
+        self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
+        self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
+        self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
+        self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
+        self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
+        self.add_route(router, workers.REGISTER_WORKER, _register_worker)
+        self.add_route(router, operators.GET_STATUS, api.status.get_status)
+        self.add_route(router, operators.GET_LATEST, api.versions.get_latest)
+        self.add_route(router, operators.GET_RECORD, api.versions.get_record)
+        self.add_route(router, operators.CLOSE_ROUND, api.commits.close_round)
+        self.add_route(router, operators.ROLL_BACK, api.commits.roll_back)
+        self.add_route(router, control.SET_PAUSED, api.control.set_paused)
+        self.add_route(router, control.SET_PINNED, api.control.set_pinned)
+        self.add_route(router, control.CHANGE_SETTINGS, api.control.change_settings)
+        self.add_route(router, control.GET_RECENT_ACTIONS, api.control.get_recent_actions)
+        self.add_route(router, control.GET_SNAPSHOT, partial(api.control.get_snapshot, self._store))
+        self.add_route(router, control.GET_SITE_ACTIVITY, api.activity.get_site_activity)
+        self.add_route(router, membership.ADD_SITES, api.membership.add_sites)
+        self.add_route(router, membership.LIST_SITES, api.membership.list_sites)
+        self.add_route(router, membership.UPDATE_SITE, api.membership.update_site)
+        self.add_route(router, membership.REVOKE_SITE, api.membership.revoke_site)
+        self.add_route(router, membership.REVOKE_CREDENTIAL, api.membership.revoke_credential)
+        self.add_route(router, membership.GET_REQUIREMENTS, api.membership.get_requirements)
+
+    def add_route(
+        self,
+        router: Router,
+        endpoint: Call[Request, Reply],
+        handler: Callable[[Term, Peer, Request], Awaitable[Reply]],
+    ) -> None:
+        """Serve `endpoint` while this replica leads, and name the leader while it does not."""
+
+        async def handle_request(peer: Peer, request: Request) -> Reply:
+            if isinstance(request, WitnessReport):  # whether or not this replica leads
+                self._witnesses.record_report(peer, request.attestation)
+            try:
+                term = await self._get_term()
+                _admit_release(term, peer)
+                return await handler(term, peer, request)
+            except LeadershipLostError as error:
+                raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
+
+        router.add_call(endpoint, handle_request)
+
+    def find_loss(self) -> VersionLoss | None:
+        """Return the missing version for which this replica, as the leader, suspends service."""
+        return self._loss_guard.find_loss() if self._loss_guard else None
+
+    def accept_loss(self, operator: Peer, highest_number: int) -> None:
+        if self._loss_guard:
+            self._loss_guard.accept_loss(operator, highest_number)
+
+    async def run(self) -> NoReturn:
+        has_been_leader = False
+        while True:
+            leadership = await self.election.acquire_leadership(prefer_others=has_been_leader)
+            has_been_leader = True
+            try:
+                await run_until_first(leadership.keep_alive(), self._run_term(leadership))
+            except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
+                logger.warning("epoch %d ended: %s", leadership.epoch, error)
+            finally:
+                self.election.leader = self._loss_guard = None
+                if term := self.term:
+                    self.term = None
+                    term.version_signal.notify()
+                    term.publish_changes(list(term.site_signals))
+
+    async def _run_term(self, leadership: Leadership) -> NoReturn:
+        value = await self._store.get(STATE_KEY)
+        state = ClusterState.decode(value) if value else await self._bootstrap_state(leadership)
+        layout = self._federation.layout
+        recorder = await Recorder.load_state(self._store, leadership, self._history, layout, state)
+        persisted = await PersistedTable.load_updates(self._store, leadership)
+        # If another leader had written between those reads, this write would fail.
+        await leadership.write_transaction(Transaction())
+        placed_workers = recorder.placement.workers if recorder.placement else ()
+        await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
+        self._loss_guard = guard = LossGuard(self._witnesses, leadership, recorder)
+        await guard.resolve_loss(self._store, self._network, self._replicas)
+        self.term = Term(
+            self._federation,
+            self._replicas,
+            self._network,
+            leadership,
+            recorder,
+            persisted,
+            self._witnesses,
+        )
+        self._term_started.notify()
+        await run_until_first(
+            Driver(self.term).run(), guard.detect_loss(), maintain_feature_level(self.term)
+        )
+
+    async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
+        """Commit the initial or a restored version, which one replica holds, by the usual vote."""
+        backoff, settings = Backoff(), self._federation.initial_settings
+        for sequence in range(-BOOTSTRAP_ATTEMPT_COUNT, 0):
+            try:
+                restored = await load_restore_point(self._network, self._replicas, leadership)
+                version = restored.latest if restored else self._federation.initial_version
+                record = await self._history.read_record(version)
+                stamp = Stamp(leadership.epoch, sequence)
+                request = VoteRequest(stamp=stamp, record=record, routing=None)
+                votes = await collect_votes(self._network, self._replicas, request)
+            except RequestError as error:
+                logger.info("the initial version is not stored yet: %s", error)
+            else:
+                state = restored or ClusterState(
+                    latest=record.id,
+                    deadline=time.time() + settings.rounds.duration_seconds,
+                    settings=settings,
+                    grant_key=generate_grant_key(),
+                    oldest_recent_version=record.manifest.number,
+                )
+                transaction = Transaction(encode_votes(votes), {STATE_KEY: state.encode()})
+                if await leadership.write_transaction(transaction):
+                    return state
+            await backoff.sleep()
+        raise LeadershipLostError("no majority stored the initial version")
+
+    async def _get_term(self) -> Term:
+        if self.election.leader == self._name and not self.find_loss():
+            await self._term_started.wait_until(lambda: bool(self.term), TERM_START_TIMEOUT_SECONDS)
+        if loss := self.find_loss():
+            raise RequestError(ErrorCode.UNAVAILABLE, str(loss))
+        if self.term:
+            return self.term
+        leader = self.election.leader
+        if leader is None:
+            raise RequestError(ErrorCode.NO_QUORUM, f"{self._name} cannot reach a majority")
+        if leader == self._name:
+            raise RequestError(ErrorCode.UNAVAILABLE, f"{self._name} has not started to lead yet")
+        raise RequestError(ErrorCode.NOT_LEADER, f"the leader is {leader}", node=leader)
+
+
+async def _get_attested_version(
+    term: Term, peer: Peer, request: sites.VersionRequest
+) -> sites.VersionOffer:
+    offer = await api.versions.get_version(term, peer, request)
+    return offer.replace(attestation=term.witnesses.issue_attestation(term.recorder.state))
+
+
+def _admit_release(term: Term, peer: Peer) -> None:
+    """Record a site's release. Workers and operators must support the feature level."""
+    if peer.role is Role.SITE:
+        term.site_releases[peer.name] = peer.release
+    elif not peer.is_external:
+        level = term.recorder.state.feature_level
+        check_protocol_version(
+            f"{peer.role} {peer.name}", peer.release, peer.protocol_version, level
+        )
+
+
+async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:
+    if worker.address.node != peer.name:
+        raise RequestError(ErrorCode.FORBIDDEN, f"{peer.name} cannot register {worker.address}")
+    worker = worker.replace(
+        credential_id=peer.credential_id,
+        release=peer.release,
+        protocol_version=peer.protocol_version,
+    )
+    term.pool.register_workers([worker])
+    return Empty()

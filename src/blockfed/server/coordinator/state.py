@@ -1,0 +1,166 @@
+"""The keys and values in etcd."""
+
+from typing import Literal, Self
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.config import Settings
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.manifest import Manifest, VersionId
+from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.sites import Refusal, Stamp
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.server.coordinator.schedule import MIN_ROUND_FRACTION
+
+STATE_KEY = "state"  # ClusterState
+PLACEMENT_KEY = "placement"  # Placement
+BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
+SITE_PREFIX = "sites/"  # + name: SiteRecord
+REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
+ACTION_PREFIX = "actions/"  # + round number/sequence: Action
+EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: EvaluationReport
+PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
+INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
+
+SECONDS_PER_DAY = 86_400
+RENEWAL_COMMAND = "certificate renew"  # in the audit log
+
+
+class BatchRecord(Record):
+    batch_id: Stamp
+    updates: tuple[AcceptedUpdate, ...]
+    refused_norms: dict[str, dict[str, float]] = {}  # by site, then by block
+
+
+class RefusalRecord(Record):
+    site: str
+    update_id: str
+    round_number: int
+    refusal: Refusal
+
+    @property
+    def key(self) -> str:
+        return f"{REFUSAL_PREFIX}{self.site}/{self.update_id}"
+
+
+class Lease(Record):
+    numbers: tuple[int, ...]
+    expires_at: float  # Unix time
+    site: str | None  # None: an operator
+
+
+class _StateHeader(Record):
+    format_version: Literal[1] = 1
+    # The protocol version that every replica and worker supports. It never decreases.
+    feature_level: int = 1
+
+
+class ClusterState(_StateHeader):
+    latest: VersionId
+    deadline: float  # of the open round, in Unix time
+    settings: Settings
+    grant_key: str
+    is_paused: bool = False
+    min_base_version: int = 0  # the last rollback's version
+    lost_versions: tuple[tuple[int, int], ...] = ()  # each restore's first and last lost number
+    voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
+    revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
+    # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
+    key_replacements: dict[str, tuple[str, int]] = {}
+    # Retention is a function of this record, so every replica keeps the same versions.
+    oldest_recent_version: int = 0
+    versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count
+    peak_staleness: int = 0  # the largest S of any commit since `recent_versions` was last changed
+    daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
+    pinned_versions: tuple[int, ...] = ()
+    best_versions: tuple[int, ...] = ()
+    has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
+    has_recent_evaluations: bool = False
+    leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
+
+    @classmethod
+    def decode(cls, content: bytes | str) -> Self:
+        """Refuse a later release's state, whose new fields this release would erase or ignore."""
+        if (level := _StateHeader.decode_tolerantly(content).feature_level) > PROTOCOL_VERSION:
+            raise ConfigurationError(
+                f"the cluster's state has feature level {level}, but blockfed {RELEASE} supports "
+                f"only {PROTOCOL_VERSION}; upgrade blockfed on this machine"
+            )
+        return super().decode(content)
+
+    @property
+    def archived_versions(self) -> set[int]:
+        """The versions that are retained beyond the recent ones, and in backups."""
+        initial_versions = [0] if self.has_initial_version else []
+        daily_versions = self.daily_versions.values()
+        return {*initial_versions, *daily_versions, *self.best_versions, *self.pinned_versions}
+
+    @property
+    def recent_versions(self) -> set[int]:
+        numbers = range(self.oldest_recent_version, self.latest.number + 1)
+        return {*self.versions_before_loss, *numbers}
+
+    @property
+    def retained_versions(self) -> list[int]:
+        leased_versions = (lease.numbers for lease in self.leases.values())
+        return sorted(self.archived_versions.union(self.recent_versions, *leased_versions))
+
+    def check_retained(self, number: int) -> None:
+        if number not in self.retained_versions:
+            problem = "does not exist" if number > self.latest.number else "is no longer retained"
+            detail = f"version {number} {problem}; the latest is {self.latest.number}"
+            raise RequestError(ErrorCode.NOT_FOUND, detail)
+
+    def add_key_replacement(
+        self, key_id: str, new_key_id: str, expires_at: int, now: float
+    ) -> Self:
+        """Return the state that refuses `key_id`, without the keys that expired a day ago."""
+        replacements = self.key_replacements | {key_id: (new_key_id, expires_at)}
+        expired_ids = {i for i, (_, end) in replacements.items() if end + SECONDS_PER_DAY < now}
+        revoked_ids = dict.fromkeys([*self.revoked_credentials, key_id])
+        return self.replace(
+            revoked_credentials=tuple(i for i in revoked_ids if i not in expired_ids),
+            key_replacements={
+                i: entry for i, entry in replacements.items() if i not in expired_ids
+            },
+        )
+
+    def mark_lost_versions(self, first_number: int, last_number: int) -> Self:
+        """Return the paused state that skips the numbers up to `last_number`."""
+        return self.replace(
+            is_paused=True,  # until the operator has repeated the lost revocations
+            lost_versions=(*self.lost_versions, (first_number, last_number)),
+            versions_before_loss=tuple(sorted(self.recent_versions)),
+        )
+
+    def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
+        """Return the state after `version` commits at the Unix time `now`."""
+        rounds, retention = self.settings.rounds, self.settings.retention
+        # A round that reached its deadline keeps the schedule; an early close restarts it.
+        overdue_seconds = max(0, now - self.deadline) % rounds.duration_seconds
+        if overdue_seconds > (1 - MIN_ROUND_FRACTION) * rounds.duration_seconds:
+            overdue_seconds -= rounds.duration_seconds
+        # A version can become the best one for as long as it accepts reports.
+        evaluated_count = MAX_REPORT_DELAY_ROUNDS if self.has_recent_evaluations else 0
+        peak_staleness = max(self.peak_staleness, rounds.max_staleness)
+        recent_count = retention.recent_versions or max(peak_staleness + 1, evaluated_count)
+        last_skipped_number = self.lost_versions[-1][1] + 1 if self.lost_versions else 0
+        free_count = max(0, recent_count - max(0, version.number - last_skipped_number))
+        daily_versions = {int(now // SECONDS_PER_DAY): version.number} | self.daily_versions
+        kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
+        is_rollback = manifest.rollback_of is not None
+        return self.replace(
+            latest=version,
+            deadline=now - overdue_seconds + rounds.duration_seconds,
+            min_base_version=version.number if is_rollback else self.min_base_version,
+            voided_sites=(),
+            oldest_recent_version=max(
+                self.oldest_recent_version, version.number - recent_count + 1
+            ),
+            versions_before_loss=self.versions_before_loss[-free_count:] if free_count else (),
+            peak_staleness=peak_staleness,
+            daily_versions={day: daily_versions[day] for day in kept_days},
+            has_initial_version=retention.initial_version and 0 in self.retained_versions,
+            leases={key: lease for key, lease in self.leases.items() if lease.expires_at > now},
+        )

@@ -1,0 +1,170 @@
+"""The state that one leader's drivers and request handlers share."""
+
+import itertools
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from blockfed.concurrency import Signal, get_monotonic_time, run_all
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.limits import RateLimiter
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
+from blockfed.protocol.sites import Routing, Stamp
+from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
+from blockfed.server.coordinator.admission import Admission
+from blockfed.server.coordinator.balance import Balancer
+from blockfed.server.coordinator.persisted import PersistedTable
+from blockfed.server.coordinator.placement import Placement
+from blockfed.server.coordinator.recorder import Recorder
+from blockfed.server.coordinator.schedule import Schedule
+from blockfed.server.coordinator.uploads import UploadTable
+from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.coordinator.workers import WorkerPool
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.metadata.leadership import Leadership
+
+CONFIRMATION_TIMEOUT_SECONDS = 2
+# A command's timeout catches only a worker that is slow but still answers reconciles.
+COMMAND_TIMEOUT_SECONDS = 20
+MIN_COMMAND_BYTES_PER_SECOND = 20e6
+# Each completion costs a command to every worker. An acceptance restores the site's burst.
+LEASE_BURST = 100
+LEASES_PER_SECOND = 2
+COMPLETION_BURST = 16
+COMPLETIONS_PER_SECOND = 0.5
+
+
+@dataclass(frozen=True)
+class Assignment:
+    """A placement that every worker in it has acknowledged."""
+
+    id: Stamp
+    placement: Placement
+    admission: Admission
+    balancer: Balancer
+
+
+class Term:
+    def __init__(
+        self,
+        federation: Federation,
+        replicas: Sequence[Address],
+        network: Network,
+        leadership: Leadership,
+        recorder: Recorder,
+        persisted: PersistedTable,
+        witnesses: WitnessTable,
+    ) -> None:
+        self.federation = federation
+        self.layout = federation.layout
+        self.replicas = replicas
+        self.network = network
+        self.leadership = leadership
+        self.recorder = recorder
+        self.persisted = persisted
+        self.witnesses = witnesses
+        self._sequence = itertools.count(1)
+
+        self.driver_signal = Signal()  # the driver may have something to do
+        self.admission_signal = Signal()  # an upload may be admissible
+        self.version_signal = Signal()  # a version committed, or the term ended
+        self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
+
+        self.uploads = UploadTable()
+        self.completion_limiter = RateLimiter(
+            "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
+        )
+        self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
+        self.contact_times: dict[str, float] = {}  # by site: its last request
+        self.site_releases: dict[str, str] = {}  # by site: as of that request
+        self.schedule = self.build_schedule()
+        self.assignment: Assignment | None = None
+        self.open_batch_id: Stamp | None = None
+        self.rollback_number: int | None = None  # a rollback that an operator requested
+        self.last_error: RequestError | None = None  # of a step in the open round
+        self.is_recovering = True  # still collecting the grants of earlier leaders
+        self.pool = WorkerPool(
+            network,
+            federation.cluster.worker_timeout_seconds,
+            self._build_reconcile,
+            self._handle_report,
+            self.driver_signal.notify,
+        )
+
+    @property
+    def routing(self) -> Routing | None:
+        return self.assignment.placement.routing if self.assignment else None
+
+    def issue_stamp(self) -> Stamp:
+        return Stamp(self.leadership.epoch, next(self._sequence))
+
+    def build_schedule(self) -> Schedule:
+        state, now = self.recorder.state, get_monotonic_time()
+        duration_seconds = state.settings.rounds.duration_seconds
+        schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
+        schedule.extend_for_sites(state.voided_sites, now)
+        return schedule
+
+    async def confirm_leadership(self) -> None:
+        """Make the reads that follow linearizable, or raise `no_quorum`."""
+        if not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS):
+            raise RequestError(ErrorCode.NO_QUORUM, "the leader cannot reach a majority")
+
+    async def get_enrolled_site(self, peer: Peer) -> SiteRecord:
+        """Return the record of the calling site and update its contact time, or raise."""
+        site = self.recorder.sites.get(peer.name)
+        if site and site.credential_id == peer.credential_id:
+            self.contact_times[site.name] = get_monotonic_time()
+            return site
+        await self.confirm_leadership()  # a deposed leader does not know the newest sites
+        raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked or not enrolled")
+
+    async def send_commands(
+        self,
+        workers: Iterable[WorkerInfo],
+        endpoint: Call[AnyCommand, Reply],
+        build_command: Callable[[int, WorkerInfo], AnyCommand],
+        bytes_per_worker: float = 0,
+    ) -> list[Reply]:
+        """Send each worker `build_command(index, worker)`. The first failure ends all."""
+        timeout = COMMAND_TIMEOUT_SECONDS + bytes_per_worker / MIN_COMMAND_BYTES_PER_SECOND
+        commands = [build_command(index, worker) for index, worker in enumerate(workers)]
+        return await run_all(
+            self.pool.send_command(endpoint, command, timeout) for command in commands
+        )
+
+    def publish_changes(self, sites: Iterable[str]) -> None:
+        """Let workers free what is no longer needed, and wake `sites` and the waiting uploads."""
+        self.pool.request_reconcile()
+        self.admission_signal.notify()
+        for site in sites:
+            self.site_signals[site].notify()
+
+    def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
+        placement = self.recorder.placement
+        return Reconcile.model_construct(  # validating every upload ID for every worker is slow
+            stamp=self.issue_stamp(),
+            worker_id=worker.worker_id,
+            heads=self.recorder.round.heads,
+            open_batch_id=self.open_batch_id,
+            live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
+            persisted_ids=self.persisted.list_ids(),
+            grant_key=self.recorder.state.grant_key,
+            revoked_credentials=self.recorder.state.revoked_credentials,
+            is_needed=placement is not None
+            and worker.worker_id in placement.worker_ids
+            and self.pool.has_eligible_worker(),
+            attestation=self.witnesses.issue_attestation(self.recorder.state),
+        )
+
+    def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:
+        now = get_monotonic_time()
+        if self.assignment:
+            self.assignment.balancer.record_served_bytes(worker.worker_id, report.served_bytes, now)
+        self.uploads.record_progress(report.active_upload_ids, now)
+        for grant in report.grants if self.is_recovering else ():
+            # Whether the update is already final is checked again before it joins a batch.
+            if grant.site not in self.recorder.round.updates:
+                self.uploads.adopt_grant(grant, now)

@@ -1,0 +1,134 @@
+"""Suspends the service while the history lacks a committed version, until an operator decides."""
+
+import logging
+from collections.abc import Sequence
+from typing import NoReturn
+
+from blockfed.model.ledger import Action
+from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import VoteRequest
+from blockfed.protocol.rpc import Address, Network, Peer
+from blockfed.protocol.sites import Stamp
+from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.recorder import Recorder
+from blockfed.server.coordinator.restore import build_successor
+from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.votes import collect_votes
+from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
+from blockfed.server.metadata.store import MetadataStore, Transaction
+
+VERSION_LOSS_KEY = "version-loss"  # VersionLoss
+MAX_EXTRA_VERSION_COUNT = 10_000
+# Workers refuse the epochs of the lost history, and sites hold grants with their stamps.
+SKIPPED_EPOCH_COUNT = 1_000_000
+
+logger = logging.getLogger(__name__)
+
+
+class VersionLoss(Record):
+    number: int  # the highest committed version that the history is known to lack
+    witness: str
+
+    def __str__(self) -> str:
+        return (
+            f"{self.witness} proves that version {self.number} was committed, but the replicas' "
+            "history lacks it, so the service is suspended; run `blockfed restore` or "
+            "`blockfed version accept-loss`"
+        )
+
+
+class LossGuard:
+    """Compares one term's history with the witnesses' attestations."""
+
+    def __init__(self, witnesses: WitnessTable, leadership: Leadership, recorder: Recorder) -> None:
+        self.loss: VersionLoss | None = None  # as stored in etcd
+        self._witnesses = witnesses
+        self._leadership = leadership
+        self._recorder = recorder
+        self._acceptance: tuple[int, Action] | None = None
+
+    def find_loss(self) -> VersionLoss | None:
+        """Return the highest missing version, even if it is not stored in etcd yet."""
+        recorder = self._recorder
+        numbers = self._witnesses.find_missing_versions(recorder.state, recorder.history)
+        losses = [VersionLoss(number=n, witness=witness) for witness, n in numbers.items()]
+        return max(filter(None, [self.loss, *losses]), key=lambda loss: loss.number, default=None)
+
+    def accept_loss(self, operator: Peer, highest_number: int) -> None:
+        """Give up the missing versions up to `highest_number`, if there are any."""
+        if self.loss is None or self._is_accepted(self.loss):
+            return
+        if not 0 <= highest_number - self.loss.number <= MAX_EXTRA_VERSION_COUNT:
+            raise RequestError(
+                ErrorCode.BAD_REQUEST,
+                f"the highest version must be between the attested version {self.loss.number} and "
+                f"{self.loss.number + MAX_EXTRA_VERSION_COUNT}; got {highest_number}",
+            )
+        action = build_action(operator, "version accept-loss", highest_number=highest_number)
+        self._acceptance = highest_number, action
+        self._witnesses.changed.notify()
+
+    async def detect_loss(self) -> NoReturn:
+        """End the term once a version is missing. Every later term then starts suspended."""
+        await self._witnesses.changed.wait_until(lambda: self.find_loss() is not None)
+        await self._store_loss()
+        raise LeadershipLostError(str(self.loss))
+
+    async def resolve_loss(
+        self, store: MetadataStore, network: Network, replicas: Sequence[Address]
+    ) -> None:
+        """Return if no version is missing. Otherwise, end the term once an operator accepts it."""
+        if value := await store.get(VERSION_LOSS_KEY):
+            self.loss = VersionLoss.decode(value)
+        while loss := self.find_loss():
+            if loss != self.loss:
+                await self._store_loss()
+            elif self._is_accepted(loss):
+                await self._skip_lost_numbers(network, replicas)
+                transaction = Transaction(deletes=[VERSION_LOSS_KEY])
+                await self._leadership.end_term(transaction, SKIPPED_EPOCH_COUNT)
+            elif self._acceptance:
+                await self._store_acceptance(*self._acceptance)
+                self._acceptance = None
+            else:
+                await self._witnesses.changed.wait()
+
+    def _is_accepted(self, loss: VersionLoss) -> bool:
+        lost_versions = self._recorder.state.lost_versions
+        return any(first <= loss.number <= last for first, last in lost_versions)
+
+    async def _store_loss(self) -> None:
+        loss = self.find_loss()
+        assert loss is not None
+        await self._leadership.write_transaction(
+            Transaction(puts={VERSION_LOSS_KEY: loss.encode()})
+        )
+        self.loss = loss
+        logger.error("%s", loss)
+
+    async def _store_acceptance(self, highest_number: int, action: Action) -> None:
+        def mark_lost(state: ClusterState) -> ClusterState:
+            # The version at which the histories diverge is unknown, so the range starts at 1.
+            return state.mark_lost_versions(1, highest_number)
+
+        await self._recorder.change_state(mark_lost, action)
+
+    async def _skip_lost_numbers(self, network: Network, replicas: Sequence[Address]) -> None:
+        """Repeat the latest content until neither the version nor its parent has a lost number."""
+        recorder = self._recorder
+        latest_number = recorder.state.latest.number
+        # At least one commit: it refuses the bases of both histories, and logs the acceptance.
+        target_number = max(latest_number + 1, recorder.state.lost_versions[-1][1] + 2)
+        while (number := recorder.round.number) <= target_number:
+            evaluations = await recorder.evaluation_history.build_evaluations(
+                recorder.state, recorder.round.parent, recorder.evaluations
+            )
+            record = build_successor(
+                recorder.round.parent, latest_number, recorder.actions, evaluations
+            )
+            # The term's own sequence numbers are positive, and a bootstrap precedes any loss.
+            stamp = Stamp(self._leadership.epoch, number - (1 << 62))
+            request = VoteRequest(stamp=stamp, record=record, routing=None)
+            await recorder.commit_version(record, await collect_votes(network, replicas, request))

@@ -1,0 +1,83 @@
+"""Issues attestations, and verifies those that workers, sites and other replicas return."""
+
+from collections.abc import Collection
+
+from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Digest, compute_digest
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.witnesses import Attestation, AttestationClaims
+from blockfed.server.coordinator.history import VersionHistory
+from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.metadata.evidence import DiskEvidence
+
+# A worker reports 2 s after its last contact with a leader, and a waiting site every second.
+REPORT_TIMEOUT_SECONDS = 3
+
+
+class WitnessTable:
+    """The verified attestations that no leader on this replica has found in its history yet."""
+
+    def __init__(self, key: bytes, disk_evidence: DiskEvidence | None = None) -> None:
+        """Only replicas have `key`, so a witness can repeat an attestation but not invent one."""
+        self.changed = Signal()
+        self.disk_evidence = disk_evidence or DiskEvidence()  # empty with an external etcd
+        self._key = key
+        self._attestations: dict[str, Attestation] = {}  # by witness
+        self._attesting_workers: set[str] = set()
+        self._created_at = get_monotonic_time()
+
+    def issue_attestation(
+        self, state: ClusterState, version: VersionId | None = None
+    ) -> Attestation:
+        """Attest that `version`, by default the latest of `state`, is committed."""
+        claims = AttestationClaims.model_construct(
+            cluster_id=_compute_cluster_id(state),
+            version=version or state.latest,
+            disk_generations=self.disk_evidence.member_generations,
+        )
+        return Attestation.sign_claims(claims, self._key)
+
+    def record_report(self, peer: Peer, attestation: Attestation | None) -> None:
+        """Record what `peer` has seen. An attestation with an invalid signature has no effect."""
+        if attestation and attestation.is_signed_with(self._key):
+            if peer.role is Role.WORKER:
+                self._attesting_workers.add(peer.name)
+            witness = f"{peer.role}/{peer.name}"
+            if attestation.supersedes(self._attestations.get(witness)):
+                self._attestations[witness] = attestation
+            self.disk_evidence.record_generations(attestation.claims.disk_generations, witness)
+            self.changed.notify()
+
+    async def wait_for_witnesses(self, worker_names: Collection[str]) -> None:
+        """Let witnesses report to a new process, until each of these workers has attested."""
+        timeout = self._created_at + REPORT_TIMEOUT_SECONDS - get_monotonic_time()
+        if timeout > 0:
+            await self.changed.wait_until(
+                lambda: self._attesting_workers.issuperset(worker_names), timeout
+            )
+
+    def find_missing_versions(self, state: ClusterState, history: VersionHistory) -> dict[str, int]:
+        """Return, by witness, an attested number that the chain up to `state.latest` lacks.
+
+        A deposed leader's `state` also lacks versions. Its next write fails.
+        """
+        self._attestations = {
+            witness: attestation
+            for witness, attestation in self._attestations.items()
+            if _is_missing(attestation.claims, state, history)
+        }
+        return {witness: a.claims.version.number for witness, a in self._attestations.items()}
+
+
+def _is_missing(claims: AttestationClaims, state: ClusterState, history: VersionHistory) -> bool:
+    number, digest = claims.version.number, claims.version.digest
+    if number <= state.latest.number and history.get_digest(number) in (digest, None):
+        return False
+    is_loss_accepted = any(first <= number <= last for first, last in state.lost_versions)
+    return not is_loss_accepted and claims.cluster_id == _compute_cluster_id(state)
+
+
+def _compute_cluster_id(state: ClusterState) -> Digest:
+    """An outdated disk keeps the grant key, and a restore replaces it."""
+    return compute_digest(f"cluster ID {state.grant_key}".encode())

@@ -1,0 +1,93 @@
+"""A bounded sample of the committed versions, and the learning curves drawn from it."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from blockfed.model.ledger import BlockHealth
+from blockfed.model.manifest import VersionId
+from blockfed.server.replica.history import History
+
+RECENT_VERSION_COUNT = 30
+MAX_SAMPLE_COUNT = 128
+MAX_CURVE_COUNT = 12
+CURVE_WIDTH, CURVE_HEIGHT = 300, 100
+
+
+@dataclass(frozen=True)
+class VersionSummary:
+    number: int
+    update_count: int
+    blocks: dict[str, BlockHealth]
+    metrics: dict[str, float]
+    evaluations: dict[int, dict[str, float]] = field(default_factory=dict)  # by evaluated version
+
+
+@dataclass(frozen=True)
+class Curve:
+    name: str
+    values: dict[int, float]  # by version number, ascending
+
+    @property
+    def coordinates(self) -> list[tuple[float, float]]:
+        xs = _scale_values(list(self.values), CURVE_WIDTH)
+        ys = _scale_values([-value for value in self.values.values()], CURVE_HEIGHT)
+        return list(zip(xs, ys, strict=True))
+
+
+class VersionSampler:
+    """Reads each sampled ledger once."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._summaries: dict[int, VersionSummary] = {}
+
+    async def list_summaries(self) -> list[VersionSummary]:
+        summaries = {}
+        for number in select_numbers(self._history.highest_number):
+            if summary := self._summaries.get(number) or await self._read_summary(number):
+                summaries[number] = self._summaries[number] = summary
+        self._summaries = summaries
+        return list(summaries.values())
+
+    async def _read_summary(self, number: int) -> VersionSummary | None:
+        digest = self._history.get_digest(number)
+        records = digest and await self._history.read_local_chain(
+            VersionId(number=number, digest=digest), max_count=1
+        )
+        if not records:
+            return None
+        ledger = records[0].ledger
+        evaluations = {
+            evaluated_number: {name: summary.mean for name, summary in summaries.items()}
+            for evaluated_number, summaries in ledger.evaluations.summaries.items()
+        }
+        return VersionSummary(
+            number, len(ledger.updates), ledger.blocks, ledger.metrics, evaluations
+        )
+
+
+def select_numbers(latest_number: int) -> list[int]:
+    """Return the recent versions and a stride through all. A power of two keeps samples stable."""
+    stride = 1 << (max(latest_number, 0) // MAX_SAMPLE_COUNT).bit_length()
+    numbers = range(1, latest_number + 1)
+    return sorted({*numbers[::stride], *numbers[-RECENT_VERSION_COUNT:]})
+
+
+def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
+    """Return the curves of the metrics that were reported in the most versions."""
+    values: dict[str, dict[int, float]] = defaultdict(dict)
+    for summary in summaries:
+        for name, value in summary.metrics.items():
+            values[name][summary.number] = value
+        for number, means in summary.evaluations.items():  # a later ledger has more reports
+            for name, value in means.items():
+                values[f"{name} (evaluation)"][number] = value
+    names = sorted(values, key=lambda name: (-len(values[name]), name))[:MAX_CURVE_COUNT]
+    return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(names)]
+
+
+def _scale_values(values: Sequence[float], length: float) -> list[float]:
+    halves = [value / 2 for value in values]  # the range of two finite values can overflow
+    low, span = min(halves), max(halves) - min(halves)
+    return [round((half - low) / span * length, 1) if span else length / 2 for half in halves]

@@ -1,0 +1,122 @@
+"""`MetadataStore` on etcd."""
+
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.server.metadata.gateway import EtcdGateway, ReplyTooLargeError, create_session
+from blockfed.server.metadata.messages import (
+    RangeReply,
+    RangeRequest,
+    TransactionReply,
+    build_key_request,
+    build_page_request,
+    build_transaction_request,
+)
+from blockfed.server.metadata.store import StoreUnavailableError, Transaction, TransactionResult
+
+Reply = TypeVar("Reply", RangeReply, TransactionReply)
+
+ALARM_CHECK_INTERVAL_SECONDS = 1.0
+BARRIER_KEY = "barrier"  # never written
+FIRST_PAGE_KEY_COUNT = 32
+MAX_PAGE_KEY_COUNT = 4096
+TARGET_PAGE_BYTES = 2 << 20
+
+
+class EtcdStore:
+    """An async context manager. It uses one endpoint until that fails, and then the next."""
+
+    def __init__(
+        self, endpoints: Sequence[str], credentials_directory: Path, is_single_member: bool = False
+    ) -> None:
+        if not endpoints or not all(url.startswith("https://") for url in endpoints):
+            raise ValueError(f"etcd {endpoints=} must be one or more https URLs")
+        self._endpoints = endpoints
+        self._credentials_directory = credentials_directory
+        self._is_single_member = is_single_member
+        self._endpoint_index = 0
+        self._highest_revision = 0
+        self._alarm_check_time = -math.inf
+
+    async def __aenter__(self) -> Self:
+        self._session = create_session(self._credentials_directory)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._session.close()
+
+    async def get(self, key: str) -> bytes | None:
+        return (await self._read_range(build_key_request(key))).first_value
+
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+        values: dict[str, bytes] = {}
+        start_key, limit, revision = prefix, FIRST_PAGE_KEY_COUNT, 0
+        while True:
+            request = build_page_request(prefix, start_key, limit, revision)
+            try:
+                page = await self._read_range(request)
+            except ReplyTooLargeError:
+                if limit == 1:
+                    raise
+                limit = max(1, limit // 16)
+                continue
+            values.update((entry.key.decode(), entry.value) for entry in page.entries)
+            if not page.has_more:
+                return values
+            revision = revision or page.header.revision
+            start_key = page.entries[-1].key.decode() + "\0"
+            page_bytes = sum(len(entry.key) + len(entry.value) for entry in page.entries)
+            fitting_key_count = max(1, limit * TARGET_PAGE_BYTES // page_bytes)
+            limit = min(fitting_key_count, 16 * limit, MAX_PAGE_KEY_COUNT)
+
+    async def transact(self, transaction: Transaction) -> TransactionResult:
+        request = build_transaction_request(transaction)
+        # Never repeated: after a first attempt that applied, a second would report a conflict.
+        reply = await self._send_request(lambda gateway: gateway.transact(request))
+        if self._is_single_member:
+            # Before 3.4.21, a single member replies while it is still syncing its log. It serves
+            # a linearizable read only after that sync. See journal/library-assumptions.md.
+            await self.get(BARRIER_KEY)
+        if reply.succeeded:
+            return TransactionResult(succeeded=True)
+        ranges = [item.response_range for item in reply.responses if item.response_range]
+        values = [key_range.first_value for key_range in ranges]
+        return TransactionResult(False, dict(zip(transaction.expected, values, strict=True)))
+
+    async def _read_range(self, request: RangeRequest) -> RangeReply:
+        remaining_attempt_count = len(self._endpoints)
+        while True:
+            try:
+                return await self._send_request(lambda gateway: gateway.read_range(request))
+            except StoreUnavailableError as error:
+                remaining_attempt_count -= 1
+                if not remaining_attempt_count or isinstance(error, ReplyTooLargeError):
+                    raise
+
+    async def _send_request(self, send: Callable[[EtcdGateway], Awaitable[Reply]]) -> Reply:
+        endpoint_index, min_revision = self._endpoint_index, self._highest_revision
+        gateway = EtcdGateway(self._session, self._endpoints[endpoint_index])
+        try:
+            await self._check_corruption_alarm(gateway)
+            reply = await send(gateway)
+            # Guards against the stale reads that old etcd releases allow.
+            if (revision := reply.header.revision) < min_revision:
+                detail = f"reply has {revision=}, but revision {min_revision} was seen before"
+                raise StoreUnavailableError(f"{gateway.url}: {detail}")
+        except StoreUnavailableError:
+            self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
+            raise
+        self._highest_revision = max(self._highest_revision, revision)
+        return reply
+
+    async def _check_corruption_alarm(self, gateway: EtcdGateway) -> None:
+        """Under this alarm etcd refuses writes, but still serves reads from diverged members."""
+        now = get_monotonic_time()
+        if now - self._alarm_check_time < ALARM_CHECK_INTERVAL_SECONDS:
+            return
+        if (await gateway.get_status()).has_alarm("CORRUPT"):
+            raise StoreUnavailableError(f"{gateway.url}: CORRUPT alarm, the members' data differ")
+        self._alarm_check_time = now

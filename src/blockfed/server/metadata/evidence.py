@@ -1,0 +1,36 @@
+"""The disk generations that workers and sites keep on behalf of the etcd supervisors."""
+
+from collections.abc import Iterable, Mapping
+
+from blockfed.protocol.witnesses import MAX_ATTESTED_DISK_COUNT
+from blockfed.server.metadata.identity import DiskIdentity
+
+
+class DiskEvidence:
+    def __init__(self) -> None:
+        self.member_generations: dict[str, int] = {}  # to attest, by disk ID
+        self.blocking_witness: str | None = None  # for whose attestation etcd does not start
+        self._attested: dict[str, tuple[int, str]] = {}  # by disk ID: (generation, witness)
+        self._is_outdated_disk_accepted = False
+
+    def update_members(self, own: DiskIdentity, peers: Iterable[DiskIdentity]) -> None:
+        """Attest these disks, and the newest other ones: they may belong to absent members."""
+        generations = list(own.seen_generations.items())[-MAX_ATTESTED_DISK_COUNT // 2 :]
+        generations += [(disk.disk_id, disk.generation) for disk in (*peers, own)]
+        self.member_generations = dict(sorted(generations))  # the highest one of each disk
+
+    def record_generations(self, generations: Mapping[str, int], witness: str) -> None:
+        """Record the `generations` of a verified attestation."""
+        for disk_id, generation in generations.items():
+            if generation > self._attested.get(disk_id, (0, ""))[0]:
+                self._attested[disk_id] = generation, witness
+
+    def find_witness(self, disk: DiskIdentity) -> str | None:
+        """Return a witness of a generation that `disk` lacks, unless an operator accepted it."""
+        generation, witness = self._attested.get(disk.disk_id, (0, ""))
+        is_outdated = generation > disk.generation and not self._is_outdated_disk_accepted
+        return witness if is_outdated else None
+
+    def accept_outdated_disk(self) -> None:
+        """Let etcd start without the absent members, if only a witness prevents that."""
+        self._is_outdated_disk_accepted |= self.blocking_witness is not None

@@ -1,0 +1,103 @@
+"""The identity file, from which peers recognize an empty or outdated etcd disk."""
+
+import asyncio
+import logging
+import secrets
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+from pydantic import Field, ValidationError
+
+from blockfed.model.record import Record
+from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
+
+logger = logging.getLogger(__name__)
+
+
+class DiskIdentity(Record):
+    """Invariant: `generation` is durable before any peer sees it, and increases while etcd runs.
+
+    So a disk is an outdated copy if any member has seen a higher generation of its `disk_id`.
+    """
+
+    disk_id: str = Field(default_factory=lambda: secrets.token_hex(8))
+    generation: int = 0
+    founder_disk_ids: tuple[str, ...] = ()  # identifies the cluster; empty before bootstrap
+    has_started: bool = False  # etcd may have voted, so it must never start as a founder again
+    is_invalid: bool = False  # the Raft log is known to be incomplete or of unknown origin
+    # The highest generation that any member has seen, by disk ID.
+    seen_generations: dict[str, int] = Field(default_factory=dict)
+
+    @property
+    def must_rejoin(self) -> bool:
+        return self.is_invalid or self.seen_generations.get(self.disk_id, 0) > self.generation
+
+    @property
+    def is_unstarted_founder(self) -> bool:
+        return self.disk_id in self.founder_disk_ids and not (self.has_started or self.must_rejoin)
+
+    def merge_peer(self, peer: "DiskIdentity") -> Self:
+        """Return this identity with everything that `peer` knows."""
+        generations = dict(self.seen_generations)
+        for disk_id, generation in [
+            *peer.seen_generations.items(),
+            (peer.disk_id, peer.generation),
+        ]:
+            if generation > generations.get(disk_id, 0):
+                generations[disk_id] = generation
+        founder_disk_ids = self.founder_disk_ids or peer.founder_disk_ids
+        return self.replace(seen_generations=generations, founder_disk_ids=founder_disk_ids)
+
+    def join_cluster(self, founder_disk_ids: tuple[str, ...]) -> Self:
+        """Return the identity of this disk after its data was discarded."""
+        disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self
+        return disk.replace(founder_disk_ids=founder_disk_ids, has_started=True)
+
+    def advance_generation(self) -> Self:
+        # An outdated disk must not overtake the generation that exposes it.
+        return self if self.must_rejoin else self.replace(generation=self.generation + 1)
+
+
+Change = Callable[[DiskIdentity], DiskIdentity]
+
+
+class IdentityFile:
+    """The current `DiskIdentity`. Changes are serialized, even if their caller is cancelled."""
+
+    def __init__(self, directory: Path, has_log: bool) -> None:
+        self._path = directory / "identity.json"
+        self._lock = threading.Lock()
+        for temporary_path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
+            temporary_path.unlink()
+        try:
+            self.identity = DiskIdentity.decode(self._path.read_bytes())
+        except (FileNotFoundError, ValidationError):
+            if has_log:
+                logger.error("%s is missing or corrupt, so the etcd data is invalid", self._path)
+            self.identity = DiskIdentity(has_started=has_log, is_invalid=has_log)
+            self._write_identity(self.identity)
+
+    async def commit_change(self, change: Change) -> None:
+        """Apply `change` durably, or raise OSError and leave `identity` as it was."""
+        await asyncio.to_thread(self._apply_change, change, must_persist=True)
+
+    async def record_observation(self, change: Change) -> None:
+        """Apply `change` even on a full disk, where the next successful write persists it."""
+        await asyncio.to_thread(self._apply_change, change, must_persist=False)
+
+    def _apply_change(self, change: Change, must_persist: bool) -> None:
+        with self._lock:
+            identity = change(self.identity)
+            try:
+                if identity != self.identity:
+                    self._write_identity(identity)
+            except OSError:
+                if must_persist:
+                    raise
+            self.identity = identity
+
+    def _write_identity(self, identity: DiskIdentity) -> None:
+        create_directory(self._path.parent)
+        write_file_durably(self._path, identity.encode())

@@ -1,0 +1,203 @@
+"""Leader election and fenced writes, on one key.
+
+The leader rewrites the key with every transaction, and at least twice a second. Each transaction
+compares the key's previous value, which fences a deposed leader and also orders the leader's own
+writes: a transaction with an unknown outcome cannot apply after its successor. A replica that sees
+no change for the leader timeout takes over. Clocks decide only when that happens.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+from dataclasses import replace
+from typing import NoReturn
+
+from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.errors import BlockfedError
+from blockfed.model.record import Record
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+
+LEADER_KEY = "leader"
+POLL_INTERVAL_SECONDS = 0.25
+RENEWAL_INTERVAL_SECONDS = 0.5
+DEFERRAL_SECONDS = 30  # longer than the term of a successor that resigns too
+RESIGNATION_TIMEOUT_SECONDS = 2
+
+logger = logging.getLogger(__name__)
+
+
+class LeadershipLostError(BlockfedError):
+    """This term is over, and the outcome of its last write may be unknown."""
+
+
+class LeaderRecord(Record):
+    replica: str
+    epoch: int
+    sequence: int = 0
+    is_resigned: bool = False
+
+
+class Leadership:
+    """The right to write for one epoch."""
+
+    def __init__(self, store: MetadataStore, record: LeaderRecord, timeout: float) -> None:
+        self.replica = record.replica
+        self.epoch = record.epoch
+        self.is_lost = False
+        self._store = store
+        self._timeout = timeout
+        self._record = record
+        self._lock = asyncio.Lock()
+        self._started_sequence = record.sequence
+        self._required_sequence = record.sequence
+        self._changed = Signal()
+
+    async def write_transaction(self, transaction: Transaction) -> bool:
+        """Apply `transaction`. Returns False if one of its own comparisons failed.
+
+        An unknown outcome is resolved by repeating the transaction. If that is not possible, or
+        the call is cancelled, the term ends; the next term's first write fences the transaction.
+        """
+        async with self._lock:
+            if self.is_lost:
+                raise LeadershipLostError(f"epoch {self.epoch} has ended")
+            try:
+                return await self._write_fenced(transaction)
+            except BaseException:
+                self.is_lost = True
+                raise
+            finally:
+                self._changed.notify()
+
+    async def end_term(self, transaction: Transaction, skipped_epoch_count: int) -> NoReturn:
+        """Resign with `transaction`, so that the next epoch is `skipped_epoch_count` higher."""
+        async with self._lock:
+            if not self.is_lost:
+                self.is_lost = True
+                record = self._record.replace(
+                    epoch=self.epoch + skipped_epoch_count, is_resigned=True
+                )
+                await self._store.transact(_add_fence(transaction, self._record, record))
+        raise LeadershipLostError(f"epoch {self.epoch} has ended")
+
+    async def confirm_leadership(self, timeout: float) -> bool:
+        """Return whether a write that started after this call succeeded within `timeout`."""
+        sequence = self._required_sequence = self._started_sequence + 1
+        self._changed.notify()
+        await self._changed.wait_until(
+            lambda: self._record.sequence >= sequence or self.is_lost, timeout
+        )
+        return self._record.sequence >= sequence
+
+    async def keep_alive(self) -> NoReturn:
+        """Renew the key periodically and for `confirm_leadership`, until the term ends."""
+        try:
+            while True:
+                await self.write_transaction(Transaction())
+                await self._changed.wait_until(
+                    lambda: self._required_sequence > self._record.sequence or self.is_lost,
+                    RENEWAL_INTERVAL_SECONDS,
+                )
+        finally:
+            self.is_lost = True
+
+    async def _write_fenced(self, transaction: Transaction) -> bool:
+        self._started_sequence += 1
+        new_record = self._record.replace(sequence=self._started_sequence)
+        old_value, new_value = self._record.encode(), new_record.encode()
+        transaction = _add_fence(transaction, self._record, new_record)
+        deadline = get_monotonic_time() + 2 * self._timeout
+        while True:
+            try:
+                result = await self._store.transact(transaction)
+                break
+            except StoreUnavailableError as error:
+                if get_monotonic_time() >= deadline:
+                    raise LeadershipLostError(f"no quorum: {error}") from error
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if result.succeeded or result.actual[LEADER_KEY] == new_value:
+            self._record = new_record
+            return True
+        if result.actual[LEADER_KEY] == old_value:
+            return False
+        raise LeadershipLostError(f"another replica took over from epoch {self.epoch}")
+
+
+def _add_fence(transaction: Transaction, old: LeaderRecord, new: LeaderRecord) -> Transaction:
+    return replace(
+        transaction,
+        expected={**transaction.expected, LEADER_KEY: old.encode()},
+        puts={**transaction.puts, LEADER_KEY: new.encode()},
+    )
+
+
+class Election:
+    def __init__(self, store: MetadataStore, replica: str, timeout: float) -> None:
+        self._store = store
+        self._replica = replica
+        self._timeout = timeout
+        self._leader: str | None = None
+        self._leader_changed = Signal()
+
+    @property
+    def leader(self) -> str | None:
+        """The leader as last observed, or None without a quorum."""
+        return self._leader
+
+    @leader.setter
+    def leader(self, name: str | None) -> None:
+        if name != self._leader:
+            self._leader = name
+            self._leader_changed.notify()
+
+    async def wait_for_change(self, leader: str) -> None:
+        """Return once this replica no longer observes `leader`."""
+        await self._leader_changed.wait_until(lambda: self._leader != leader)
+
+    async def resign_leadership(self) -> None:
+        """Let another replica take over at once. Call this only after the last term has ended."""
+        with contextlib.suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(RESIGNATION_TIMEOUT_SECONDS):
+                while value := await self._store.get(LEADER_KEY):
+                    record = LeaderRecord.decode(value)
+                    if record.replica != self._replica or record.is_resigned:
+                        return
+                    puts = {LEADER_KEY: record.replace(is_resigned=True).encode()}
+                    await self._store.transact(Transaction({LEADER_KEY: value}, puts))
+
+    async def acquire_leadership(self, *, prefer_others: bool = False) -> Leadership:
+        """Watch the leader, and return once this replica has replaced it.
+
+        `prefer_others` doubles this replica's timeout, but only at first: once every replica has
+        led, a lasting preference would favor none and slow every failover.
+        """
+        usual_timeout = self._timeout * random.uniform(1, 1.1)
+        observed_value, observed_at = None, get_monotonic_time()
+        deferring_until = observed_at + DEFERRAL_SECONDS * prefer_others
+        while True:
+            timeout = usual_timeout * (2 if get_monotonic_time() < deferring_until else 1)
+            try:
+                value = await self._store.get(LEADER_KEY)
+                if value != observed_value:
+                    observed_value, observed_at = value, get_monotonic_time()
+                record = LeaderRecord.decode(value) if value else None
+                self.leader = record.replica if record else None
+                is_vacant = (
+                    record is None
+                    or record.is_resigned
+                    or (self.leader == self._replica and not prefer_others)
+                )
+                if is_vacant or get_monotonic_time() - observed_at >= timeout:
+                    epoch = record.epoch + 1 if record else 1
+                    new_record = LeaderRecord(replica=self._replica, epoch=epoch)
+                    takeover = Transaction({LEADER_KEY: value}, {LEADER_KEY: new_record.encode()})
+                    if (await self._store.transact(takeover)).succeeded:
+                        logger.info("leading epoch %d", epoch)
+                        self.leader = self._replica
+                        return Leadership(self._store, new_record, self._timeout)
+            except StoreUnavailableError:
+                self.leader = None
+                # The leader could not renew either, so it gets time to do so after the outage.
+                observed_at = max(observed_at, get_monotonic_time() - timeout / 2)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)

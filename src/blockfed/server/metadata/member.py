@@ -1,0 +1,300 @@
+"""Runs one replica's etcd member unattended, and never lets a member that lost data vote."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn
+
+from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Empty, Network, Router
+from blockfed.server.metadata.binary import EtcdVersion
+from blockfed.server.metadata.evidence import DiskEvidence
+from blockfed.server.metadata.gateway import EtcdGateway, create_session
+from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
+from blockfed.server.metadata.maintenance import is_higher_quota_due, reclaim_space
+from blockfed.server.metadata.messages import StatusReply
+from blockfed.server.metadata.output import ExitCause
+from blockfed.server.metadata.peers import (
+    ADMIT_LEARNER,
+    PROBE_QUORUM,
+    PROMOTE_LEARNER,
+    AdmissionRequest,
+    MemberSpec,
+    PeerGroup,
+    PromotionRequest,
+)
+from blockfed.server.metadata.process import EtcdLauncher, InitialCluster, format_url
+from blockfed.server.metadata.startup import (
+    StartupAction,
+    StartupView,
+    choose_startup_action,
+    compute_majority,
+)
+from blockfed.server.metadata.store import StoreUnavailableError
+
+__all__ = ["MemberSpec", "MemberSupervisor"]
+
+logger = logging.getLogger(__name__)
+
+GENERATION_INTERVAL_SECONDS = 0.5
+MAINTENANCE_INTERVAL_SECONDS = 2.0
+POLL_INTERVAL_SECONDS = 0.025
+MAX_RETRY_DELAY_SECONDS = 5.0
+STABLE_RUN_SECONDS = 60.0
+CORRUPT_DATA_CRASH_COUNT = 3
+
+
+class MemberSupervisor:
+    def __init__(
+        self,
+        *,
+        name: str,
+        members: Sequence[MemberSpec],
+        data_directory: Path,
+        credentials_directory: Path,
+        binary: Path,
+        network: Network,
+        listen_host: str,
+        peer_listen_port: int | None = None,
+    ) -> None:
+        """`peer_listen_port` is the port to bind if a relay or NAT forwards the advertised one."""
+        names = [member.address.node for member in members]
+        if name not in names or len(set(names)) < len(names):
+            raise ValueError(f"member {names=} must be distinct and include {name=}")
+        own_spec = members[names.index(name)]
+        self.client_url = format_url("127.0.0.1", own_spec.etcd_client_port)
+        self.disk_evidence = DiskEvidence()
+        self._name = name
+        self._peer_urls = {member.address.node: member.peer_url for member in members}
+        self._peers = PeerGroup(name, members, network)
+        self._launcher = EtcdLauncher(
+            binary=binary,
+            name=name,
+            directory=data_directory,
+            credentials_directory=credentials_directory,
+            client_url=self.client_url,
+            peer_url=own_spec.peer_url,
+            listen_host=listen_host,
+            peer_listen_port=peer_listen_port or own_spec.etcd_peer_port,
+        )
+        self._state = "starting"
+        self._has_run = False
+        self._unexplained_crash_count = 0
+
+    def add_routes(self, router: Router) -> None:
+        self._peers.add_routes(router)
+
+    def describe_state(self) -> str:
+        """Return a phase such as `running` or `rejoining`, and any detail after a colon."""
+        return self._state
+
+    async def run(self) -> NoReturn:
+        """Run and restart etcd until cancelled. Raises EtcdBinaryError for an unusable binary."""
+        retry_delay = 0.0
+        async with create_session(self._launcher.credentials_directory) as session:
+            while True:
+                start_time = get_monotonic_time()
+                try:
+                    await self._run_member(EtcdGateway(session, self.client_url))
+                except OSError as error:
+                    self._set_state(f"restarting: {error}", logging.ERROR)
+                if get_monotonic_time() - start_time > STABLE_RUN_SECONDS:
+                    retry_delay, self._unexplained_crash_count = 0.0, 0
+                retry_delay = min(2 * retry_delay + 0.1, MAX_RETRY_DELAY_SECONDS)
+                await asyncio.sleep(retry_delay)
+
+    def _set_state(self, state: str, level: int = logging.INFO) -> None:
+        if state != self._state:
+            logger.log(level, "etcd member %s: %s", self._name, state)
+        self._state = state
+
+    async def _run_member(self, gateway: EtcdGateway) -> None:
+        """Start etcd as soon as that is safe, and return after it has stopped."""
+        launcher = self._launcher
+        identity_file = self._peers.identity_file or await asyncio.to_thread(
+            IdentityFile, launcher.directory, launcher.has_log()
+        )
+        self._peers.identity_file = identity_file
+        cluster = await self._wait_until_startable(identity_file)
+        # From here on, the peers recognize every earlier copy of this disk as outdated.
+        await identity_file.commit_change(DiskIdentity.advance_generation)
+        await self._publish_identity(identity_file)
+        if self._must_stop(identity_file):
+            return
+        async with launcher.start_process(cluster) as process:
+            self._has_run, self._peers.gateway = True, gateway
+            try:
+                cause = await run_until_first(
+                    process.wait_for_exit(),
+                    self._publish_generations(identity_file),
+                    self._maintain_member(gateway, process.quota_bytes),
+                )
+            finally:
+                self._peers.gateway = None
+        self._unexplained_crash_count += cause is ExitCause.UNKNOWN
+        self._set_state("restarting")
+        if self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT:
+            detail = f"{launcher.binary} exits repeatedly; check its release and its log"
+            self._set_state(f"restarting: {detail}", logging.ERROR)
+        if cause is ExitCause.INVALID_LOG:
+            await identity_file.record_observation(lambda own: own.replace(is_invalid=True))
+
+    def _must_stop(self, identity_file: IdentityFile) -> bool:
+        return identity_file.identity.must_rejoin and len(self._peer_urls) > 1
+
+    async def _wait_until_startable(self, identity_file: IdentityFile) -> InitialCluster:
+        is_crashing = self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT
+        if is_crashing and (cluster := await self._replace_corrupt_data(identity_file)):
+            return cluster
+        member_count = len(self._peer_urls)
+        start_time = get_monotonic_time()
+        majority_start_time: float | None = None
+        while True:
+            peers = await self._peers.exchange_identities()
+            now = get_monotonic_time()
+            has_majority = len(peers) + 1 >= compute_majority(member_count)
+            majority_start_time = (majority_start_time or now) if has_majority else None
+            view = StartupView(
+                name=self._name,
+                member_count=member_count,
+                identity=identity_file.identity,
+                has_log=self._launcher.has_log(),
+                peers=peers,
+                majority_seconds=now - (majority_start_time or now),
+                has_run=self._has_run,
+                is_absence_confirmed=self._peers.is_absence_confirmed,
+                witness=self.disk_evidence.find_witness(identity_file.identity),
+            )
+            if cluster := await self._perform_startup_action(view, identity_file):
+                return cluster
+            await asyncio.sleep(min(POLL_INTERVAL_SECONDS + (now - start_time) / 50, 0.5))
+
+    async def _replace_corrupt_data(self, identity_file: IdentityFile) -> InitialCluster | None:
+        """Rejoin if only the data can explain the crashes. None: start from it again.
+
+        That needs a binary that runs without the data, and a quorum member with its release.
+        """
+        if not await self._launcher.check_binary():
+            return None
+        await self._peers.exchange_identities()
+        return await self._rejoin_cluster(identity_file, await self._launcher.read_version())
+
+    async def _perform_startup_action(
+        self, view: StartupView, identity_file: IdentityFile
+    ) -> InitialCluster | None:
+        """Return the cluster to start with, or None if etcd may not start yet."""
+        absent_names = ", ".join(sorted(self._peers.absent_names))
+        detail = f": no answer from {absent_names}" if absent_names else ""
+        action = choose_startup_action(view)
+        is_waiting = action is StartupAction.WAIT_FOR_PEERS
+        self.disk_evidence.blocking_witness = view.witness if is_waiting else None
+        match action:
+            case StartupAction.WAIT_FOR_PEERS if view.witness:
+                self._set_state(
+                    f"outdated disk: a worker or site has seen it newer; start {absent_names}, or "
+                    "run `blockfed restore` or `blockfed version accept-loss`",
+                    logging.ERROR,
+                )
+            case StartupAction.WAIT_FOR_BOOTSTRAP:
+                self._set_state(f"bootstrapping{detail}")
+            case StartupAction.WAIT_FOR_PEERS:
+                self._set_state(f"waiting for peers{detail}")
+            case StartupAction.RECORD_FOUNDERS:
+                disk_ids = tuple(disk.disk_id for disk in (view.identity, *view.peers.values()))
+                await identity_file.commit_change(
+                    lambda own: own.replace(founder_disk_ids=own.founder_disk_ids or disk_ids)
+                )
+            case StartupAction.REJOIN:
+                return await self._rejoin_cluster(identity_file)
+            case StartupAction.START:
+                self._set_state("waiting for quorum")
+                if view.has_log:
+                    return InitialCluster(self._peer_urls, None)
+                await asyncio.to_thread(self._launcher.discard_data)  # of an interrupted start
+                founders = ",".join(view.identity.founder_disk_ids)
+                return InitialCluster(
+                    self._peer_urls, hashlib.sha256(founders.encode()).hexdigest()
+                )
+        return None
+
+    async def _rejoin_cluster(
+        self, identity_file: IdentityFile, required_version: EtcdVersion | None = None
+    ) -> InitialCluster | None:
+        """Become an empty learner. The local data stays until a peer has proven a quorum."""
+        request = AdmissionRequest(
+            peer_url=self._launcher.peer_url, required_version=required_version
+        )
+        try:
+            admission = await self._peers.call_any_peer(ADMIT_LEARNER, request)
+        except RequestError as error:
+            logger.debug("etcd member %s was not admitted: %s", self._name, error.detail)
+            if not required_version:
+                self._set_state("rejoining: waiting for a quorum of other members", logging.WARNING)
+            return None
+        self._set_state("rejoining: copying the data as a learner", logging.WARNING)
+        await asyncio.to_thread(self._launcher.discard_data)
+        await identity_file.commit_change(lambda own: own.join_cluster(admission.founder_disk_ids))
+        self._unexplained_crash_count = 0
+        return InitialCluster(admission.peer_urls)
+
+    async def _publish_generations(self, identity_file: IdentityFile) -> ExitCause:
+        """Advance the generation for ever. Return only if a peer exposes the disk as outdated."""
+        while not self._launcher.has_log():
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await identity_file.record_observation(lambda own: own.replace(has_started=True))
+        while not self._must_stop(identity_file):
+            await asyncio.sleep(GENERATION_INTERVAL_SECONDS)
+            # On a full disk etcd continues in its preallocated files, or exits by itself.
+            with contextlib.suppress(OSError):
+                await identity_file.commit_change(DiskIdentity.advance_generation)
+            await self._publish_identity(identity_file)
+        return ExitCause.INVALID_LOG
+
+    async def _publish_identity(self, identity_file: IdentityFile) -> None:
+        await self._peers.exchange_identities()
+        peers = self._peers.latest_identities.values()
+        self.disk_evidence.update_members(identity_file.identity, peers)
+
+    async def _maintain_member(self, gateway: EtcdGateway, quota_bytes: int) -> ExitCause:
+        """Return only if etcd must restart."""
+        while True:
+            try:
+                status = await gateway.get_status()
+                if status.is_learner:
+                    await self._promote_member(gateway, status.header.member_id)
+                    continue
+                if is_higher_quota_due(status, quota_bytes):
+                    logger.warning("etcd member %s restarts with a higher quota", self._name)
+                    return ExitCause.HOST_FAULT
+                await self._maintain_voter(gateway, status)
+                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            except (StoreUnavailableError, RequestError) as error:
+                logger.debug("etcd member %s: %s", self._name, error)
+                if not self._state.startswith("rejoining"):
+                    self._set_state("waiting for quorum")
+                await asyncio.sleep(0.1)
+
+    async def _promote_member(self, gateway: EtcdGateway, member_id: int) -> None:
+        """Catch up with a new write first: etcd itself requires only 90% of the log."""
+        self._set_state("rejoining: copying the data as a learner")
+        target = await self._peers.call_any_peer(PROBE_QUORUM, Empty())
+        while (await gateway.get_status()).header.revision < target.revision:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await self._peers.call_any_peer(PROMOTE_LEARNER, PromotionRequest(member_id=member_id))
+
+    async def _maintain_voter(self, gateway: EtcdGateway, status: StatusReply) -> None:
+        if status.has_alarm("CORRUPT"):
+            self._set_state("corrupt: the members' data differ", logging.ERROR)
+            return
+        self._set_state("running")
+        peer_url = self._launcher.peer_url
+        for member in await gateway.list_members():
+            if member.member_id == status.header.member_id and member.peer_urls != [peer_url]:
+                await gateway.update_peer_url(member.member_id, peer_url)  # the disk has moved
+        names = sorted(self._peer_urls)
+        directory = self._launcher.directory
+        await reclaim_space(gateway, status, directory, names.index(self._name), len(names))

@@ -1,0 +1,216 @@
+"""What the member supervisors ask of each other. The identity exchange works without etcd."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterator, Sequence
+from typing import Annotated
+
+from pydantic import Field
+
+from blockfed.concurrency import run_all
+from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
+from blockfed.server.metadata.binary import EtcdVersion, parse_version
+from blockfed.server.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
+from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
+from blockfed.server.metadata.messages import Member, build_transaction_request
+from blockfed.server.metadata.process import format_url
+from blockfed.server.metadata.store import StoreUnavailableError, Transaction
+
+logger = logging.getLogger(__name__)
+
+EXCHANGE_TIMEOUT_SECONDS = 1.0
+MEMBERSHIP_TIMEOUT_SECONDS = 6 * REQUEST_TIMEOUT_SECONDS
+QUORUM_PROBE_KEY = "blockfed-membership/quorum-probe"
+
+Port = Annotated[int, Field(ge=1, le=65535)]
+
+
+class MemberSpec(Record):
+    address: Address  # of the replica's own API; `address.node` is the member's name
+    etcd_peer_port: Port
+    etcd_client_port: Port
+
+    @property
+    def peer_url(self) -> str:
+        return format_url(self.address.host, self.etcd_peer_port)
+
+
+class ExchangeReply(Record):
+    identity: DiskIdentity
+    # The members that have not answered since before the caller's last new generation.
+    earlier_absent_names: frozenset[str]
+
+
+class AdmissionRequest(Record):
+    peer_url: str
+    # Only a member of this release admits the caller. None: any member does.
+    required_version: EtcdVersion | None = None
+
+
+class Admission(Record):
+    founder_disk_ids: tuple[str, ...]
+    peer_urls: dict[str, str]  # of all members, by name
+
+
+class PromotionRequest(Record):
+    member_id: int
+
+
+class Revision(Record):
+    revision: int
+
+
+EXCHANGE_IDENTITY = Call("/v1/etcd/identity", {Role.REPLICA}, DiskIdentity, ExchangeReply)
+ADMIT_LEARNER = Call("/v1/etcd/admit", {Role.REPLICA}, AdmissionRequest, Admission)
+PROBE_QUORUM = Call("/v1/etcd/probe", {Role.REPLICA}, Empty, Revision)
+PROMOTE_LEARNER = Call("/v1/etcd/promote", {Role.REPLICA}, PromotionRequest, Empty)
+
+
+class PeerGroup:
+    """Both sides of the calls between this supervisor and the others."""
+
+    def __init__(self, name: str, members: Sequence[MemberSpec], network: Network) -> None:
+        self._members = members
+        self._addresses = {m.address.node: m.address for m in members if m.address.node != name}
+        self._network = network
+        self._admission_lock = asyncio.Lock()
+        self.identity_file: IdentityFile | None = None
+        self.gateway: EtcdGateway | None = None  # of the local member, while it runs
+        self.absent_names = set(self._addresses)  # no answer to the latest exchange
+        self.is_absence_confirmed = False  # each of those is in a reply's `earlier_absent_names`
+        self.latest_identities: dict[str, DiskIdentity] = {}  # by name
+        self._earlier_absent_names: dict[str, set[str]] = {name: set() for name in self._addresses}
+        self._error_codes: dict[str, ErrorCode] = {}
+
+    def add_routes(self, router: Router) -> None:
+        router.add_call(EXCHANGE_IDENTITY, self._handle_exchange)
+        router.add_call(ADMIT_LEARNER, self._handle_admission)
+        router.add_call(PROBE_QUORUM, self._handle_probe)
+        router.add_call(PROMOTE_LEARNER, self._handle_promotion)
+
+    async def exchange_identities(self) -> dict[str, DiskIdentity]:
+        """Send our identity to every peer, merge the answers into it, and return them by name."""
+        results = await run_all(map(self._exchange_identity, self._addresses))
+        replies = {name: r for name, r in zip(self._addresses, results, strict=True) if r}
+        self.absent_names = self._addresses.keys() - replies
+        confirmed_names = {name for r in replies.values() for name in r.earlier_absent_names}
+        self.is_absence_confirmed = self.absent_names <= confirmed_names
+        return {name: reply.identity for name, reply in replies.items()}
+
+    async def _exchange_identity(self, name: str) -> ExchangeReply | None:
+        address, identity = self._addresses[name], self._get_identity_file().identity
+        try:
+            reply = await self._network.call(
+                address, EXCHANGE_IDENTITY, identity, EXCHANGE_TIMEOUT_SECONDS
+            )
+        except RequestError as error:
+            if self._error_codes.get(name) != error.code:
+                logger.info("no answer from the etcd supervisor of %s: %s", address, error)
+            self._error_codes[name] = error.code
+            return None
+        self._error_codes.pop(name, None)
+        await self._record_contact(name, reply.identity)
+        return reply
+
+    async def _record_contact(self, name: str, peer: DiskIdentity) -> None:
+        previous = self.latest_identities.get(name, peer)
+        self.latest_identities[name] = peer
+        if (peer.disk_id, peer.generation) != (previous.disk_id, previous.generation):
+            # After a gap in contact, the peer may have run together with the absent members.
+            has_gap = name in self.absent_names or peer.generation != previous.generation + 1
+            self._earlier_absent_names[name] = set() if has_gap else set(self.absent_names)
+        for absent_names in self._earlier_absent_names.values():
+            absent_names.discard(name)
+        await self._get_identity_file().record_observation(lambda own: own.merge_peer(peer))
+
+    async def call_any_peer(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
+        """Return the first successful reply of the peers that answered the latest exchange."""
+        errors = []
+        for name in sorted(self._addresses.keys() - self.absent_names):
+            try:
+                return await self._network.call(
+                    self._addresses[name], endpoint, request, MEMBERSHIP_TIMEOUT_SECONDS
+                )
+            except RequestError as error:
+                errors.append(f"{name}: {error.detail}")
+        raise RequestError(ErrorCode.NO_QUORUM, "; ".join(errors) or "no peer answers")
+
+    async def _handle_exchange(self, caller: Peer, peer: DiskIdentity) -> ExchangeReply:
+        self._check_caller(caller)
+        await self._record_contact(caller.name, peer)
+        return ExchangeReply(
+            identity=self._get_identity_file().identity,
+            earlier_absent_names=frozenset(self._earlier_absent_names[caller.name]),
+        )
+
+    async def _handle_admission(self, caller: Peer, request: AdmissionRequest) -> Admission:
+        """Replace the caller's member, which is stopped, with a learner that has a new ID."""
+        async with self._admission_lock:
+            with self._use_gateway(caller) as gateway:
+                await _probe_quorum(gateway)
+                if request.required_version:
+                    await _check_release(gateway, request.required_version)
+                for member in await gateway.list_members():
+                    if self._is_obsolete(member, caller.name, request.peer_url):
+                        await gateway.remove_member(member.member_id)
+                members = await gateway.add_learner(request.peer_url)
+        logger.info("admitted etcd member %s as a learner", caller.name)
+        peer_urls = {m.name or f"{m.member_id:x}": m.peer_urls[0] for m in members}
+        peer_urls = {name: url for name, url in peer_urls.items() if url != request.peer_url}
+        return Admission(
+            founder_disk_ids=self._get_identity_file().identity.founder_disk_ids,
+            peer_urls=peer_urls | {caller.name: request.peer_url},
+        )
+
+    def _is_obsolete(self, member: Member, joining_name: str, joining_url: str) -> bool:
+        names_by_url = {spec.peer_url: spec.address.node for spec in self._members}
+        name = member.name or names_by_url.get(member.peer_urls[0])
+        if name == joining_name or joining_url in member.peer_urls:
+            return True
+        # etcd allows one learner, so one whose machine is gone would block every other rejoin.
+        return member.is_learner and (name is None or name in self.absent_names)
+
+    async def _handle_probe(self, caller: Peer, request: Empty) -> Revision:
+        with self._use_gateway(caller) as gateway:
+            return Revision(revision=await _probe_quorum(gateway))
+
+    async def _handle_promotion(self, caller: Peer, request: PromotionRequest) -> Empty:
+        with self._use_gateway(caller) as gateway:
+            await gateway.promote_learner(request.member_id)
+        return Empty()
+
+    @contextlib.contextmanager
+    def _use_gateway(self, caller: Peer) -> Iterator[EtcdGateway]:
+        self._check_caller(caller)
+        if self.gateway is None:
+            raise RequestError(ErrorCode.UNAVAILABLE, "its etcd member is stopped")
+        try:
+            yield self.gateway
+        except StoreUnavailableError as error:
+            raise RequestError(ErrorCode.UNAVAILABLE, str(error)) from error
+
+    def _check_caller(self, caller: Peer) -> None:
+        if caller.name not in self._addresses:
+            detail = f"{caller.name} is not one of the peers {sorted(self._addresses)}"
+            raise RequestError(ErrorCode.FORBIDDEN, detail)
+
+    def _get_identity_file(self) -> IdentityFile:
+        if self.identity_file is None:
+            raise RequestError(ErrorCode.UNAVAILABLE, "the identity file is not loaded yet")
+        return self.identity_file
+
+
+async def _check_release(gateway: EtcdGateway, expected: EtcdVersion) -> None:
+    actual = (await gateway.get_status()).version
+    if parse_version(actual) != expected:
+        detail = f"it runs etcd {actual}, and the caller {'.'.join(map(str, expected))}"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+async def _probe_quorum(gateway: EtcdGateway) -> int:
+    """Commit a write, which proves a quorum, and return its revision."""
+    request = build_transaction_request(Transaction(puts={QUORUM_PROBE_KEY: b""}))
+    return (await gateway.transact(request)).header.revision

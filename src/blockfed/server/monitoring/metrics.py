@@ -1,0 +1,136 @@
+"""Serves /metrics and /health. Values are read at each scrape, so the data path pays nothing."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
+from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS
+from blockfed.protocol.rpc import Router
+from blockfed.server.coordinator.api.status import count_updates, describe_blocks
+from blockfed.server.coordinator.term import Term
+from blockfed.server.monitoring.usage import add_usage_route
+from blockfed.server.replica.service import Replica
+from blockfed.server.worker.service import Worker
+from blockfed.transport.tls import Credentials
+
+
+class _FunctionCollector(Collector):
+    def __init__(self, function: Callable[[], Iterable[Metric]]) -> None:
+        self._function = function
+
+    def collect(self) -> Iterable[Metric]:
+        return self._function()
+
+
+def monitor_replica(replica: Replica, credentials: Credentials) -> None:
+    def list_faults() -> list[str]:
+        return replica.get_status().list_faults()
+
+    _add_routes(replica.router, credentials, lambda: _collect_replica(replica), list_faults)
+    add_usage_route(replica.router)
+
+
+def monitor_worker(worker: Worker, credentials: Credentials) -> None:
+    def list_faults() -> list[str]:
+        faults = [] if worker.has_leader() else ["no contact with a leader"]
+        return [*faults, alert] if (alert := worker.disk.find_alert()) else faults
+
+    _add_routes(worker.router, credentials, lambda: _collect_worker(worker), list_faults)
+    add_usage_route(worker.router, worker.staging)
+
+
+def _add_routes(
+    router: Router,
+    credentials: Credentials,
+    collect_metrics: Callable[[], Iterable[Metric]],
+    list_faults: Callable[[], list[str]],
+) -> None:
+    def collect_all() -> Iterator[Metric]:
+        expiry_time = credentials.certificate.not_valid_after_utc.timestamp()
+        yield _build_gauge("certificate_expiry_timestamp_seconds", "Of this node.", expiry_time)
+        yield _build_gauge("healthy", "1 if /health answers 200.", not list_faults())
+        yield from collect_metrics()
+
+    def check_health() -> bytes:
+        if faults := list_faults():
+            raise RequestError(ErrorCode.UNAVAILABLE, "; ".join(faults))
+        return b"healthy\n"
+
+    registry = CollectorRegistry()
+    ProcessCollector(registry=registry)
+    registry.register(_FunctionCollector(collect_all))
+    router.add_page(GET_METRICS, lambda: generate_latest(registry))
+    router.add_page(GET_HEALTH, check_health)
+
+
+def _collect_replica(replica: Replica) -> Iterator[Metric]:
+    status, term = replica.get_status(), replica.coordinator.term
+    yield _build_gauge("leader", "1 if this replica leads.", term is not None)
+    yield _build_gauge("quorum", "1 if this replica reaches a majority.", status.leader is not None)
+    yield _build_gauge(
+        "data_lost", "1 if a witness has exposed an outdated disk.", replica.has_lost_data()
+    )
+    for name, description, number in (
+        ("latest_version", "The latest version that this replica knows.", status.latest_version),
+        ("stored_version", "The latest version that is whole on its disk.", status.stored_version),
+    ):
+        yield _build_gauge(name, f"{description} -1: none.", -1 if number is None else number)
+    yield _build_gauge("disk_free_bytes", "On the data directory's disk.", status.free_disk_bytes)
+    yield _build_gauge("disk_size_bytes", "Of the data directory's disk.", status.total_disk_bytes)
+    yield CounterMetricFamily(
+        "blockfed_corrupt_chunks", "Found on this disk.", status.corrupt_chunk_count
+    )
+    if term:
+        yield from _collect_round(term)
+
+
+def _collect_round(term: Term) -> Iterator[Metric]:
+    recorder, blocks = term.recorder, describe_blocks(term)
+    remaining_seconds = term.schedule.deadline - get_monotonic_time()
+    yield _build_gauge("round_remaining_seconds", "Negative once it is overdue.", remaining_seconds)
+    yield _build_gauge("round_paused", "1 while rounds are paused.", recorder.state.is_paused)
+    yield _build_gauge("sites", "Enrolled sites.", len(recorder.sites))
+    worker_count = len(term.assignment.placement.workers) if term.assignment else 0
+    yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
+    yield _build_gauges("round_updates", "In the open round.", "state", count_updates(term))
+    refusal_counts = dict.fromkeys(map(str, RefusalReason), 0)
+    for record in recorder.refusals.records.values():
+        refusal_counts[record.refusal.reason] += record.round_number == recorder.round.number
+    yield _build_gauges("round_refusals", "In the open round.", "reason", refusal_counts)
+    for name, description, values in (
+        ("revision", "In the latest version.", [b.revision for b in blocks.values()]),
+        ("contributors", "In the open round.", [b.contributor_count for b in blocks.values()]),
+        ("min_contributors", "K.", [b.min_contributors for b in blocks.values()]),
+        ("step_norm", "In the last round.", [b.last_round.step_norm for b in blocks.values()]),
+        (
+            "consecutive_holds",
+            "Rounds since the block advanced.",
+            [b.last_round.consecutive_holds for b in blocks.values()],
+        ),
+    ):
+        values_by_block = dict(zip(blocks, values, strict=True))
+        yield _build_gauges(f"block_{name}", description, "block", values_by_block)
+
+
+def _collect_worker(worker: Worker) -> Iterator[Metric]:
+    staging, info = worker.staging, worker.info
+    staged_bytes = {"memory": staging.memory_bytes, "disk": staging.disk_bytes}
+    budget_bytes = {"memory": info.memory_bytes, "disk": info.disk_bytes}
+    yield _build_gauges("staged_bytes", "Of updates that are not folded.", "medium", staged_bytes)
+    yield _build_gauges("staging_budget_bytes", "The limit on them.", "medium", budget_bytes)
+    yield _build_gauge("staged_uploads", "Updates that are being staged.", len(staging.uploads))
+
+
+def _build_gauge(name: str, description: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"blockfed_{name}", description, value)
+
+
+def _build_gauges(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"blockfed_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family

@@ -1,0 +1,83 @@
+"""Immutable chunks on disk, one file each, named by digest. Every method blocks."""
+
+import contextlib
+import logging
+import os
+from collections.abc import Container, Iterable
+from pathlib import Path
+
+from blockfed.model.record import Digest, compute_digest
+from blockfed.storage.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    drop_cached_pages,
+    replace_file,
+    sync_directory,
+)
+
+logger = logging.getLogger(__name__)
+
+
+class ChunkStore:
+    def __init__(self, directory: Path) -> None:
+        self.directory = create_directory(directory)
+        self.corrupt_count = 0
+        # These count as missing. They are not deleted, because an I/O error may be temporary.
+        self._unreadable_digests: set[Digest] = set()
+        for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+
+    def write_chunk(self, digest: Digest, payload: memoryview) -> None:
+        """Store a chunk. It is durable after the next `sync_chunks`."""
+        # The next write reuses these pages. In a virtual machine, new ones cost up to 4 s per GB.
+        replace_file(self._get_path(digest), payload, keep_cached=False)
+        self._unreadable_digests.discard(digest)
+
+    def sync_chunks(self) -> None:
+        sync_directory(self.directory)
+
+    def read_chunk(self, digest: Digest, *, bypass_cache: bool = False) -> memoryview | None:
+        """Return the chunk if it is intact. A corrupt one is deleted, so that it gets repaired."""
+        path = self._get_path(digest)
+        try:
+            with open(path, "rb") as file:
+                if bypass_cache:
+                    drop_cached_pages(file.fileno())
+                payload = memoryview(file.read())
+                if bypass_cache:  # as in `write_chunk`
+                    drop_cached_pages(file.fileno())
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            logger.error("cannot read chunk %s: %s", path, error)
+            self._unreadable_digests.add(digest)
+            self.corrupt_count += 1
+            return None
+        self._unreadable_digests.discard(digest)
+        if compute_digest(payload) == digest:
+            return payload
+        logger.error("chunk %s is corrupt", path)
+        self._remove_chunk(digest)
+        self.corrupt_count += 1
+        return None
+
+    def list_digests(self) -> list[Digest]:
+        return [name for name in os.listdir(self.directory) if not name.endswith(TEMPORARY_SUFFIX)]
+
+    def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
+        present_digests = set(self.list_digests()) - self._unreadable_digests
+        return sorted(set(digests) - present_digests)
+
+    def remove_except(self, kept_digests: Container[Digest]) -> None:
+        for digest in self.list_digests():
+            if digest not in kept_digests:
+                self._remove_chunk(digest)
+
+    def _remove_chunk(self, digest: Digest) -> None:
+        self._unreadable_digests.discard(digest)
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._get_path(digest))
+
+    def _get_path(self, digest: Digest) -> str:
+        """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
+        return os.path.join(self.directory, digest)

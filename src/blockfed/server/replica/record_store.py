@@ -1,0 +1,101 @@
+"""Manifests and ledgers on disk, one file for each version. Every method blocks."""
+
+import contextlib
+import fnmatch
+import logging
+import os
+from pathlib import Path
+
+from blockfed.model.manifest import VersionId
+from blockfed.model.version import VersionRecord
+from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
+
+MAX_CHAIN_BYTES = 4 << 20
+
+logger = logging.getLogger(__name__)
+
+
+class RecordStore:
+    """A record is a candidate until this replica learns that it is committed."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._committed_directory = create_directory(data_directory / "versions")
+        self._candidate_directory = create_directory(data_directory / "candidates")
+        for directory in (self._committed_directory, self._candidate_directory):
+            for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
+                path.unlink()
+
+    def list_committed_versions(self) -> list[VersionId]:
+        return _list_versions(self._committed_directory)
+
+    def read_record(self, version: VersionId) -> VersionRecord | None:
+        """Return the record if it is intact."""
+        # A concurrent commit moves the file from the first directory to the second.
+        candidate = _read_record(self._candidate_directory, version)
+        return candidate or _read_record(self._committed_directory, version)
+
+    def read_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
+        """Return `newest` and its ancestors, up to a missing one or to `MAX_CHAIN_BYTES`."""
+        records: list[VersionRecord] = []
+        version: VersionId | None = newest
+        size = 0
+        while version and len(records) < max_count and size < MAX_CHAIN_BYTES:
+            if (record := self.read_record(version)) is None:
+                break
+            records.append(record)
+            size += len(record.manifest_json) + len(record.ledger_json)
+            version = record.header.parent_id
+        return records
+
+    def write_candidate(self, record: VersionRecord) -> None:
+        _write_record(self._candidate_directory, record)
+        sync_directory(self._candidate_directory)
+
+    def commit_record(self, record: VersionRecord) -> None:
+        """Store `record` as committed. It is durable after the next `sync_records`."""
+        if _read_record(self._candidate_directory, record.id):
+            candidate_path = _get_path(self._candidate_directory, record.id)
+            os.replace(candidate_path, _get_path(self._committed_directory, record.id))
+        else:
+            _write_record(self._committed_directory, record)
+
+    def sync_records(self) -> None:
+        sync_directory(self._committed_directory)
+
+    def remove_candidates(self, max_number: int) -> None:
+        for version in _list_versions(self._candidate_directory):
+            if version.number <= max_number:
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(_get_path(self._candidate_directory, version))
+
+
+def _read_record(directory: Path, version: VersionId) -> VersionRecord | None:
+    path = _get_path(directory, version)
+    try:
+        with open(path, encoding="utf-8") as file:
+            manifest_json, ledger_json = file.read().split("\n")[:2]
+        record = VersionRecord(manifest_json=manifest_json, ledger_json=ledger_json)
+        if record.matches_digest(version.digest):
+            return record
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError):
+        pass
+    logger.error("version record %s is corrupt or unreadable", path)
+    return None
+
+
+def _write_record(directory: Path, record: VersionRecord) -> None:
+    content = f"{record.manifest_json}\n{record.ledger_json}\n".encode()
+    replace_file(_get_path(directory, record.id), content)
+
+
+def _get_path(directory: Path, version: VersionId) -> str:
+    """Not a `Path`, which interns its parts: each rebuild of that table fragments the heap."""
+    return os.path.join(directory, f"{version.number:08d}-{version.digest}.jsonl")
+
+
+def _list_versions(directory: Path) -> list[VersionId]:
+    names = sorted(fnmatch.filter(os.listdir(directory), "*-*.jsonl"))
+    parts = (name.removesuffix(".jsonl").partition("-") for name in names)
+    return [VersionId(number=int(number), digest=digest) for number, _, digest in parts]

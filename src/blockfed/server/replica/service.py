@@ -1,0 +1,304 @@
+"""One replica: it votes, follows the committed state, repairs its disk, and may lead."""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+from blockfed.concurrency import Signal, cancel_tasks, run_until_first
+from blockfed.protocol import replicas as endpoints
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import Chain, ChainRequest, ReplicaStatus, Vote, VoteRequest
+from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
+from blockfed.protocol.sites import ChunkRequest, Stamp
+from blockfed.security.chunk_reads import add_chunk_route
+from blockfed.security.revocation import check_revocation
+from blockfed.server.coordinator.service import Coordinator
+from blockfed.server.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
+from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.metadata.member import MemberSupervisor
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.server.replica.archive import Archive
+from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.history import History
+from blockfed.server.replica.maintenance_api import add_maintenance_routes
+from blockfed.server.replica.record_store import RecordStore
+from blockfed.server.replica.recovery import add_recovery_routes, report_attestation
+from blockfed.server.replica.relay import add_relay_routes
+from blockfed.storage.disk_monitor import DiskMonitor
+from blockfed.transport.download import ChunkDownloader
+
+POLL_INTERVAL_SECONDS = 0.25
+VOTE_POLL_SECONDS = 2
+REPAIR_INTERVAL_SECONDS = 5
+SCRUB_BYTES_PER_SECOND = 8 << 20
+SCRUB_PAUSE_SECONDS = 10  # between two passes
+MIN_SCRUB_INTERVAL_SECONDS = 0.05  # between two files
+MAX_PARALLEL_STREAMS = 64  # a vote reads from every worker at once
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _VoteJob:
+    """The work for the newest vote request. It continues after the coordinator stops waiting."""
+
+    stamp: Stamp
+    number: int
+    task: asyncio.Task[RequestError | None]
+
+
+class Replica:
+    def __init__(
+        self,
+        name: str,
+        federation: Federation,
+        replicas: Sequence[Address],
+        network: Network,
+        store: MetadataStore,
+        data_directory: Path,
+        attestation_key: bytes,
+        supervisor: MemberSupervisor | None = None,
+    ) -> None:
+        self.name = name
+        self.state: ClusterState | None = None  # as last read from etcd
+        self.disk = DiskMonitor(data_directory)
+        self._supervisor = supervisor  # None with an external etcd
+        self._replicas = replicas
+        self._network = network
+        self._layout = federation.layout
+        self._store = store
+        # A restart may bring an old or empty disk, so it invalidates this replica's open vote.
+        self._incarnation_id = secrets.token_hex(8)
+        self._is_caught_up = False
+        self._alerts: dict[str, str] = {}  # by the activity that failed
+        self._vote_job: _VoteJob | None = None
+        self._is_registered = False
+        self._is_maintenance_due = False
+        self._changed = Signal()
+
+        peers = [address for address in replicas if address.node != name]
+        records = RecordStore(data_directory)
+        self._chunks = ChunkStore(data_directory / "chunks")
+        self.history = History(records, network, peers)
+        downloader = ChunkDownloader(
+            network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
+        )
+        self._archive = Archive(self._chunks, records, self.history, downloader)
+        self._version_at_start = self.history.highest_version
+        self._witnesses = witnesses = WitnessTable(
+            attestation_key, supervisor.disk_evidence if supervisor else None
+        )
+        self.coordinator = Coordinator(
+            name, federation, replicas, network, store, self.history, witnesses
+        )
+
+        self.router = router = Router(self._check_peer)
+        router.add_call(endpoints.VOTE, self._handle_vote_request)
+        router.add_call(endpoints.READ_CHAIN, self._read_chain)
+        router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
+        add_chunk_route(router, self._read_chunks)
+        self.coordinator.add_routes(router)
+        add_relay_routes(router, network, replicas, self.coordinator.election)
+        add_recovery_routes(router, witnesses, self.coordinator)
+        add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)
+
+    async def run(self) -> NoReturn:
+        try:
+            await run_until_first(
+                self._follow_state(),
+                self._maintain_disk(),
+                self._scrub_disk(),
+                self.coordinator.run(),
+            )
+        finally:
+            await cancel_tasks([self._vote_job.task] if self._vote_job else [])
+
+    async def _follow_state(self) -> NoReturn:
+        """Register this process, and only then read: every commit by an earlier vote is seen."""
+        while True:
+            try:
+                if not self._is_registered:
+                    await self._register_incarnation()
+                value = await self._store.get(STATE_KEY)
+            except StoreUnavailableError:
+                pass
+            else:
+                state = ClusterState.decode(value) if value else None
+                if state != self.state or not self._is_registered:
+                    self.state, self._is_registered = state, True
+                    self._request_maintenance()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _register_incarnation(self) -> None:
+        # The comparison keeps an earlier process's delayed registration from replacing this one.
+        key = INCARNATION_PREFIX + self.name
+        while (value := await self._store.get(key)) != self._incarnation_id.encode():
+            await self._store.transact(
+                Transaction({key: value}, {key: self._incarnation_id.encode()})
+            )
+
+    async def _maintain_disk(self) -> NoReturn:
+        await self._changed.wait_until(lambda: self._is_registered)
+        while True:
+            self._is_maintenance_due = False
+            try:
+                await self._synchronize_disk(self.state)
+            except (RequestError, OSError) as error:
+                self._raise_alert("synchronize", f"cannot catch up: {error}")
+                self._changed.notify()
+            await self._changed.wait_until(
+                lambda: self._is_maintenance_due,
+                REPAIR_INTERVAL_SECONDS if self._is_caught_up else POLL_INTERVAL_SECONDS,
+            )
+
+    def _request_maintenance(self) -> None:
+        self._is_maintenance_due = True
+        self._changed.notify()
+
+    async def _synchronize_disk(self, state: ClusterState | None) -> None:
+        self._alerts.pop("synchronize", None)
+        if state:
+            await self._check_state_not_outdated(state)
+            vote_job = self._vote_job
+            copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
+            incomplete_numbers = await self._archive.synchronize_versions(state, copying_number)
+            # During a long copy, the oldest versions expire and the peers delete them.
+            retained_numbers = (self.state or state).retained_versions
+            if numbers := [n for n in incomplete_numbers if n in retained_numbers]:
+                self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
+            if vote_job and vote_job.number <= (self._archive.stored_version or -1):
+                self._alerts.pop("vote", None)  # the declined version has been copied since
+        self._is_caught_up = True
+        self._changed.notify()
+
+    async def _check_state_not_outdated(self, state: ClusterState) -> None:
+        """Raise if this disk has versions that etcd has lost, so that they are not deleted."""
+        version = self._version_at_start
+        if version and version.number > state.latest.number:
+            attestation = self._witnesses.issue_attestation(state, version)
+            await report_attestation(self._network, self._replicas, attestation)
+            detail = f"this disk has version {version.number}, etcd only {state.latest.number}"
+            raise RequestError(ErrorCode.FORKED_HISTORY, detail)
+
+    async def _scrub_disk(self) -> NoReturn:
+        """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
+        while True:
+            await asyncio.sleep(SCRUB_PAUSE_SECONDS)
+            for digest in await asyncio.to_thread(self._chunks.list_digests):
+                size = len(await self._verify_chunk(digest) or b"")
+                await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
+            for number in range(self.history.highest_number + 1):
+                if self.history.get_digest(number):
+                    await self.history.verify_record(number)
+                await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
+
+    async def _handle_vote_request(self, _: Peer, request: VoteRequest) -> Vote:
+        if self._vote_job and request.stamp < self._vote_job.stamp:
+            raise RequestError(ErrorCode.STALE_COMMAND, f"{self.name} has a newer candidate")
+        if self._vote_job is None or request.stamp > self._vote_job.stamp:
+            previous_task = self._vote_job.task if self._vote_job else None
+            task = asyncio.create_task(self._store_candidate(request, previous_task))
+            self._vote_job = _VoteJob(request.stamp, request.record.manifest.number, task)
+            task.add_done_callback(lambda _: self._request_maintenance())
+        task = self._vote_job.task
+        await asyncio.wait([task], timeout=VOTE_POLL_SECONDS)
+        if not task.done() or task.cancelled():
+            return Vote(incarnation_id=None)
+        if error := task.result():
+            raise error
+        return Vote(incarnation_id=self._incarnation_id)
+
+    async def _store_candidate(
+        self, request: VoteRequest, previous_task: asyncio.Task[RequestError | None] | None
+    ) -> RequestError | None:
+        """Sync the candidate and all of its ancestors' records. Returns the reason to decline."""
+        await cancel_tasks([previous_task] if previous_task else [])
+        # Without a decline, the coordinator would wait for this vote until the fault ends.
+        await self._changed.wait_until(lambda: self._is_caught_up or "synchronize" in self._alerts)
+        if not self._is_caught_up:
+            detail = f"{self.name} declines: {self._alerts['synchronize']}"
+            return RequestError(ErrorCode.UNAVAILABLE, detail)
+        manifest, routing = request.record.manifest, request.routing
+        try:
+            if manifest.number <= self.history.highest_number and (
+                self.history.get_digest(manifest.number) != request.record.digest
+                or manifest.number < self.history.highest_number
+            ):
+                detail = f"version {self.history.highest_number} is already committed"
+                raise RequestError(ErrorCode.STALE_COMMAND, detail)
+            if manifest.parent_id:
+                await self.history.load_chain(manifest.parent_id)
+                await self.history.save_records()
+            sources = {
+                digest: routing.get_address(index)
+                for index, chunk in manifest.index_chunks(self._layout).items()
+                for digest in chunk.digests
+                if routing
+            }
+            await self._archive.store_candidate(request.record, sources)
+        except RequestError as error:
+            return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
+        except OSError as error:
+            self._raise_alert("vote", f"cannot store version {manifest.number}: {error}")
+            return RequestError(ErrorCode.STORAGE_FULL, f"{self.name} declines: {error}")
+        self._alerts.pop("vote", None)
+        return None
+
+    async def _read_chain(self, _: Peer, request: ChainRequest) -> Chain:
+        records = await self.history.read_local_chain(request.newest, request.max_count)
+        return Chain(records=tuple(records))
+
+    async def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
+        for position, digest in enumerate(request.digests):
+            if (payload := await self._read_chunk(digest)) is not None:
+                yield Frame(position, payload)
+
+    async def _verify_chunk(self, digest: str) -> memoryview | None:
+        return await self._read_chunk(digest, bypass_cache=True)
+
+    async def _read_chunk(self, digest: str, *, bypass_cache: bool = False) -> memoryview | None:
+        corrupt_count = self._chunks.corrupt_count
+        payload = await asyncio.to_thread(
+            self._chunks.read_chunk, digest, bypass_cache=bypass_cache
+        )
+        if self._chunks.corrupt_count > corrupt_count:
+            self._request_maintenance()
+        return payload
+
+    async def _get_status(self, _peer: Peer, _request: Empty) -> ReplicaStatus:
+        return self.get_status()
+
+    def has_lost_data(self) -> bool:
+        """Return whether a witness has exposed this disk, or the leader's history, as outdated."""
+        evidence = self._witnesses.disk_evidence
+        return bool(self.coordinator.find_loss()) or evidence.blocking_witness is not None
+
+    def get_status(self) -> ReplicaStatus:
+        alerts = (*self._alerts.values(), self.disk.find_alert(), self.coordinator.find_loss())
+        disk_usage = shutil.disk_usage(self._chunks.directory)
+        return ReplicaStatus(
+            name=self.name,
+            stored_version=self._archive.stored_version,
+            is_caught_up=self._is_caught_up,
+            free_disk_bytes=disk_usage.free,
+            total_disk_bytes=disk_usage.total,
+            leader=self.coordinator.election.leader,
+            latest_version=self.state.latest.number if self.state else None,
+            etcd_state=self._supervisor.describe_state() if self._supervisor else None,
+            corrupt_chunk_count=self._chunks.corrupt_count,
+            alerts=tuple(str(alert) for alert in alerts if alert),
+        )
+
+    def _check_peer(self, peer: Peer) -> None:
+        state = self.coordinator.term.recorder.state if self.coordinator.term else self.state
+        check_revocation(peer, state.revoked_credentials if state else None)
+
+    def _raise_alert(self, activity: str, message: str) -> None:
+        logger.error("%s", message)
+        self._alerts[activity] = message

@@ -1,0 +1,163 @@
+"""The chunks of uploads that are not folded yet, in memory up to a budget and then on disk."""
+
+import contextlib
+import math
+import threading
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from blockfed.aggregation.value_range import describe_range_fault
+from blockfed.codec.kernels import compute_payload_squared_norm
+from blockfed.model.checksum import add_checksums, compute_chunk_checksum
+from blockfed.model.codec import Encoding, Payload
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.sites import Grant, Stamp
+from blockfed.protocol.workers import StagedSummary
+from blockfed.storage.chunk_file import ChunkFile
+from blockfed.storage.disk_monitor import DiskMonitor
+
+
+@dataclass(frozen=True, slots=True)
+class StagedChunk:
+    chunk: Chunk
+    encoding: Encoding
+    size: int
+    content: memoryview | None  # None: in the spill file
+    checksum: int
+    squared_norm: float
+    range_fault: str | None
+
+
+class StagedUpload:
+    """A staged chunk never changes, so what `prepare` saw is what `fold` reads."""
+
+    def __init__(self, grant: Grant) -> None:
+        self.grant = grant
+        self.chunks: dict[int, StagedChunk] = {}
+        self.spilling_indexes: set[int] = set()
+        self.spill_file: ChunkFile | None = None
+        self.stream_count = 0
+        self._spill_file_lock = threading.Lock()
+
+    def write_spilled_chunk(self, directory: Path, chunk: Chunk, payload: memoryview) -> None:
+        """Runs in a thread, because even the creation of a file can block on a slow disk."""
+        with self._spill_file_lock:
+            self.spill_file = self.spill_file or ChunkFile.create_anonymous(directory)
+        self.spill_file.write_chunk(chunk, payload)
+
+    def summarize_chunks(self) -> StagedSummary:
+        squared_norms: dict[str, float] = defaultdict(float)
+        squared_buffer_norms: dict[str, float] = defaultdict(float)
+        non_finite_index = range_fault = None
+        for index, staged in self.chunks.items():
+            if not math.isfinite(staged.squared_norm):
+                non_finite_index = index
+            elif staged.range_fault:
+                range_fault = staged.range_fault
+            elif staged.chunk.kind is TensorKind.PARAMETER:
+                squared_norms[staged.chunk.block] += staged.squared_norm
+            else:
+                squared_buffer_norms[staged.chunk.block] += staged.squared_norm
+        return StagedSummary(
+            chunk_count=len(self.chunks),
+            checksum=add_checksums(staged.checksum for staged in self.chunks.values()),
+            squared_norms=squared_norms,
+            squared_buffer_norms=squared_buffer_norms,
+            non_finite_chunk_index=non_finite_index,
+            range_fault=range_fault,
+        )
+
+
+class Staging:
+    def __init__(self, memory_budget: int, disk_budget: int, disk: DiskMonitor) -> None:
+        self.uploads: dict[Stamp, StagedUpload] = {}
+        self.memory_bytes = 0
+        self.disk_bytes = 0
+        self.peak_disk_bytes = 0
+        self._memory_budget = memory_budget
+        self._disk_budget = disk_budget
+        self._disk = disk
+
+    def open_upload(self, grant: Grant) -> StagedUpload:
+        if grant.upload_id not in self.uploads:
+            self.uploads[grant.upload_id] = StagedUpload(grant)
+        return self.uploads[grant.upload_id]
+
+    async def add_chunk(
+        self, upload: StagedUpload, chunk: Chunk, payload: Payload, check: Callable[[], None]
+    ) -> None:
+        """Stage `payload`, unless the chunk is staged already. `check` runs last and may raise."""
+        if chunk.index in upload.chunks or chunk.index in upload.spilling_indexes:
+            return
+        content, size = payload.content, len(payload.content)
+        checksum = compute_chunk_checksum(chunk.index, content)
+        squared_norm = compute_payload_squared_norm(payload)
+        range_fault = describe_range_fault(chunk, content, squared_norm)
+        is_spilled = self.memory_bytes + size > self._memory_budget
+        if is_spilled:
+            await self._spill_chunk(upload, chunk, content)
+        check()
+        staged = StagedChunk(
+            chunk,
+            payload.encoding,
+            size,
+            None if is_spilled else content,
+            checksum,
+            squared_norm,
+            range_fault,
+        )
+        upload.chunks[chunk.index] = staged
+        self._update_usage(staged, 1)
+
+    async def read_payload(self, upload_id: Stamp, chunk: Chunk) -> Payload:
+        upload = self.uploads.get(upload_id)
+        if upload and (staged := upload.chunks.get(chunk.index)):
+            if staged.content is not None:
+                return Payload(staged.encoding, chunk.value_count, staged.content)
+            if upload.spill_file:
+                read = partial(upload.spill_file.read_upload, chunk, staged.size)
+                with contextlib.suppress(OSError):
+                    content = await self._disk.run_access(read, staged.size)
+                    if compute_chunk_checksum(chunk.index, content) == staged.checksum:
+                        return Payload(staged.encoding, chunk.value_count, content)
+            self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt or unreadable
+        detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
+        raise RequestError(ErrorCode.MISSING_STATE, detail)
+
+    def remove_uploads(self, is_obsolete: Callable[[Stamp], bool]) -> None:
+        for upload_id in list(filter(is_obsolete, self.uploads)):
+            self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
+
+    def remove_chunks(self, is_obsolete: Callable[[int], bool]) -> None:
+        for upload in self.uploads.values():
+            self._remove_chunks(upload, is_obsolete)
+
+    def _remove_chunks(self, upload: StagedUpload, is_obsolete: Callable[[int], bool]) -> None:
+        for index in list(filter(is_obsolete, upload.chunks)):
+            self._update_usage(upload.chunks.pop(index), -1)
+
+    def _update_usage(self, staged: StagedChunk, sign: int) -> None:
+        if staged.content is None:
+            self.disk_bytes += sign * staged.size
+        else:
+            self.memory_bytes += sign * staged.size
+
+    async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
+        if self.disk_bytes + len(payload) > self._disk_budget:
+            raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are exhausted")
+        self.disk_bytes += len(payload)
+        self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)
+        upload.spilling_indexes.add(chunk.index)
+        try:
+            write = partial(upload.write_spilled_chunk, self._disk.directory, chunk, payload)
+            await self._disk.run_access(write, len(payload))
+        except OSError as error:
+            raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
+        finally:
+            self.disk_bytes -= len(payload)
+            upload.spilling_indexes.remove(chunk.index)

@@ -1,0 +1,283 @@
+"""The framework-neutral client of one site."""
+
+import asyncio
+import contextlib
+import operator
+import os
+import threading
+from collections.abc import Callable, Collection, Coroutine, Mapping
+from concurrent.futures import CancelledError, Future
+from typing import Any
+
+from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.progress import ProgressCallback
+from blockfed.client.session import Result, Session
+from blockfed.client.threads import THREAD_COUNT
+from blockfed.client.version_cache import Version
+from blockfed.errors import BlockfedError
+from blockfed.model.layout import Layout
+from blockfed.model.manifest import VersionId
+from blockfed.model.schema import Schema
+from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.evaluation import REPORT_EVALUATION
+from blockfed.protocol.sites import Outcome
+from blockfed.site.evaluation import build_evaluation_request
+from blockfed.site.exit_hook import exit_handlers
+from blockfed.site.rounds import RoundInfo, fetch_round_info
+from blockfed.site.site import PendingUpdate, Site
+
+# Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.
+MIN_THREADED_BYTES = 32 << 20
+MIN_THREADED_CHUNK_BYTES = 256 << 10
+
+
+class Submission:
+    """An update that the client resends, if the cluster asks, until its outcome is final."""
+
+    def __init__(self, session: Session, update: PendingUpdate) -> None:
+        self.update_id = update.declaration.update_id
+        self.base_version = update.declaration.base.number
+        self._session = session
+        self._update = update
+
+    def get_outcome(self) -> Outcome | None:
+        """Like `wait`, but return None at once if the outcome is not final."""
+        task = self._update.task
+        return task.result() if task.done() and not task.cancelled() else None
+
+    def wait_until_accepted(self, timeout: float | None = None) -> None:
+        """Return once the update is accepted, or raise `UpdateRefusedError`."""
+        self._session.run_coroutine(self._update.wait_until_accepted(), timeout)
+
+    def wait(self, timeout: float | None = None) -> Outcome:
+        """Return how the update was counted, or raise `UpdateRefusedError`."""
+        return self.get_outcome() or self._session.run_coroutine(
+            self._update.wait_until_committed(), timeout
+        )
+
+
+class Client(Session):
+    """Every call retries through outages, for `timeout` seconds in all or else without limit.
+
+    Opening a client resumes the updates that an earlier process left in the site's outbox.
+    Closing it, or the interpreter's exit, persists an accepted update in the cluster.
+    """
+
+    def __init__(self, site_directory: str | os.PathLike[str]) -> None:
+        super().__init__(site_directory)
+        self._site = Site(self.directory, self._leader, self._start_threads)
+        self._close_lock = threading.RLock()
+        self.run_coroutine(self._site.resume_updates(), None)
+        exit_handlers.add(self)
+
+    def close(self, *, persist: bool = True) -> None:
+        """Persist the accepted or resumed updates, so that they count without this process.
+
+        With `persist=False` they stay in the outbox only, as after a crash.
+        """
+        if self._find_misuse():
+            super().close()
+            return
+        with self._close_lock:
+            try:
+                if persist and not self._is_closed:
+                    self.run_coroutine(self._site.persist_updates(), None)
+            finally:
+                super().close()
+
+    def start_exit(self) -> Callable[[], None]:
+        """Persist like `close`, but stay open for the threads that outlive the main thread."""
+        if self._find_misuse():
+            return lambda: None
+        with self._close_lock:
+            if self._is_closed:
+                return lambda: None
+            future = asyncio.run_coroutine_threadsafe(self._site.persist_updates(), self._loop)
+
+        def wait_until_persisted() -> None:
+            with contextlib.suppress(CancelledError):  # by a concurrent `close`, which persists too
+                future.result()
+
+        return wait_until_persisted
+
+    @property
+    def pending_submissions(self) -> list[Submission]:
+        """The updates without a final outcome."""
+        return [Submission(self, update) for update in list(self._site.pending_updates.values())]
+
+    def get_schema(self, timeout: float | None = None) -> Schema:
+        return self.run_coroutine(self._site.get_profile(), timeout).layout.schema
+
+    def get_modalities(self, timeout: float | None = None) -> tuple[str, ...]:
+        """Return the modalities that this site is enrolled with."""
+        return self.run_coroutine(self._site.get_profile(), timeout).modalities
+
+    def fetch_version(
+        self,
+        number: int | None = None,
+        *,
+        site_blocks_only: bool = False,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        """Return the latest version, or version `number` if it is not below one seen before.
+
+        `site_blocks_only` leaves out the blocks that need a modality that the site lacks.
+        `on_progress(completed_bytes, total_bytes)` is called from the client's threads, in turn.
+        """
+        if number is not None and (number := operator.index(number)) < 0:
+            raise VersionUnavailableError(f"version {number} does not exist; the first is 0")
+        fetch = self._site.fetch_version(
+            number=number, site_blocks_only=site_blocks_only, on_progress=on_progress
+        )
+        return self.run_coroutine(fetch, timeout)
+
+    def wait_for_version(
+        self,
+        after: int,
+        *,
+        site_blocks_only: bool = False,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        """Return the latest version as soon as its number is above `after`."""
+        fetch = self._site.fetch_version(
+            after=operator.index(after), site_blocks_only=site_blocks_only, on_progress=on_progress
+        )
+        return self.run_coroutine(fetch, timeout)
+
+    def start_fetch(
+        self, after: int | None = None, *, site_blocks_only: bool = False
+    ) -> Future[Version]:
+        """Fetch the latest version, once it is above `after`, in the background."""
+        after = None if after is None else operator.index(after)
+        return self._start_coroutine(
+            self._site.fetch_version(after=after, site_blocks_only=site_blocks_only)
+        )
+
+    def get_round_info(self, timeout: float | None = None) -> RoundInfo:
+        """Return the open round's deadline and settings."""
+        return self.run_coroutine(fetch_round_info(self._leader, None), timeout)
+
+    def start_round_poll(self, after: int) -> Future[RoundInfo]:
+        """Get the round's info once a version is above `after`, or else after a poll interval."""
+        return self._start_coroutine(fetch_round_info(self._leader, operator.index(after)))
+
+    def reopen_version(
+        self,
+        version: VersionId,
+        *,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        """Return a base for `submit_update`, given the `id` of a version that was fetched earlier.
+
+        It is downloaded again if a newer fetch replaced it. Raises `UpdateRefusedError` if the
+        site never fetched it, or if the cluster no longer retains it.
+        """
+        return self.run_coroutine(self._site.reopen_version(version, on_progress), timeout)
+
+    def submit_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        *,
+        metrics: Mapping[str, float] | None = None,
+        step_count: int | None = None,
+        buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Submission:
+        """Send the trained `tensors` of the blocks in `example_counts`, and return once accepted.
+
+        Of `buffer_only_blocks`, such as a frozen encoder with batch norm, only the buffers count.
+        `step_count` is the number of optimizer steps since `base`, for the server's norm guard.
+        The site's policy applies to the tensors in `lookup_tables`, and to the schema's tables.
+
+        Raises `UpdateRefusedError` or `PolicyError`. After a timeout an update that is already
+        encoded is still sent; submitting the same content from the same base again is a retry.
+        """
+
+        async def submit_and_wait() -> PendingUpdate:
+            update = await self._site.submit_update(
+                base,
+                tensors,
+                example_counts,
+                metrics,
+                on_progress,
+                buffer_only_blocks,
+                lookup_tables,
+                step_count,
+            )
+            await update.wait_until_accepted()
+            return update
+
+        return Submission(self, self.run_coroutine(submit_and_wait(), timeout))
+
+    def start_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        *,
+        metrics: Mapping[str, float] | None = None,
+        step_count: int | None = None,
+        buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Submission:
+        """Like `submit_update`, but return once the update is in the outbox.
+
+        `tensors` may change from then on. The upload continues in the background.
+        """
+        update = self._site.submit_update(
+            base,
+            tensors,
+            example_counts,
+            metrics,
+            on_progress,
+            buffer_only_blocks,
+            lookup_tables,
+            step_count,
+        )
+        return Submission(self, self.run_coroutine(update, timeout))
+
+    def report_evaluation(
+        self,
+        version: Version | VersionId,
+        metrics: Mapping[str, float],
+        example_count: int | Mapping[str, int],
+        *,
+        timeout: float | None = None,
+    ) -> None:
+        """Record the `metrics` of `version` on `example_count` of the site's examples, durably.
+
+        `example_count` may give a count for each metric name. A further call adds metrics. Raises
+        `UpdateRefusedError` if the version is too old, or a metric already has another value.
+        """
+        version_id = version if isinstance(version, VersionId) else version.id
+        request = build_evaluation_request(version_id, metrics, example_count)
+        if refusal := self.run_coroutine(
+            self._leader.call(REPORT_EVALUATION, request), timeout
+        ).refusal:
+            raise UpdateRefusedError(refusal.reason, refusal.detail)
+
+    def _start_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
+        """Cancelling the future, or closing the client, cancels `coroutine`."""
+        if problem := self._find_misuse():
+            coroutine.close()
+            raise BlockfedError(problem)
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
+    def _start_threads(self, layout: Layout) -> None:
+        if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):
+            self._network.start_threads(THREAD_COUNT)
+
+    def _describe_wait(self) -> str | None:
+        return self._site.describe_wait()
+
+    async def _stop_background_work(self) -> None:
+        await self._site.close()

@@ -1,0 +1,148 @@
+"""Turns trained tensors into the chunks of an update, and finds their faults."""
+
+import functools
+import math
+import operator
+from collections.abc import Callable, Collection, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.client.threads import THREAD_COUNT, map_chunks
+from blockfed.client.version_cache import Version
+from blockfed.codec.kernels import (
+    Values,
+    compute_payload_squared_norm,
+    encode_values,
+    select_upload_encoding,
+)
+from blockfed.model.codec import Payload
+from blockfed.model.dtypes import get_dtype, is_bfloat16
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.schema import TensorKind, format_names
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.site.rounding import round_base
+
+# Without 16-bit conversions, more threads only contend for the GIL and the outbox file's lock.
+FLOAT32_THREAD_COUNT = 2
+
+_ChunkInput = tuple[Chunk, list[NDArray[Any]]]  # the trained values of each slice
+
+
+class DeltaEncoder:
+    """`faults` is complete once `encode_chunks` has returned."""
+
+    def __init__(
+        self,
+        layout: Layout,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, Any],
+        buffer_only_blocks: Collection[str] = (),
+    ) -> None:
+        self.faults: list[Refusal] = []
+        self.example_counts = {
+            str(name)[:100] or "?": self._convert_count(name, count)
+            for name, count in example_counts.items()
+        }
+        self.buffer_only_blocks = tuple(sorted(set(buffer_only_blocks)))
+        self.encoding = select_upload_encoding(layout.schema.encodings.upload)
+        self._layout = layout
+        self._base = base
+        self._tensors = tensors
+        self._block_names = [name for name in self.example_counts if self._check_block(name)]
+        # The coordinator receives the counts, and an unknown key may be text from the site's data.
+        for name in self.example_counts.keys() - {block.name for block in layout.schema.blocks}:
+            del self.example_counts[name]
+        if unknown_names := {str(name) for name in tensors} - layout.schema.tensors.keys():
+            detail = f"the model has no tensor {format_names(unknown_names)}"
+            self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+
+    def encode_chunks(self, consume: Callable[[Chunk, Payload], None]) -> None:
+        """Pass each chunk's payload to `consume`, from several threads and in any order."""
+
+        def encode_chunk(item: _ChunkInput) -> str | None:
+            chunk, values = item[0], self._compute_values(*item)
+            payload = encode_values(values, chunk.upload_encoding)
+            consume(chunk, payload)
+            is_finite = math.isfinite(compute_payload_squared_norm(payload))
+            return None if is_finite else _describe_values(chunk, values)
+
+        # Each tensor is read once, on this thread: the mapping may convert it on access.
+        read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
+        chunks = self._layout.get_trainable_chunks(self._block_names, self.buffer_only_blocks)
+        inputs = (
+            (chunk, [read_tensor(piece.name)[piece.start : piece.stop] for piece in chunk.slices])
+            for chunk in chunks
+        )
+        is_float32 = all(chunk.dtype == "F32" for chunk in chunks)
+        thread_count = FLOAT32_THREAD_COUNT if is_float32 else THREAD_COUNT
+        details = map_chunks(encode_chunk, inputs, lambda item: item[0].size, thread_count)
+        for detail in filter(None, details):
+            self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
+
+    @np.errstate(all="ignore")
+    def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
+        """Return parameters' deltas or buffers' values, without the rounding of the base."""
+        values = self._base.read_values(chunk)
+        fetched = values.astype(get_dtype(chunk.dtype), copy=False).astype(np.float32, copy=False)
+        for piece, part in zip(chunk.slices, parts, strict=True):
+            window = values[piece.chunk_range]
+            untrained = round_base(fetched[piece.chunk_range], part)
+            if chunk.kind is TensorKind.PARAMETER:
+                np.subtract(part, untrained, out=window, dtype=np.float32, casting="unsafe")
+            else:
+                np.copyto(window, part, casting="unsafe", where=part != untrained)
+        return values
+
+    def _convert_count(self, block_name: str, count: Any) -> int:
+        if hasattr(count, "__index__") and not isinstance(count, bool):
+            return operator.index(count)
+        # The coordinator receives the detail, and a wrong argument may hold the examples.
+        detail = f"block {block_name!r} has a count of type {type(count).__name__}, not an integer"
+        self._add_fault(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+        return 1
+
+    def _check_block(self, name: str) -> bool:
+        if name in self._base.block_revisions:
+            return True
+        if name in self._layout.blocks:
+            detail = f"block {name!r} needs a modality that this site lacks"
+            self._add_fault(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        elif any(block.name == name for block in self._layout.schema.blocks):
+            detail = f"block {name!r} is private and is never uploaded"
+            self._add_fault(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        else:
+            detail = f"the model has no block {name!r}; it has {format_names(self._layout.blocks)}"
+            self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+        return False
+
+    def _read_tensor(self, name: str) -> NDArray[Any]:
+        """Return the flattened tensor, or zeros if it has a fault."""
+        expected = self._layout.schema.tensors[name]
+        try:
+            tensor = np.asarray(self._tensors[name])
+        except KeyError:
+            detail = f"tensor {name!r} of the declared block {expected.block!r} is missing"
+        else:
+            if tensor.shape != expected.shape:
+                detail = f"tensor {name!r} has shape {tensor.shape}; expected {expected.shape}"
+            elif tensor.dtype.kind != "f" and not is_bfloat16(tensor.dtype):
+                detail = f"tensor {name!r} has dtype {tensor.dtype}; expected a floating-point one"
+            else:
+                return tensor.reshape(-1)
+        self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+        return np.broadcast_to(np.float32(0), expected.element_count)
+
+    def _add_fault(self, reason: RefusalReason, detail: str) -> None:
+        self.faults.append(build_refusal(reason, detail))
+
+
+def _describe_values(chunk: Chunk, values: Values) -> str:
+    """Name the tensors that make the payload of `values` non-finite."""
+    if names := [p.name for p in chunk.slices if not np.isfinite(values[p.chunk_range]).all()]:
+        return f"tensor {format_names(names)} has a NaN or an infinity"
+    name = max(chunk.slices, key=lambda piece: np.abs(values[piece.chunk_range]).max()).name
+    return f"the delta of tensor {name!r} overflows the upload encoding {chunk.upload_encoding}"

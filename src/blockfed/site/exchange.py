@@ -1,0 +1,93 @@
+"""Versions and updates as safetensors files, for trainers that do not run the client."""
+
+import contextlib
+import os
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from numpy.typing import NDArray
+from pydantic import ValidationError
+
+from blockfed.client.version_cache import Version
+from blockfed.errors import ConfigurationError
+from blockfed.model.manifest import VersionId
+from blockfed.model.schema import Schema
+from blockfed.storage.checkpoint import Checkpoint
+from blockfed.storage.model_file import write_safetensors
+
+BASE_VERSION_KEY = "blockfed.base_version"
+
+
+def write_base_file(path: Path, schema: Schema, version: Version) -> None:
+    """Write the tensors of `version`, with its identity in the file's metadata."""
+    headers = {name: schema.tensors[name] for name in version.tensors}
+    metadata = {**schema.file_metadata, BASE_VERSION_KEY: version.id.model_dump_json()}
+    previous_status = None
+    with contextlib.suppress(ConfigurationError):  # there may be no such file
+        if read_version_id(path) == version.id:
+            previous_status = path.stat()
+    write_safetensors(path, headers, version.tensors.__getitem__, metadata)
+    if previous_status:  # `read_base_version` takes this as the time of the version's first fetch
+        os.utime(path, ns=(previous_status.st_atime_ns, previous_status.st_mtime_ns))
+
+
+def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
+    """Return the version that training started from, as either file's metadata records it."""
+    trained_id = read_version_id(trained_path)
+    base_id = trained_id if base_path is None else read_version_id(base_path)
+    if base_id is None:
+        raise ConfigurationError(
+            f"{base_path or trained_path} has no metadata key {BASE_VERSION_KEY!r}; "
+            "pass the file that `blockfed fetch` wrote with --base"
+        )
+    if trained_id not in (None, base_id):
+        raise ConfigurationError(f"{trained_path} records another base version than {base_path}")
+    if (
+        base_path
+        and not trained_id
+        and _read_write_time(base_path) > _read_write_time(trained_path)
+    ):
+        raise ConfigurationError(
+            f"{base_path} was written after {trained_path}, so a later fetch may have replaced the "
+            "base, and the update would revert the versions in between; pass the file that "
+            f"training started from, or if this is that file, run `touch {trained_path}`"
+        )
+    return base_id
+
+
+class TrainedFile(Mapping[str, NDArray[Any]]):
+    """A trainer's output, without the second names of tied tensors."""
+
+    def __init__(self, path: Path, schema: Schema) -> None:
+        self._file = Checkpoint(path)
+        self._names = [
+            name
+            for name in self._file
+            if name in schema.tensors or schema.file_metadata.get(name) not in schema.tensors
+        ]
+
+    def __getitem__(self, name: str) -> NDArray[Any]:
+        return self._file[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+
+def _read_write_time(path: Path) -> int:
+    """Overwriting a file does not change the modification time of its directory."""
+    paths = [path, *path.iterdir()] if path.is_dir() else [path]
+    return max(path.stat().st_mtime_ns for path in paths)
+
+
+def read_version_id(path: Path) -> VersionId | None:
+    text = Checkpoint(path).metadata.get(BASE_VERSION_KEY)
+    try:
+        return None if text is None else VersionId.decode(text)
+    except ValidationError:
+        raise ConfigurationError(
+            f"{path} has an invalid {BASE_VERSION_KEY!r}: {text:.100}"
+        ) from None

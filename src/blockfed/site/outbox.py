@@ -1,0 +1,205 @@
+"""Updates on the site's disk, kept until their outcome is final.
+
+An update starts as a draft: a temporary file of chunks and a record, both unsynced. It survives a
+crash of the process. Once stored, it is `ID.chunks` and `ID.json` and survives a power loss too.
+"""
+
+import contextlib
+import json
+import logging
+import os
+import time
+import weakref
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Literal
+
+from blockfed.client.threads import short_switch_interval
+from blockfed.codec.kernels import compress_payload
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.checksum import compute_chunk_checksum
+from blockfed.model.codec import Payload
+from blockfed.model.layout import Chunk
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Record, compute_digest
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.sites import Declaration
+from blockfed.site.delta import DeltaEncoder
+from blockfed.site.spare_file import (
+    SPARE_FILE_NAME,
+    claim_spare_file,
+    is_file_locked,
+    open_locked_file,
+    retire_file,
+    unlock_file,
+)
+from blockfed.storage.chunk_file import ChunkFile
+from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, sync_directory
+from blockfed.storage.records import read_record
+
+DRAFT_SUFFIX = ".draft"
+ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
+
+logger = logging.getLogger(__name__)
+
+
+class CorruptOutboxError(BlockfedError):
+    """An update's file changed on disk, so it can no longer be sent."""
+
+
+class OutboxRecord(Record):
+    format_version: Literal[1] = 1
+    declaration: Declaration
+    checksums: dict[int, int]  # by chunk index
+    sizes: dict[int, int] = {}  # of the payloads, by chunk index
+
+
+class OutboxEntry:
+    def __init__(self, record: OutboxRecord, file: ChunkFile) -> None:
+        self.declaration = record.declaration
+        self.record = record
+        self.file = file
+
+    async def read_chunk(self, chunk: Chunk) -> memoryview:
+        payload = self.file.read_upload(chunk, self.record.sizes.get(chunk.index))
+        if compute_chunk_checksum(chunk.index, payload) != self.record.checksums[chunk.index]:
+            detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
+            raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
+        return payload
+
+
+class Outbox:
+    """Every method blocks."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = create_directory(directory)
+
+    def encode_update(
+        self,
+        base: VersionId,
+        encoder: DeltaEncoder,
+        metrics: Mapping[str, float],
+        step_count: int | None = None,
+    ) -> tuple[OutboxEntry, Path]:
+        """Encode an update into a draft, which is deleted with the entry unless stored."""
+        temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
+        uncompressed_checksums = {}
+        file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
+        delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
+
+        def write_chunk(chunk: Chunk, payload: Payload) -> None:
+            index, content = chunk.index, payload.content
+            checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
+            if chunk.kind is TensorKind.PARAMETER:
+                content = compress_payload(payload).content
+            if content is not payload.content:
+                checksum = compute_chunk_checksum(index, content)
+            checksums[index], sizes[index] = checksum, len(content)
+            if not encoder.faults:
+                file.write_chunk(chunk, content)
+
+        try:
+            with short_switch_interval:
+                encoder.encode_chunks(write_chunk)
+        except BaseException:
+            delete_draft()
+            raise
+        if encoder.faults:
+            delete_draft()
+        # The ID depends on nothing but the uncompressed content, so submitting it again is a retry.
+        faults = [fault.detail for fault in encoder.faults]
+        identity = [
+            base.number,
+            base.digest,
+            encoder.example_counts,
+            uncompressed_checksums,
+            faults,
+        ]
+        if step_count:  # so that a refused update can be submitted again with its step count
+            identity.append(step_count)
+        declaration = Declaration(
+            update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
+            base=base,
+            example_counts=encoder.example_counts,
+            metrics=dict(metrics),
+            step_count=step_count,
+            buffer_only_blocks=encoder.buffer_only_blocks,
+            encoding=encoder.encoding,
+        )
+        record = OutboxRecord(
+            declaration=declaration, checksums=dict(sorted(checksums.items())), sizes=sizes
+        )
+        if not encoder.faults:
+            temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
+        return OutboxEntry(record, file), temporary_path
+
+    def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> None:
+        """Make the result of `encode_update` durable. Its chunks can be read meanwhile."""
+        path, draft_path = self._get_path(entry), temporary_path.with_suffix(DRAFT_SUFFIX)
+        try:
+            os.fsync(entry.file.descriptor)
+            with draft_path.open("rb") as file:
+                os.fsync(file.fileno())
+            # A crash between the two renames would leave one encoding's record on another's chunks.
+            if not _is_stored_in_other_encoding(entry, path):
+                temporary_path.replace(path.with_suffix(".chunks"))
+                draft_path.replace(path)
+        finally:
+            _delete_draft(temporary_path)
+        sync_directory(self._directory)
+
+    def load_entries(self) -> list[OutboxEntry]:
+        """Return the stored updates, oldest base first, and delete what a crash left behind."""
+        for path in sorted(self._directory.glob(f"*{DRAFT_SUFFIX}")):
+            with contextlib.suppress(FileNotFoundError, ConfigurationError):
+                self._recover_draft(path)
+        entries = []
+        for path in list(self._directory.iterdir()):
+            with contextlib.suppress(FileNotFoundError):
+                if path.suffix == ".json":
+                    file = open_locked_file(path.with_suffix(".chunks"), os.O_RDONLY)
+                    try:
+                        entries.append(OutboxEntry(read_record(path, OutboxRecord), file))
+                    except ConfigurationError as error:
+                        logger.error("skipping an update in the outbox: %s", error)
+                elif (
+                    path.name != SPARE_FILE_NAME
+                    and not path.name.startswith(".")  # NFS cannot delete an open `.nfs*` file
+                    and not path.with_suffix(".json").exists()
+                    and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS
+                ):
+                    path.unlink()
+        return sorted(entries, key=lambda entry: entry.declaration.base.number)
+
+    def remove_entry(self, entry: OutboxEntry) -> None:
+        """Delete `entry`, whose chunks can no longer be read."""
+        path = self._get_path(entry)
+        path.unlink(missing_ok=True)
+        retire_file(path.with_suffix(".chunks"))
+        unlock_file(entry.file)
+
+    def _recover_draft(self, path: Path) -> None:
+        """Store a dead process's draft. If a power loss corrupted it, `read_chunk` finds that."""
+        temporary_path = path.with_suffix(TEMPORARY_SUFFIX)
+        if not is_file_locked(temporary_path):
+            file = open_locked_file(temporary_path, os.O_RDONLY)
+            entry = OutboxEntry(read_record(path, OutboxRecord), file)
+            if self._get_path(entry).exists():
+                _delete_draft(temporary_path)
+            else:
+                self.store_entry(entry, temporary_path)
+
+    def _get_path(self, entry: OutboxEntry) -> Path:
+        return self._directory / f"{entry.declaration.update_id}.json"
+
+
+def _is_stored_in_other_encoding(entry: OutboxEntry, path: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError, ConfigurationError):
+        if path.with_suffix(".chunks").exists():
+            return read_record(path, OutboxRecord).checksums != entry.record.checksums
+    return False
+
+
+def _delete_draft(temporary_path: Path) -> None:
+    temporary_path.with_suffix(DRAFT_SUFFIX).unlink(missing_ok=True)
+    temporary_path.unlink(missing_ok=True)

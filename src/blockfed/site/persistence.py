@@ -1,0 +1,131 @@
+"""Leaves an update on the workers' disks, so that it counts even if its round is voided later."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+
+from blockfed.client.fetch import Profile
+from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.errors import BlockfedError
+from blockfed.model.checksum import add_checksums
+from blockfed.model.layout import Chunk
+from blockfed.protocol.persistence import (
+    PERSIST_CHUNKS,
+    PERSIST_UPDATE,
+    SYNC_TIMEOUT_SECONDS,
+    PersistRequest,
+)
+from blockfed.protocol.rpc import Address, Frame, Network
+from blockfed.protocol.sites import Completion, Grant, Stamp, UploadPlan
+from blockfed.site.outbox import OutboxEntry
+from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.transfers import run_transfers
+
+OUTAGE_TIMEOUT_SECONDS = 30
+FIRST_CONTACT_TIMEOUT_SECONDS = 5  # for an update that the cluster has not accepted in this process
+OUTAGE_CHECK_SECONDS = 0.5
+MAX_RETRY_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+class UpdatePersister:
+    """Runs beside the update's `UpdateSender`, which sets `accepted`."""
+
+    def __init__(
+        self,
+        leader: LeaderClient,
+        get_profile: Callable[[], Awaitable[Profile]],
+        entry: OutboxEntry,
+        accepted: asyncio.Event,
+    ) -> None:
+        self._leader = leader
+        self._get_profile = get_profile
+        self._entry = entry
+        self._accepted = accepted
+        self._synced_indexes: dict[Stamp, set[int]] = defaultdict(set)  # by persisted ID
+        self._progress_count = 0
+        self._has_warned = False
+
+    async def persist_update(self) -> bool:
+        """Return True once the update is persisted or final, or False after an outage.
+
+        While the workers cannot persist an accepted update, this waits for its commit.
+        """
+        try:
+            await run_until_first(self._send_update(), self._raise_after_outage())
+        except (BlockfedError, TimeoutError) as error:
+            logger.warning(
+                "update %s is not persisted: %s. If the cluster lacks it, the site's next client "
+                "resends it from the outbox",
+                self._entry.declaration.update_id,
+                error,
+            )
+            return False
+        return True
+
+    async def _raise_after_outage(self) -> None:
+        progress_count, progressed_at = 0, get_monotonic_time()
+        while True:
+            await asyncio.sleep(OUTAGE_CHECK_SECONDS)
+            if self._progress_count != progress_count:
+                progress_count, progressed_at = self._progress_count, get_monotonic_time()
+            has_contact = progress_count or self._accepted.is_set()
+            timeout = OUTAGE_TIMEOUT_SECONDS if has_contact else FIRST_CONTACT_TIMEOUT_SECONDS
+            if get_monotonic_time() - progressed_at > timeout:
+                cause = self._leader.describe_errors() or "no worker is reachable"
+                raise TimeoutError(f"no progress for {timeout} s: {cause}")
+
+    async def _send_update(self) -> None:
+        declaration = self._entry.declaration
+        layout = (await self._get_profile()).layout
+        chunks = layout.get_trainable_chunks(
+            declaration.example_counts, declaration.buffer_only_blocks
+        )
+        checksum = add_checksums(self._entry.record.checksums.values())
+        backoff, completion = Backoff(max_seconds=MAX_RETRY_SECONDS), None
+        while True:
+            request = PersistRequest(declaration=declaration, completion=completion)
+            status, completion = await self._leader.call(PERSIST_UPDATE, request), None
+            if status.is_durable:
+                return
+            if status.plan and await self._send_missing_chunks(status.plan, chunks):
+                completion = Completion(upload_id=status.plan.grant.upload_id, checksum=checksum)
+            else:
+                await backoff.sleep()
+
+    async def _send_missing_chunks(self, plan: UploadPlan, chunks: list[Chunk]) -> bool:
+        self._progress_count += self._accepted.is_set()  # the cluster can still commit the update
+        synced_indexes = self._synced_indexes[plan.grant.upload_id]
+        groups: dict[Address, list[Chunk]] = defaultdict(list)
+        for chunk in chunks:
+            if chunk.index not in synced_indexes:
+                groups[plan.routing.get_address(chunk.index)].append(chunk)
+
+        async def send_batch(address: Address, batch: Iterator[Chunk], network: Network) -> None:
+            group = list(batch)
+            await self._send_chunks(address, plan.grant, group, network)
+            synced_indexes.update(chunk.index for chunk in group)
+
+        # Each request ends with a sync on two workers, so the batches are as large as possible.
+        errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
+        for address, error in errors.items():
+            if not self._has_warned:
+                logger.warning(
+                    "waiting until the update is persisted or final; %s: %s", address, error
+                )
+            self._has_warned = True
+        return len(synced_indexes) == len(chunks)
+
+    async def _send_chunks(
+        self, address: Address, grant: Grant, chunks: list[Chunk], network: Network
+    ) -> None:
+        async def generate_frames() -> AsyncIterator[Frame]:
+            for chunk in chunks:
+                yield Frame(chunk.index, await self._entry.read_chunk(chunk))
+                self._progress_count += 1
+
+        await network.upload(
+            address, PERSIST_CHUNKS, grant, generate_frames(), SYNC_TIMEOUT_SECONDS
+        )

@@ -1,0 +1,316 @@
+"""One site's state and operations, for asyncio. `Client` is its blocking interface."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from pydantic import TypeAdapter, ValidationError
+
+from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
+from blockfed.client.progress import ProgressCallback
+from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
+from blockfed.concurrency import cancel_tasks, run_all, run_until_first
+from blockfed.errors import BlockfedError
+from blockfed.model.layout import Layout
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import describe_validation_error
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.protocol.sites import (
+    SUBMIT_UPDATE,
+    Declaration,
+    Metrics,
+    Outcome,
+    Refusal,
+    SubmitRequest,
+    select_refusal,
+)
+from blockfed.site.attestation import read_attestation, store_attestation
+from blockfed.site.counts import validate_step_count
+from blockfed.site.delta import DeltaEncoder
+from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
+from blockfed.site.persistence import UpdatePersister
+from blockfed.site.policy import check_lookup_tables
+from blockfed.site.upload import UpdateSender
+from blockfed.storage.records import read_record, write_record
+from blockfed.transport.leader import LeaderClient
+
+FAULT_REPORT_TIMEOUT_SECONDS = 5
+RESEND_TIMEOUT_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+class PendingUpdate:
+    """An update that is being sent in the background."""
+
+    def __init__(self, entry: OutboxEntry, *, is_resumed: bool) -> None:
+        self.entry = entry
+        self.declaration = entry.declaration
+        self.is_resumed = is_resumed  # an earlier process submitted it
+        self.sender: UpdateSender | None = None
+        self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
+        self.task: asyncio.Task[Outcome]
+
+    async def wait_until_accepted(self) -> None:
+        await self.accepted_or_done.wait()
+        if self.task.done():
+            self.task.result()
+
+    async def wait_until_committed(self) -> Outcome:
+        return await asyncio.shield(self.task)
+
+
+class Site:
+    def __init__(
+        self,
+        directory: Path,
+        leader: LeaderClient,
+        on_layout: Callable[[Layout], None] = lambda _: None,
+    ) -> None:
+        self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
+        self._directory = directory
+        self._leader = leader
+        leader.attestation = read_attestation(directory)
+        self._on_layout = on_layout
+        self._outbox = Outbox(directory / "outbox")
+        self._profile: Profile | None = None
+        self._fetcher: VersionFetcher | None = None
+        self._upload_bytes_per_second: float | None = None
+
+    async def resume_updates(self) -> None:
+        for entry in self._outbox.load_entries():
+            self._start_update(entry, None)
+
+    async def persist_updates(self) -> bool:
+        """Return True once no accepted or resumed update needs this process any longer."""
+        updates = self.pending_updates.values()
+        updates_to_persist = [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
+        return all(await run_all(map(self._persist_update, updates_to_persist)))
+
+    async def close(self) -> None:
+        await cancel_tasks(update.task for update in self.pending_updates.values())
+
+    async def get_profile(self) -> Profile:
+        if self._profile is None:
+            self._profile = await fetch_profile(self._leader)
+            self._on_layout(self._profile.layout)
+        return self._profile
+
+    async def fetch_version(
+        self,
+        *,
+        number: int | None = None,
+        after: int | None = None,
+        site_blocks_only: bool = False,
+        on_progress: ProgressCallback | None = None,
+    ) -> Version:
+        profile = await self.get_profile()
+        layout = profile.layout
+        self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
+        while True:
+            block_names = list(layout.blocks)
+            if site_blocks_only:
+                block_names = layout.get_permitted_blocks(profile.modalities)
+            fetcher.highest_seen = self._read_highest_seen()
+            cache = VersionCache(self._directory / "cache", layout)
+            try:
+                version, manifest = await fetcher.fetch_version(
+                    cache, block_names, number=number, after=after, on_progress=on_progress
+                )
+            except BaseException:
+                cache.close_files()
+                raise
+            if fetcher.modalities != profile.modalities:  # an operator has changed them
+                self._profile = profile = replace(profile, modalities=fetcher.modalities)
+                continue
+            # A concurrent fetch, even by another process, may have exposed a higher version.
+            if await asyncio.to_thread(self._update_highest_seen, version):
+                return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+
+    async def reopen_version(
+        self, version: VersionId, on_progress: ProgressCallback | None = None
+    ) -> Version:
+        """Return the site's blocks of a version that it fetched earlier, as an update's base."""
+        seen = self._read_highest_seen()
+        unknown_base = UpdateRefusedError(
+            RefusalReason.UNKNOWN_BASE_VERSION,
+            f"this site never fetched version {version.number} with digest {version.digest}",
+        )
+        if seen is None or version.number > seen.number:
+            raise unknown_base
+        profile = await self.get_profile()
+        layout = profile.layout
+        block_names = layout.get_permitted_blocks(profile.modalities)
+        chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
+        cache = VersionCache(self._directory / "cache", layout)
+        actual, manifest = version, cache.find_manifest(version)
+        if manifest is None or await cache.begin_version(version, manifest, chunks):
+            try:  # with a new fetcher, which allows a number below the highest one seen
+                actual, manifest = await VersionFetcher(self._leader, profile).fetch_version(
+                    cache, block_names, number=version.number, on_progress=on_progress
+                )
+            except VersionUnavailableError as error:
+                detail = f"{error}; fetch the latest version and retrain"
+                raise UpdateRefusedError(RefusalReason.STALE_BASE_VERSION, detail) from None
+        if actual != version or manifest.number != version.number:
+            raise unknown_base
+        return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+
+    async def submit_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        metrics: Mapping[str, float] | None = None,
+        on_progress: ProgressCallback | None = None,
+        buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
+        step_count: int | None = None,
+    ) -> PendingUpdate:
+        """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
+        layout = (await self.get_profile()).layout
+        valid_metrics = validate_metrics(metrics or {})
+        step_count = validate_step_count(step_count)
+
+        def encode_update(base: Version) -> tuple[DeltaEncoder, OutboxEntry, Path]:
+            check_lookup_tables(
+                self._directory, layout, base, tensors, example_counts, lookup_tables
+            )
+            encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
+            return encoder, *self._outbox.encode_update(base.id, encoder, valid_metrics, step_count)
+
+        if base.file is None:
+            base = await self.reopen_version(base.id)
+        try:
+            encoder, entry, temporary_path = await asyncio.to_thread(encode_update, base)
+        except CorruptBaseError as error:
+            logger.warning("%s; downloading it again", error.strerror)
+            base = await self.reopen_version(base.id)
+            encoder, entry, temporary_path = await asyncio.to_thread(encode_update, base)
+        if fault := select_refusal(encoder.faults):
+            refusal = await self._report_fault(entry.declaration, fault)
+            raise UpdateRefusedError(refusal.reason, refusal.detail)
+        # The upload overlaps the sync, but reports its completion only after it.
+        storing = asyncio.create_task(
+            asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
+        )
+        update = self._start_update(entry, on_progress, storing)
+        await asyncio.shield(storing)
+        return update
+
+    def describe_wait(self) -> str | None:
+        """Return the last reason why an operation could not proceed."""
+        senders = [update.sender for update in self.pending_updates.values() if update.sender]
+        errors = [owner.last_error for owner in (self._fetcher, *senders) if owner]
+        causes = [*filter(None, errors), *(f"the update is {sender.state}" for sender in senders)]
+        return str(causes[0]) if causes else None
+
+    async def _persist_update(self, update: PendingUpdate) -> bool:
+        async def wait_until_final() -> bool:
+            await asyncio.wait([update.task])
+            return True
+
+        accepted = update.accepted_or_done
+        persister = UpdatePersister(self._leader, self.get_profile, update.entry, accepted)
+        if not await run_until_first(wait_until_final(), persister.persist_update()):
+            return False
+        with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
+            await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
+        return True
+
+    def _start_update(
+        self,
+        entry: OutboxEntry,
+        on_progress: ProgressCallback | None,
+        storing: asyncio.Task[None] | None = None,
+    ) -> PendingUpdate:
+        update_id = entry.declaration.update_id
+        if update_id in self.pending_updates:
+            return self.pending_updates[update_id]
+        update = self.pending_updates[update_id] = PendingUpdate(entry, is_resumed=storing is None)
+
+        def finish_update(task: asyncio.Task[Outcome]) -> None:
+            del self.pending_updates[update_id]
+            update.accepted_or_done.set()
+            if not task.cancelled() and (error := task.exception()):
+                logger.info("update %s failed: %s", update_id, error)
+
+        update.task = asyncio.create_task(self._send_update(update, entry, on_progress, storing))
+        update.task.add_done_callback(finish_update)
+        return update
+
+    async def _send_update(
+        self,
+        update: PendingUpdate,
+        entry: OutboxEntry,
+        on_progress: ProgressCallback | None,
+        storing: asyncio.Task[None] | None,
+    ) -> Outcome:
+        async def wait_until_stored() -> None:
+            if storing:
+                await asyncio.shield(storing)
+
+        layout = (await self.get_profile()).layout
+        sender = update.sender = UpdateSender(
+            self._leader,
+            layout,
+            entry,
+            on_progress,
+            self._upload_bytes_per_second,
+            wait_until_stored,
+            entry.record.checksums,
+        )
+        try:
+            await sender.wait_until_accepted()
+            self._upload_bytes_per_second = sender.bytes_per_second
+            update.accepted_or_done.set()
+            outcome = await sender.wait_until_committed()
+        except (UpdateRefusedError, CorruptOutboxError):
+            await wait_until_stored()
+            self._outbox.remove_entry(entry)
+            raise
+        await wait_until_stored()
+        await asyncio.to_thread(self._outbox.remove_entry, entry)
+        return outcome
+
+    async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:
+        """Let the coordinator record the refusal, and name a fault of higher precedence."""
+        report = fault
+        if fault.reason is RefusalReason.SCHEMA_MISMATCH:  # an unknown key may be the site's data
+            report = fault.replace(detail="a name, shape or dtype differs; see the site's error")
+        request = SubmitRequest(declaration=declaration, fault=report)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FAULT_REPORT_TIMEOUT_SECONDS):
+                refusal = (await self._leader.call(SUBMIT_UPDATE, request)).refusal
+                if refusal and refusal != report:
+                    return refusal
+        return fault
+
+    def _read_highest_seen(self) -> VersionId | None:
+        path = self._directory / "highest-version.json"
+        return read_record(path, VersionId) if path.exists() else None
+
+    def _update_highest_seen(self, version: VersionId) -> bool:
+        """Record `version` as seen. Returns False if a higher one was seen."""
+        with (self._directory / "highest-version.lock").open("ab") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            seen = self._read_highest_seen()
+            if seen is None or version.number > seen.number:
+                write_record(self._directory / "highest-version.json", version)
+                store_attestation(self._directory, self._leader.attestation)
+            return seen is None or version.number >= seen.number
+
+
+_METRICS_ADAPTER: TypeAdapter[dict[str, float]] = TypeAdapter(Metrics)
+
+
+def validate_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
+    try:
+        return _METRICS_ADAPTER.validate_python(metrics)
+    except ValidationError as error:
+        raise BlockfedError(f"invalid metrics: {describe_validation_error(error)}") from None

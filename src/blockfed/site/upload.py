@@ -1,0 +1,198 @@
+"""Drives one update through the protocol, from its declaration to its final outcome."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from functools import partial
+from typing import Protocol
+
+from blockfed.client.progress import Progress, ProgressCallback
+from blockfed.client.threads import short_switch_interval
+from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.model.checksum import add_checksums, compute_chunk_checksum
+from blockfed.model.layout import Chunk, Layout
+from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
+from blockfed.protocol.rpc import Address, Frame, Network
+from blockfed.protocol.sites import (
+    LIST_STAGED_CHUNKS,
+    STAGE_CHUNKS,
+    SUBMIT_UPDATE,
+    Completion,
+    Declaration,
+    Outcome,
+    SubmitRequest,
+    UpdateState,
+    UploadPlan,
+)
+from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, run_transfers
+
+MIN_STREAM_BYTES = 256 << 10  # a smaller upload gains nothing from a further stream
+STALL_CHECK_SECONDS = 2
+STALL_CHECK_TIMEOUT_SECONDS = 3
+
+logger = logging.getLogger(__name__)
+
+
+class UpdateSource(Protocol):
+    """An update whose chunks can be read again until its outcome is final."""
+
+    @property
+    def declaration(self) -> Declaration: ...
+
+    async def read_chunk(self, chunk: Chunk) -> memoryview: ...
+
+
+class UpdateSender:
+    """Sends one update. Every method resumes where an earlier attempt or process stopped."""
+
+    def __init__(
+        self,
+        leader: LeaderClient,
+        layout: Layout,
+        source: UpdateSource,
+        on_progress: ProgressCallback | None = None,
+        bytes_per_second: float | None = None,
+        before_completion: Callable[[], Awaitable[None]] | None = None,
+        checksums: Mapping[int, int] | None = None,  # by chunk index, if `source` verifies them
+    ) -> None:
+        self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
+        self.state = UpdateState.WAITING
+        self.last_error: RequestError | None = None
+        self._leader = leader
+        self._source = source
+        self._before_completion = before_completion
+        self._chunks = layout.get_trainable_chunks(
+            source.declaration.example_counts, source.declaration.buffer_only_blocks
+        )
+        self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
+        self._progress = Progress(self._total_bytes, on_progress)
+        self._checksums = dict(checksums or {})
+        self._outcome: Outcome | None = None
+
+    async def wait_until_accepted(self) -> None:
+        """Return once the update is accepted or committed. Raises `UpdateRefusedError`."""
+        await self._advance_update((UpdateState.WAITING, UpdateState.COMPLETE))
+
+    async def wait_until_committed(self) -> Outcome:
+        """Return the outcome, and resend if the round is voided. Raises `UpdateRefusedError`."""
+        while self._outcome is None:
+            await self._advance_update(
+                (UpdateState.WAITING, UpdateState.COMPLETE, UpdateState.ACCEPTED)
+            )
+        return self._outcome
+
+    async def _advance_update(self, wait_while: tuple[UpdateState, ...]) -> None:
+        backoff = Backoff()
+        completion: Completion | None = None
+        unreachable_workers: list[Address] = []
+        while True:
+            request = SubmitRequest(
+                declaration=self._source.declaration,
+                completion=completion,
+                wait_while=wait_while,
+                poll_seconds=self._leader.poll_seconds,
+                upload_bytes_per_second=self.bytes_per_second,
+                unreachable_workers=tuple(unreachable_workers),
+            )
+            status = await self._leader.call(SUBMIT_UPDATE, request)
+            self.state, unreachable_workers = status.state, []
+            if status.refusal:
+                raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)
+            if status.outcome or status.state is UpdateState.ACCEPTED:
+                self._outcome = status.outcome
+                return
+            if status.plan:
+                with short_switch_interval:
+                    completion = await run_until_first(
+                        self._upload_chunks(status.plan, unreachable_workers),
+                        self._wait_until_obsolete(status.plan),
+                    )
+                if completion is None:
+                    await backoff.sleep()
+                elif self._before_completion:
+                    await self._before_completion()
+
+    async def _upload_chunks(
+        self, plan: UploadPlan, unreachable: list[Address]
+    ) -> Completion | None:
+        """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
+        groups: dict[Address, list[Chunk]] = defaultdict(list)
+        for chunk in self._chunks:
+            groups[plan.routing.get_address(chunk.index)].append(chunk)
+        self._progress.completed_bytes, started_at = 0, get_monotonic_time()
+        errors = await run_transfers(
+            self._leader.network,
+            groups,
+            partial(self._send_chunks, plan, set()),
+            is_streamed=True,
+            streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,
+        )
+        for address, error in errors.items():
+            logger.info("upload to %s failed: %s", address, error)
+            self.last_error = error
+            if error.code in (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED):
+                unreachable.append(address)
+        if errors:
+            return None
+        self.last_error = None
+        elapsed_seconds = get_monotonic_time() - started_at
+        if not plan.is_resumed and elapsed_seconds > 0 and self._total_bytes:
+            self.bytes_per_second = self._total_bytes / elapsed_seconds
+        checksum = add_checksums(self._checksums.values())
+        return Completion(upload_id=plan.grant.upload_id, checksum=checksum)
+
+    async def _wait_until_obsolete(self, plan: UploadPlan) -> None:
+        """Ask the leader while no chunk moves, and return once it has another plan.
+
+        A machine may fail with both a worker and the leader. This overlaps their timeouts.
+        """
+        request = SubmitRequest(
+            declaration=self._source.declaration, upload_bytes_per_second=self.bytes_per_second
+        )
+        while True:
+            sent_bytes = self._progress.completed_bytes
+            await asyncio.sleep(STALL_CHECK_SECONDS)
+            if self._progress.completed_bytes == sent_bytes:
+                status = await self._leader.call(
+                    SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS
+                )
+                new_plan = status.plan or plan
+                if (new_plan.grant, new_plan.routing) != (plan.grant, plan.routing):
+                    return
+
+    async def _send_chunks(
+        self,
+        plan: UploadPlan,
+        counted_indexes: set[int],  # in the progress; a failed stream's chunks come again
+        address: Address,
+        chunks: Iterator[Chunk],
+        network: Network,
+    ) -> None:
+        staged_indexes: set[int] = set()
+        if plan.is_resumed:
+            reply = await network.call(
+                address, LIST_STAGED_CHUNKS, plan.grant, TRANSFER_TIMEOUT_SECONDS
+            )
+            staged_indexes.update(reply.chunk_indexes)
+
+        async def generate_frames() -> AsyncIterator[Frame]:
+            for chunk in chunks:
+                if chunk.index not in staged_indexes:
+                    yield Frame(chunk.index, await self._read_chunk(chunk))
+                elif chunk.index not in self._checksums:  # staged by an earlier process
+                    await self._read_chunk(chunk)
+                if chunk.index not in counted_indexes:
+                    counted_indexes.add(chunk.index)
+                    self._progress.add_bytes(chunk.upload_size)
+
+        await network.upload(
+            address, STAGE_CHUNKS, plan.grant, generate_frames(), TRANSFER_TIMEOUT_SECONDS
+        )
+
+    async def _read_chunk(self, chunk: Chunk) -> memoryview:
+        payload = await self._source.read_chunk(chunk)
+        if chunk.index not in self._checksums:
+            self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+        return payload

@@ -1,0 +1,1 @@
+"""Durable file writes, chunk files and model files."""
