@@ -40,7 +40,7 @@ BUGS = {
         "server/coordinator/votes.py", "len(replicas) // 2 + 1", "1", "fill_majority_disks", "P1"
     ),
     "leader_answers_unconfirmed": Bug(
-        "server/coordinator/term.py",
+        "server/coordinator/context.py",
         "not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS)",
         "False",
         "partition_leader",

@@ -164,10 +164,10 @@ def test_server_refuses_a_malformed_scale(int8, scale):
         site.build_declaration(client.fetch_version(timeout=TIMEOUT).id, {"fusion": 1})
     ).plan
     chunks = site.layout.blocks["fusion"].chunks
-    frames = [Frame(chunk.index, memoryview(bytearray(chunk.upload_size))) for chunk in chunks]
+    frames = [Frame(chunk.index, memoryview(bytearray(chunk.max_upload_bytes))) for chunk in chunks]
     frames[-1].payload[:4] = np.float32(scale).tobytes()
 
-    with pytest.raises(RequestError, match=f"expected {chunks[0].upload_size}"):
+    with pytest.raises(RequestError, match=f"expected {chunks[0].max_upload_bytes}"):
         site.send_frames(plan, site.build_frames(plan.grant.declaration, 0))
     site.send_frames(plan, frames)
 

@@ -7,7 +7,7 @@ from blockfed.client.fetch import VersionUnavailableError
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.leases import SET_LEASE, LeaseRequest
-from blockfed.server.coordinator.term import LEASE_BURST
+from blockfed.server.coordinator.context import LEASE_BURST
 from tests.control.harness import create_cluster
 
 

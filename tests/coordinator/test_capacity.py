@@ -26,7 +26,7 @@ from tests.coordinator.test_store_limits import (
     PARENT,
     CheckedLeadership,
     build_batch,
-    create_recorder,
+    create_state_store,
     create_uploads,
 )
 from tests.support import write_init_inputs
@@ -42,27 +42,27 @@ def build_config(block_names, modalities=()):
     return f'name = "x"\n{"".join(blocks)}'
 
 
-def build_recorder(block_count, modalities=()):
+def build_state_store(block_count, modalities=()):
     names = [f"{index:064}" for index in range(block_count)]
     headers = dict.fromkeys(names, TensorHeader(dtype="F32", shape=(1,)))
     layout = Layout(build_schema(parse_config(build_config(names, modalities)), headers))
-    recorder = create_recorder(CheckedLeadership())
-    recorder.round = OpenRound(layout, PARENT)
-    return recorder
+    state_store = create_state_store(CheckedLeadership())
+    state_store.round = OpenRound(layout, PARENT)
+    return state_store
 
 
 def measure_record(site_count, block_count):
-    recorder = build_recorder(block_count)
-    batch = build_batch(recorder, create_uploads(site_count, block_count))
-    norms = dict.fromkeys(recorder.round.layout.blocks, 1.2345678901234567e-300)
+    state_store = build_state_store(block_count)
+    batch = build_batch(state_store, create_uploads(site_count, block_count))
+    norms = dict.fromkeys(state_store.round.layout.blocks, 1.2345678901234567e-300)
     updates = [
         update.replace(
             norms=norms, buffer_norms=norms, step_count=10**12, buffer_only_blocks=tuple(norms)
         )
         for update in batch.updates
     ]
-    recorder.round.append_batch(batch.replace(updates=updates))
-    ledger = recorder.round.build_ledger(norms, (), norms)
+    state_store.round.append_batch(batch.replace(updates=updates))
+    ledger = state_store.round.build_ledger(norms, (), norms)
     return len(VersionRecord.build(None, "0" * 64, {}, ledger, 0).encode())
 
 
@@ -105,12 +105,12 @@ def test_init_refuses_too_many_blocks_for_the_planned_sites(tmp_path):
 def test_enrollment_stops_at_the_capacity(monkeypatch):
     monkeypatch.setattr(capacity, "MAX_CONTRIBUTION_COUNT", 6)
     monkeypatch.setattr(capacity, "MAX_SITE_COUNT", 3)
-    recorder = build_recorder(3, ["xray"])
-    term = mock.AsyncMock(recorder=recorder, layout=recorder.round.layout)
+    state_store = build_state_store(3, ["xray"])
+    context = mock.AsyncMock(state_store=state_store, layout=state_store.round.layout)
 
     async def add_site(name, modalities, state=SiteState.INVITED):
         site = SiteRecord(name=name, credential_id=name, modalities=modalities, state=state)
-        await membership.add_sites(term, OPERATOR, SiteBatch(sites=(site,)))
+        await membership.add_sites(context, OPERATOR, SiteBatch(sites=(site,)))
 
     async def scenario():
         await add_site("a", ("xray",))
@@ -120,25 +120,27 @@ def test_enrollment_stops_at_the_capacity(monkeypatch):
             await add_site("c", ("xray",))
         await add_site("c", ())
         with pytest.raises(RequestError, match="could make 9"):
-            await membership.update_site(term, OPERATOR, SiteChange(name="c", modalities=("xray",)))
+            await membership.update_site(
+                context, OPERATOR, SiteChange(name="c", modalities=("xray",))
+            )
         with pytest.raises(RequestError, match="4 sites are above the limit of 3"):
             await add_site("d", ())
         monkeypatch.setattr(capacity, "MAX_SITE_COUNT", 1)  # an earlier release had no limit
-        await membership.update_site(term, OPERATOR, SiteChange(name="a", modalities=()))
+        await membership.update_site(context, OPERATOR, SiteChange(name="a", modalities=()))
 
     asyncio.run(scenario())
-    assert sorted(recorder.registry) == ["a", "b", "c", "revoked"]
-    assert recorder.registry["a"].modalities == ()
+    assert sorted(state_store.registry) == ["a", "b", "c", "revoked"]
+    assert state_store.registry["a"].modalities == ()
 
 
 def test_update_counts_without_its_metrics_once_the_round_has_too_many(monkeypatch, caplog):
     monkeypatch.setattr("blockfed.server.coordinator.round.MAX_METRIC_BYTES", 1000)
-    recorder = build_recorder(1)
+    state_store = build_state_store(1)
 
     for upload in create_uploads(3, metric_count=1):  # of 623 bytes
-        recorder.round.append_batch(build_batch(recorder, [upload]))
+        state_store.round.append_batch(build_batch(state_store, [upload]))
 
-    assert [len(update.metrics) for update in recorder.round.updates.values()] == [1, 1, 0]
+    assert [len(update.metrics) for update in state_store.round.updates.values()] == [1, 1, 0]
     assert "counts without its metrics" in caplog.text
 
 

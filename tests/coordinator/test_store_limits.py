@@ -14,13 +14,13 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address
-from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Stamp, build_refusal
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
 from blockfed.server.coordinator.placement import Placement
-from blockfed.server.coordinator.recorder import Recorder
 from blockfed.server.coordinator.round import OpenRound
 from blockfed.server.coordinator.state import REFUSAL_PREFIX, BatchRecord, ClusterState
+from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.uploads import PendingUpload, limit_batch
 from blockfed.server.metadata.messages import build_transaction_request
 
@@ -44,9 +44,9 @@ class CheckedLeadership:
         return sum(key.startswith(REFUSAL_PREFIX) for key in self.keys)
 
 
-def create_recorder(leadership):
+def create_state_store(leadership):
     state = ClusterState(latest=PARENT.id, deadline=0, settings=Settings(), grant_key="")
-    return Recorder(leadership, mock.Mock(), state, OpenRound(None, PARENT))
+    return StateStore(leadership, mock.Mock(), state, OpenRound(None, PARENT))
 
 
 def create_uploads(site_count, block_count=1, metric_count=0):
@@ -59,40 +59,40 @@ def create_uploads(site_count, block_count=1, metric_count=0):
     return [PendingUpload(f"{index:064}", declaration, 0) for index in range(site_count)]
 
 
-def build_batch(recorder, uploads):
+def build_batch(state_store, uploads):
     updates = [
-        recorder.round.build_accepted_update(
+        state_store.round.build_accepted_update(
             SiteRecord(name=upload.site, credential_id="", modalities=()),
             upload.declaration,
             *[dict.fromkeys(upload.declaration.example_counts, LONGEST_FLOAT)] * 2,
         )
         for upload in uploads
     ]
-    return BatchRecord(batch_id=Stamp(1, 1), updates=tuple(updates))
+    return BatchRecord(batch_id=SequenceId(1, 1), updates=tuple(updates))
 
 
 @pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
 def test_largest_batch_fits_one_transaction(block_count, metric_count):
-    recorder = create_recorder(CheckedLeadership())
-    batch = build_batch(recorder, limit_batch(create_uploads(200, block_count, metric_count)))
+    state_store = create_state_store(CheckedLeadership())
+    batch = build_batch(state_store, limit_batch(create_uploads(200, block_count, metric_count)))
 
-    assert asyncio.run(recorder.record_batch(batch, {}, lambda: True))
+    assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
 
 
 def test_round_with_many_sites_is_voided_and_its_refusals_are_pruned_by_one_commit():
     leadership, uploads = CheckedLeadership(), create_uploads(30_000)
-    recorder = create_recorder(leadership)
-    recorder.round.append_batch(build_batch(recorder, uploads))
+    state_store = create_state_store(leadership)
+    state_store.round.append_batch(build_batch(state_store, uploads))
 
     async def scenario():
-        await recorder.void_round({upload.site: REFUSAL for upload in uploads[:350]})
-        await recorder.commit_version(PARENT, {})
-        assert leadership.count_refusals() == len(recorder.refusals.records) == 350
+        await state_store.reset_round({upload.site: REFUSAL for upload in uploads[:350]})
+        await state_store.commit_version(PARENT, {})
+        assert leadership.count_refusals() == len(state_store.refusals.records) == 350
 
         latest = PARENT.id.replace(number=MAX_STALENESS_LIMIT + 2)
-        recorder.state = recorder.state.replace(latest=latest)
-        await recorder.commit_version(PARENT, {})
-        assert leadership.count_refusals() == len(recorder.refusals.records) == 0
+        state_store.state = state_store.state.replace(latest=latest)
+        await state_store.commit_version(PARENT, {})
+        assert leadership.count_refusals() == len(state_store.refusals.records) == 0
 
     asyncio.run(scenario())
 
@@ -109,11 +109,11 @@ def test_placement_of_the_most_chunks_on_2000_workers_fits_one_transaction():
     )
     owners = tuple(index % 2000 for index in range(MAX_CHUNK_COUNT))
     placement = Placement(workers=(worker,) * 2000, owners=owners, backups=owners[:2000])
-    recorder = create_recorder(CheckedLeadership())
+    state_store = create_state_store(CheckedLeadership())
 
-    asyncio.run(recorder.save_placement(placement))
+    asyncio.run(state_store.save_placement(placement))
 
-    assert recorder.placement == placement
+    assert state_store.placement == placement
 
 
 def test_init_refuses_too_many_chunks(tmp_path):

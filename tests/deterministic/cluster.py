@@ -115,7 +115,7 @@ class Cluster:
     def list_leaders(self):
         """Return the replicas that are in a term, deposed ones included."""
         replicas = (node for node in self.replicas if node.is_running and node.service)
-        return [node for node in replicas if node.service.coordinator.term]
+        return [node for node in replicas if node.service.coordinator.context]
 
     def find_leader(self):
         return next(iter(self.list_leaders()), None)

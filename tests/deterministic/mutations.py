@@ -15,7 +15,7 @@ import numpy as np
 
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RefusalReason, RequestError
-from blockfed.protocol.sites import Stamp
+from blockfed.protocol.sites import SequenceId
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import StoreUnavailableError, TransactionResult
 from tests.deterministic.store import BATCH_STEP, STATE_STEP
@@ -44,8 +44,8 @@ def _return_constant(value):
     return lambda *_, **__: value
 
 
-async def _ignore_lost_accumulators(original, term):
-    return await original(term) or {}
+async def _ignore_lost_accumulators(original, context):
+    return await original(context) or {}
 
 
 def _read_missing_as_zero(original, accumulators, chunk, batch_id):
@@ -84,12 +84,12 @@ async def _report_timeout_as_success(original, store, transaction):
 
 
 async def _apply_reconcile_out_of_order(original, worker, peer, command):
-    worker._accumulators.remove_obsolete(command.replace(stamp=Stamp(2**31, 0)))
+    worker._accumulators.remove_obsolete(command.replace(stamp=SequenceId(2**31, 0)))
     return await original(worker, peer, command)
 
 
-async def _collect_candidates(original, archive, _latest_number):
-    await original(archive, 2**31)
+async def _collect_candidates(original, version_store, _latest_number):
+    await original(version_store, 2**31)
 
 
 def _allow_duplicates(original, *arguments):
@@ -155,13 +155,16 @@ MUTATIONS = {
         ("duplication", "delay"),
     ),
     "4_commit_ignores_incarnations": Mutation(
-        {"blockfed.server.coordinator.recorder.encode_votes": _return_constant({})},
+        {"blockfed.server.coordinator.state_store.encode_votes": _return_constant({})},
         "P1",
         ("replace_disk", "full_replica"),
         (replicas.VOTE.path,),
     ),
     "4_vote_does_not_pin_chunks": Mutation(
-        {"blockfed.server.replica.archive.Archive._collect_garbage": _collect_candidates}, "P1"
+        {
+            "blockfed.server.replica.version_store.VersionStore._collect_garbage": _collect_candidates
+        },
+        "P1",
     ),
     "4_vote_does_not_sync_chunks": Mutation(
         {"blockfed.server.replica.chunk_store.ChunkStore.sync_chunks": _return_constant(None)}, "P1"
@@ -170,7 +173,7 @@ MUTATIONS = {
         {CHECK_DECLARATION: _allow_duplicates}, "P3", ("twin_site",)
     ),
     "6_retry_is_validated_again": Mutation(
-        {"blockfed.server.coordinator.recorder.find_outcome": _ignore_older_outcomes}, "P7"
+        {"blockfed.server.coordinator.state_store.find_outcome": _ignore_older_outcomes}, "P7"
     ),
     "6_accepted_is_treated_as_final": Mutation(
         {"blockfed.site.upload.UpdateSender.wait_until_accepted": _never_resend_after_acceptance},

@@ -12,9 +12,9 @@ def test_schedules_with_early_votes_keep_every_promise(first_seed, monkeypatch):
     early_records = []
     store_candidate = driver.store_candidate
 
-    async def record_early_vote(term, record):
+    async def record_early_vote(context, record):
         early_records.append(record)
-        return await store_candidate(term, record)
+        return await store_candidate(context, record)
 
     monkeypatch.setattr(driver, "store_candidate", record_early_vote)
     monkeypatch.setattr(driver, "EARLY_VOTE_BYTES_PER_SECOND", 3000)

@@ -15,14 +15,14 @@ parametrize_steps = pytest.mark.parametrize("step", [workers.FINALIZE.path, repl
 async def delay_commit(simulation, step):
     """Delay `step` of a round that has every site's update, and return the round's number."""
     await simulation.wait_for_progress()
-    recorder = simulation.cluster.find_leader().service.coordinator.term.recorder
+    state_store = simulation.cluster.find_leader().service.coordinator.context.state_store
     started = asyncio.get_running_loop().create_future()
 
     def observe_step(name, is_reply, *_):
         if name == step and not is_reply:
-            if not started.done() and len(recorder.round.updates) == len(recorder.sites):
-                started.set_result(recorder.round.number)
-            if started.done() and started.result() == recorder.round.number:
+            if not started.done() and len(state_store.round.updates) == len(state_store.sites):
+                started.set_result(state_store.round.number)
+            if started.done() and started.result() == state_store.round.number:
                 return DELAY_SECONDS
         return None
 

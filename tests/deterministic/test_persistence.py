@@ -21,20 +21,20 @@ async def set_paused(simulation, is_paused):
     await connect_operator(simulation).call(control.SET_PAUSED, request)
 
 
-def get_term(simulation):
-    return simulation.cluster.find_leader().service.coordinator.term
+def get_context(simulation):
+    return simulation.cluster.find_leader().service.coordinator.context
 
 
 async def accept_all_sites(simulation):
     """Return the number of a paused round that has accepted every site."""
     await simulation.wait_for_progress()
     await set_paused(simulation, True)
-    recorder = get_term(simulation).recorder
+    state_store = get_context(simulation).state_store
     await simulation.wait_until(
-        lambda: len(recorder.round.updates) == len(recorder.sites), "every site is accepted"
+        lambda: len(state_store.round.updates) == len(state_store.sites), "every site is accepted"
     )
     simulation.auditor.is_void_justified = True
-    return recorder.round.number
+    return state_store.round.number
 
 
 def start_persisting(simulation):
@@ -127,7 +127,7 @@ def test_round_counts_exited_sites_while_an_owner_and_its_backup_stay_down(worke
     async def scenario(simulation):
         number = await accept_all_sites(simulation)
         await exit_sites(simulation)
-        placement = get_term(simulation).recorder.placement
+        placement = get_context(simulation).state_store.placement
         machines = {placement.workers[i].machine for i in (owner, placement.backups[owner])}
         nodes = [node for node in simulation.cluster.workers if node.name in machines]
 

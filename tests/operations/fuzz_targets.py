@@ -27,8 +27,8 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Call, Download, Empty, Frame, Peer, Role, Router, Upload
 from blockfed.security.authority import encode_public_key, generate_private_key
 from blockfed.server.coordinator.api.certificates import _parse_public_key
-from blockfed.transport.exchange import Exchange
 from blockfed.transport.framing import decode_message
+from blockfed.transport.request_handler import RequestHandler
 from blockfed.transport.versioning import VERSION_QUERY
 
 MESSAGE_TYPES = (
@@ -48,7 +48,7 @@ INVITATION = Invitation(
 
 
 class MemoryStream:
-    """The part of `TlsStream` that an `Exchange` uses."""
+    """The part of `TlsStream` that an `RequestHandler` uses."""
 
     def __init__(self, content):
         self.content, self.output = bytearray(content), bytearray()
@@ -92,7 +92,7 @@ def fuzz_request(content):
     router.add_call(Call("/call", [Role.SITE], Empty, Empty), handle_request)
     router.add_upload(Upload("/put", [Role.SITE], Empty, Empty), handle_request)
     router.add_download(Download("/get", [Role.SITE], Empty), generate_frames)
-    asyncio.run(Exchange(router, Peer(Role.SITE, "a", "1"), stream, None).answer_request())
+    asyncio.run(RequestHandler(router, Peer(Role.SITE, "a", "1"), stream, None).answer_request())
     assert stream.output.startswith(b"HTTP/1.1 ")
     assert b"HTTP/1.1 500 " not in stream.output.removeprefix(b"HTTP/1.1 100 Continue")[:20]
     return bytes(stream.output) if b"HTTP/1.1 200" in stream.output[:50] else None

@@ -16,7 +16,7 @@ from blockfed import Client, protocol
 from blockfed.concurrency import run_all
 from blockfed.protocol.errors import ErrorCode
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
-from blockfed.protocol.rpc import Endpoint, Frame, Page, Peer, Role
+from blockfed.protocol.rpc import Endpoint, Frame, GetEndpoint, Peer, Role
 from blockfed.protocol.sites import LIST_STAGED_CHUNKS, STAGE_CHUNKS, SUBMIT_UPDATE, SubmitRequest
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.metadata import peers
@@ -66,7 +66,9 @@ def list_methods_by_path():
         v for module in [*map(importlib.import_module, names), peers] for v in vars(module).values()
     ]
     return {
-        v.path: "GET" if isinstance(v, Page) else "POST" for v in values if isinstance(v, Endpoint)
+        v.path: "GET" if isinstance(v, GetEndpoint) else "POST"
+        for v in values
+        if isinstance(v, Endpoint)
     }
 
 

@@ -24,7 +24,7 @@ from blockfed.server.cluster.initialize import initialize_federation
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.server.deployment.nodes import ReplicaConfig
 from blockfed.server.metadata.peers import MemberSpec
-from blockfed.site.handshake import fetch_certificate
+from blockfed.site.tls_diagnostics import fetch_certificate
 from blockfed.storage.records import read_record
 from blockfed.testing.ports import PortReservations
 from blockfed.transport.client import HttpNetwork

@@ -8,12 +8,12 @@ import pytest
 from blockfed.concurrency import cancel_tasks
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
-from blockfed.protocol.sites import Stamp
+from blockfed.protocol.sites import SequenceId
 from blockfed.server.worker.persistence import MAX_WRITES_PER_CHUNK, PersistedChunks
 from tests.deterministic.cluster import create_federation
 from tests.deterministic.config import BASE_PROBE
 
-PERSISTED_ID = Stamp(1, 7)
+PERSISTED_ID = SequenceId(1, 7)
 
 
 @pytest.fixture
@@ -28,7 +28,7 @@ def persisted(layout, tmp_path):
 
 @pytest.fixture
 def frame(layout):
-    return Frame(0, memoryview(b"\x07" * layout.chunks[0].upload_size))
+    return Frame(0, memoryview(b"\x07" * layout.chunks[0].max_upload_bytes))
 
 
 def collect_frames(frames):

@@ -52,7 +52,7 @@ class Chunk:
         return self.size // 4
 
     @property
-    def upload_size(self) -> int:
+    def max_upload_bytes(self) -> int:
         """The largest payload, which admission reserves."""
         return self.upload_encoding.get_payload_size(self.value_count)
 
@@ -61,13 +61,13 @@ class Chunk:
         if self.kind is TensorKind.PARAMETER:
             is_compressible = self.upload_encoding is Encoding.FLOAT32
             if declared is Encoding.LOSSLESS and is_compressible:
-                if payload_size < self.upload_size:
+                if payload_size < self.max_upload_bytes:
                     return Encoding.LOSSLESS
             elif declared not in (None, self.upload_encoding):
                 return None
             if payload_size == 0:
                 return Encoding.LOSSLESS
-        return self.upload_encoding if payload_size == self.upload_size else None
+        return self.upload_encoding if payload_size == self.max_upload_bytes else None
 
     @property
     def download_size(self) -> int:

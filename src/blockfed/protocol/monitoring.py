@@ -1,7 +1,7 @@
 """What every replica and worker serves to monitoring systems."""
 
 from blockfed.model.record import Record
-from blockfed.protocol.rpc import Call, Empty, Page, Role
+from blockfed.protocol.rpc import Call, Empty, GetEndpoint, Role
 
 
 class Usage(Record):
@@ -14,6 +14,6 @@ class Usage(Record):
 
 
 GET_USAGE = Call("/v1/usage", {Role.OPERATOR}, Empty, Usage)
-GET_METRICS = Page("/metrics", {Role.MONITOR, Role.OPERATOR}, Empty)
+GET_METRICS = GetEndpoint("/metrics", {Role.MONITOR, Role.OPERATOR}, Empty)
 # A node may probe itself with its own certificate.
-GET_HEALTH = Page("/health", {Role.MONITOR, Role.OPERATOR, Role.REPLICA, Role.WORKER}, Empty)
+GET_HEALTH = GetEndpoint("/health", {Role.MONITOR, Role.OPERATOR, Role.REPLICA, Role.WORKER}, Empty)

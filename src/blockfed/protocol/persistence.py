@@ -2,7 +2,14 @@
 
 from blockfed.model.record import Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
-from blockfed.protocol.sites import ChunkIndexes, Completion, Declaration, Grant, Stamp, UploadPlan
+from blockfed.protocol.sites import (
+    ChunkIndexes,
+    Completion,
+    Declaration,
+    Grant,
+    SequenceId,
+    UploadPlan,
+)
 from blockfed.protocol.workers import Command, ShardCommand, define_command
 
 SYNC_TIMEOUT_SECONDS = 20  # without progress; the reply to a stream follows the syncs of two disks
@@ -21,7 +28,7 @@ class PersistStatus(Record):
 
 
 class ListPersisted(Command):
-    persisted_id: Stamp  # the upload ID of the grant under which the chunks were written
+    persisted_id: SequenceId  # the upload ID of the grant under which the chunks were written
 
 
 class ReadPersisted(ListPersisted):

@@ -7,12 +7,12 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
-from blockfed.protocol.sites import Routing, Stamp
+from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 
 class VoteRequest(Record):
-    stamp: Stamp
+    stamp: SequenceId
     record: VersionRecord
     routing: Routing | None  # where the new chunks are
 

@@ -123,7 +123,7 @@ class Download(Endpoint[Request]):
 
 
 @dataclass(frozen=True)
-class Page(Endpoint[Empty]):
+class GetEndpoint(Endpoint[Empty]):
     """Answers a plain HTTP GET with text, for standard tools such as Prometheus."""
 
 
@@ -157,7 +157,7 @@ class Router:
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
         self.check_peer = check_peer
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
-        self.pages: dict[str, tuple[Page, Callable[[], bytes]]] = {}
+        self.pages: dict[str, tuple[GetEndpoint, Callable[[], bytes]]] = {}
         self.routes: dict[str, tuple[Endpoint[Any], Callable[..., Any]]] = {}
 
     def add_call(
@@ -177,7 +177,7 @@ class Router:
     ) -> None:
         self.routes[endpoint.path] = (endpoint, handler)
 
-    def add_page(self, page: Page, render: Callable[[], bytes]) -> None:
+    def add_page(self, page: GetEndpoint, render: Callable[[], bytes]) -> None:
         self.pages[page.path] = (page, render)
 
     def authorize_peer(self, peer: Peer, endpoint: Endpoint[Any]) -> None:

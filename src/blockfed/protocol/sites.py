@@ -36,7 +36,7 @@ PollSeconds = Annotated[float, Field(ge=POLL_SECONDS, le=MAX_POLL_SECONDS)]
 Metrics = Annotated[dict[Label, FiniteFloat], Field(max_length=64)]
 
 
-class Stamp(NamedTuple):
+class SequenceId(NamedTuple):
     """A position in the total order of all coordinators' commands. Also a unique ID."""
 
     epoch: int
@@ -55,7 +55,7 @@ class Declaration(Record):
 
 
 class GrantClaims(Record):
-    upload_id: Stamp
+    upload_id: SequenceId
     site: str
     declaration: Declaration
 
@@ -68,7 +68,7 @@ class Grant(SignedRecord):
         return GrantClaims.decode_tolerantly(self.content)
 
     @property
-    def upload_id(self) -> Stamp:
+    def upload_id(self) -> SequenceId:
         return self.claims.upload_id
 
     @property
@@ -132,7 +132,7 @@ class UpdateState(StrEnum):
 
 
 class Completion(Record):
-    upload_id: Stamp
+    upload_id: SequenceId
     checksum: int
 
 

@@ -6,12 +6,12 @@ from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
-from blockfed.protocol.sites import ChunkIndexes, Grant, Stamp
+from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
 from blockfed.protocol.witnesses import Attestation
 
 # By block: the last recorded batch that contributed to it. A block without one is absent.
-Heads = dict[str, Stamp]
+LastBatchIds = dict[str, SequenceId]
 
 
 class WorkerInfo(Record):
@@ -27,17 +27,17 @@ class WorkerInfo(Record):
 
 
 class Command(Record):
-    stamp: Stamp
+    stamp: SequenceId
     worker_id: str
 
 
 class Reconcile(Command):
     """What must be kept. A worker deletes the rest of what was created before `stamp`."""
 
-    heads: Heads
-    open_batch_id: Stamp | None
-    live_upload_ids: tuple[Stamp, ...] | None  # None: keep all, and report their grants
-    persisted_ids: tuple[Stamp, ...] = ()
+    heads: LastBatchIds
+    open_batch_id: SequenceId | None
+    live_upload_ids: tuple[SequenceId, ...] | None  # None: keep all, and report their grants
+    persisted_ids: tuple[SequenceId, ...] = ()
     grant_key: str
     revoked_credentials: tuple[str, ...]
     is_needed: bool  # False: a draining worker may exit
@@ -46,7 +46,7 @@ class Reconcile(Command):
 
 class WorkerReport(Record):
     is_draining: bool
-    active_upload_ids: tuple[Stamp, ...]  # those that staged a chunk since the last report
+    active_upload_ids: tuple[SequenceId, ...]  # those that staged a chunk since the last report
     grants: tuple[Grant, ...]
     ingest_bytes_per_second: float  # since the last report
     cpu_utilization: float = 0  # likewise; 1 is one core
@@ -58,7 +58,7 @@ class WorkerReport(Record):
 
 
 class ListAccumulators(Command):
-    heads: Heads
+    heads: LastBatchIds
 
 
 class ReadAccumulators(ListAccumulators):
@@ -76,16 +76,16 @@ class Assign(Command):
     owned_chunks: dict[int, StoredChunk]  # their content in the latest version, by chunk index
     backup: WorkerInfo | None
     mirror: WorkerInfo | None  # receives the second copy of each persisted chunk
-    heads: Heads
+    heads: LastBatchIds
     sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
 
 
 class ShardCommand(Command):
-    assignment_id: Stamp
+    assignment_id: SequenceId
 
 
 class Prepare(ShardCommand):
-    upload_ids: tuple[Stamp, ...]
+    upload_ids: tuple[SequenceId, ...]
 
 
 class StagedSummary(Record):
@@ -104,7 +104,7 @@ class PrepareReply(Record):
 
 
 class FoldMember(Record):
-    upload_id: Stamp
+    upload_id: SequenceId
     weights: dict[str, float]  # by block
     buffer_only_blocks: tuple[str, ...] = ()
 
@@ -112,13 +112,13 @@ class FoldMember(Record):
 class Fold(ShardCommand):
     """Creates the accumulators of a batch. The stamp is the ID of the batch."""
 
-    parents: Heads
+    parents: LastBatchIds
     members: tuple[FoldMember, ...]
 
 
 class Finalize(ShardCommand):
     owned_chunks: dict[int, StoredChunk]
-    heads: Heads
+    heads: LastBatchIds
     total_weights: dict[str, float]  # by block; only the blocks that advance
     parameter_weights: dict[str, float]  # likewise, for the blocks whose parameters advance
 

@@ -78,9 +78,9 @@ class HistoryChecker:
         }
         sites = [self._sites[result.site_index] for result in counted]
         counts = Counter(name for site in sites for name in site.example_counts)
-        quorate_blocks = {name for name in counts if counts[name] >= self._min_contributors[name]}
+        eligible_blocks = {name for name in counts if counts[name] >= self._min_contributors[name]}
         for site, result in zip(sites, counted, strict=True):
-            if blocks := quorate_blocks.intersection(site.example_counts):
+            if blocks := eligible_blocks.intersection(site.example_counts):
                 key = UpdateKey(site.name, result.round_number)
                 self._contributions.counted_blocks.setdefault(key, {})[number] = blocks
 

@@ -18,7 +18,12 @@ from blockfed.protocol.membership import RoundRequirements
 from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.security.renewal import read_certificate
 from blockfed.site.directory_check import check_site_directory
-from blockfed.site.handshake import CheckError, check_identity, check_validity, fetch_certificate
+from blockfed.site.tls_diagnostics import (
+    CheckError,
+    check_identity,
+    check_validity,
+    fetch_certificate,
+)
 from blockfed.transport.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.sockets import TcpStatistics

@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from blockfed.site.handshake import CheckError
+from blockfed.site.tls_diagnostics import CheckError
 from blockfed.storage.files import TEMPORARY_SUFFIX, write_file_durably
 
 WRITTEN_DIRECTORY_NAMES = ("cache", "outbox")

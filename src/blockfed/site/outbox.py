@@ -25,12 +25,12 @@ from blockfed.model.record import Record, compute_digest
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.sites import Declaration
 from blockfed.site.delta import DeltaEncoder
-from blockfed.site.spare_file import (
+from blockfed.site.file_recycling import (
     SPARE_FILE_NAME,
     claim_spare_file,
     is_file_locked,
     open_locked_file,
-    retire_file,
+    recycle_file,
     unlock_file,
 )
 from blockfed.storage.chunk_file import ChunkFile
@@ -175,7 +175,7 @@ class Outbox:
         """Delete `entry`, whose chunks can no longer be read."""
         path = self._get_path(entry)
         path.unlink(missing_ok=True)
-        retire_file(path.with_suffix(".chunks"))
+        recycle_file(path.with_suffix(".chunks"))
         unlock_file(entry.file)
 
     def _recover_draft(self, path: Path) -> None:

@@ -17,7 +17,7 @@ from blockfed.protocol.persistence import (
     PersistRequest,
 )
 from blockfed.protocol.rpc import Address, Frame, Network
-from blockfed.protocol.sites import Completion, Grant, Stamp, UploadPlan
+from blockfed.protocol.sites import Completion, Grant, SequenceId, UploadPlan
 from blockfed.site.outbox import OutboxEntry
 from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.transfers import run_transfers
@@ -44,7 +44,7 @@ class UpdatePersister:
         self._get_profile = get_profile
         self._entry = entry
         self._accepted = accepted
-        self._synced_indexes: dict[Stamp, set[int]] = defaultdict(set)  # by persisted ID
+        self._synced_indexes: dict[SequenceId, set[int]] = defaultdict(set)  # by persisted ID
         self._progress_count = 0
         self._has_warned = False
 

@@ -66,7 +66,7 @@ class UpdateSender:
         self._chunks = layout.get_trainable_chunks(
             source.declaration.example_counts, source.declaration.buffer_only_blocks
         )
-        self._total_bytes = sum(chunk.upload_size for chunk in self._chunks)
+        self._total_bytes = sum(chunk.max_upload_bytes for chunk in self._chunks)
         self._progress = Progress(self._total_bytes, on_progress)
         self._checksums = dict(checksums or {})
         self._outcome: Outcome | None = None
@@ -185,7 +185,7 @@ class UpdateSender:
                     await self._read_chunk(chunk)
                 if chunk.index not in counted_indexes:
                     counted_indexes.add(chunk.index)
-                    self._progress.add_bytes(chunk.upload_size)
+                    self._progress.add_bytes(chunk.max_upload_bytes)
 
         await network.upload(
             address, STAGE_CHUNKS, plan.grant, generate_frames(), TRANSFER_TIMEOUT_SECONDS

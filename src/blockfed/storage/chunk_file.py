@@ -34,7 +34,7 @@ class ChunkFile:
 
     def read_upload(self, chunk: Chunk, size: int | None) -> memoryview:
         """`size` is None for the files of release 0.1.0, whose payloads have the largest size."""
-        size = chunk.upload_size if size is None else size
+        size = chunk.max_upload_bytes if size is None else size
         return memoryview(os.pread(self.descriptor, size, chunk.offset))
 
     def write_chunk(self, chunk: Chunk, payload: memoryview) -> None:

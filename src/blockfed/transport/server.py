@@ -12,8 +12,8 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Router
 from blockfed.transport.cpu_budget import measure_steps
-from blockfed.transport.exchange import Exchange, refuse_connection
 from blockfed.transport.handshakes import PendingHandshakes
+from blockfed.transport.request_handler import RequestHandler, refuse_connection
 from blockfed.transport.session import TlsSession
 from blockfed.transport.site_connections import SiteConnections
 from blockfed.transport.sockets import close_in_forked_children, select_congestion_control
@@ -141,7 +141,7 @@ class _Server:
             stream.idle_since = None
             if time.time() > peer.expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
                 return  # the caller reconnects, with its renewed certificate and a new key
-            exchange = Exchange(self._router, peer, stream, task.cancel)
+            exchange = RequestHandler(self._router, peer, stream, task.cancel)
             is_reusable = await exchange.answer_request()
             if exchange.error_code is ErrorCode.RATE_LIMITED:
                 self._site_connections.close_stalled_connections(peer)

@@ -18,7 +18,7 @@ from blockfed.transport.scheduling import (
     HANDSHAKE_QUEUE,
     PRIORITY_HANDSHAKE_QUEUE,
     TRANSFER_QUEUE,
-    TurnQueue,
+    FifoScheduler,
 )
 from blockfed.transport.session import (
     IO_BYTES,
@@ -73,11 +73,11 @@ class TlsStream:
         has_priority = PRIORITY_PROTOCOL in client_hello
         await self.perform_handshake(PRIORITY_HANDSHAKE_QUEUE if has_priority else HANDSHAKE_QUEUE)
 
-    async def perform_handshake(self, queue: TurnQueue | None = None) -> None:
+    async def perform_handshake(self, queue: FifoScheduler | None = None) -> None:
         try:
             while True:
                 if queue:
-                    await queue.wait_for_turn()
+                    await queue.acquire_slot()
                 if self._session.advance_handshake():
                     break
                 await self.write()
@@ -146,7 +146,7 @@ class TlsStream:
     async def yield_if_due(self) -> None:
         """Let other tasks run once a turn's bytes have moved. Call this between frames."""
         if self.transferred_bytes - self._turn_start_bytes >= TURN_BYTES:
-            await (TRANSFER_QUEUE.wait_for_turn() if self.is_low_priority else asyncio.sleep(0))
+            await (TRANSFER_QUEUE.acquire_slot() if self.is_low_priority else asyncio.sleep(0))
             self._turn_start_bytes = self.transferred_bytes
 
     def read_statistics(self) -> TcpStatistics | None:
@@ -173,7 +173,7 @@ class TlsStream:
         self.shut_down(socket.SHUT_WR)
         with contextlib.suppress(OSError):
             while await self._loop.sock_recv(self._socket, IO_BYTES):
-                await TRANSFER_QUEUE.wait_for_turn()
+                await TRANSFER_QUEUE.acquire_slot()
 
     def shut_down(self, direction: int = socket.SHUT_RDWR) -> None:
         """Make current and later operations fail. Unlike `close`, any task may call this."""

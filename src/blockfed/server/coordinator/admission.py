@@ -49,7 +49,7 @@ class Admission:
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
         self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
         for chunk in layout.get_trainable_chunks(layout.blocks):
-            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.upload_size
+            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.max_upload_bytes
         self._demands: dict[PendingUpload, _Demand] = {}
         self._busy_at = -math.inf
 

@@ -17,9 +17,9 @@ from blockfed.protocol.workers import (
 )
 from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
+from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.placement import Placement, place_chunks
-from blockfed.server.coordinator.term import Assignment, Term
-from blockfed.server.coordinator.voiding import void_round
+from blockfed.server.coordinator.voiding import reset_round
 
 # A live worker registers again within this time, so waiting for it can save the round.
 VOID_DELAY_SECONDS = 3
@@ -30,25 +30,25 @@ logger = logging.getLogger(__name__)
 
 
 async def assign_chunks(
-    term: Term, measured_weights: Mapping[str, float] | None, *, may_copy: bool
+    context: LeaderContext, measured_weights: Mapping[str, float] | None, *, may_copy: bool
 ) -> Assignment | None:
     """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
 
     Returns None if no worker is eligible. `may_copy=False` discards the accumulators.
     """
-    recorder = term.recorder
-    holders = await _locate_accumulators(term) if may_copy else None
-    workers = term.pool.list_eligible_workers()
+    state_store = context.state_store
+    holders = await _locate_accumulators(context) if may_copy else None
+    workers = context.pool.list_eligible_workers()
     if not workers:
         return None
     if holders is None:
-        await void_round(term, {}, "an accumulator is lost with its owner and its backup")
+        await reset_round(context, {}, "an accumulator is lost with its owner and its backup")
 
     placement = place_chunks(
-        term.layout, workers, recorder.site_counts, recorder.placement, measured_weights
+        context.layout, workers, state_store.site_counts, state_store.placement, measured_weights
     )
-    stored_chunks = recorder.round.parent.manifest.index_chunks(term.layout)
-    stamp = term.issue_stamp()
+    stored_chunks = state_store.round.parent.manifest.index_chunks(context.layout)
+    stamp = context.issue_stamp()
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Assign:
         backup = placement.backups[worker_index]
@@ -58,32 +58,32 @@ async def assign_chunks(
             owned_chunks={index: stored_chunks[index] for index in placement.shards[worker_index]},
             backup=None if backup is None else placement.workers[backup],
             mirror=placement.select_mirror(worker_index),
-            heads=recorder.round.heads,
+            heads=state_store.round.heads,
             sources=_select_sources(placement, worker_index, holders or {}),
         )
 
-    bytes_per_worker = 2 * term.layout.size / len(workers)
-    await term.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
-    if placement != recorder.placement:
-        await recorder.save_placement(placement)
+    bytes_per_worker = 2 * context.layout.size / len(workers)
+    await context.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    if placement != state_store.placement:
+        await state_store.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
-    admission = Admission(term.layout, placement, recorder.site_counts)
+    admission = Admission(context.layout, placement, state_store.site_counts)
     return Assignment(stamp, placement, admission, Balancer(placement, get_monotonic_time()))
 
 
-async def _locate_accumulators(term: Term) -> Holders | None:
+async def _locate_accumulators(context: LeaderContext) -> Holders | None:
     """Return the holders of every accumulator of the round, or None if one has no holder."""
-    heads = term.recorder.round.heads
-    needed_count = len(term.layout.get_trainable_chunks(heads))
+    heads = context.state_store.round.heads
+    needed_count = len(context.layout.get_trainable_chunks(heads))
     holders: dict[int, list[WorkerInfo]] = defaultdict(list)
 
     async def list_accumulators(worker: WorkerInfo) -> None:
         command = ListAccumulators(
-            stamp=term.issue_stamp(), worker_id=worker.worker_id, heads=heads
+            stamp=context.issue_stamp(), worker_id=worker.worker_id, heads=heads
         )
-        timeout = term.federation.cluster.worker_timeout_seconds
+        timeout = context.federation.cluster.worker_timeout_seconds
         try:
-            reply = await term.pool.send_command(LIST_ACCUMULATORS, command, timeout)
+            reply = await context.pool.send_command(LIST_ACCUMULATORS, command, timeout)
         except RequestError:
             return
         for chunk_index in reply.chunk_indexes:
@@ -92,7 +92,7 @@ async def _locate_accumulators(term: Term) -> Holders | None:
     for delay in (0, VOID_DELAY_SECONDS) if needed_count else ():
         await asyncio.sleep(delay)
         holders.clear()
-        members = term.pool.list_responsive_members()
+        members = context.pool.list_responsive_members()
         await asyncio.gather(*(list_accumulators(member.info) for member in members))
         if len(holders) == needed_count:
             break

@@ -10,27 +10,29 @@ from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.sites import Completion, Refusal, Stamp, build_refusal, select_refusal
+from blockfed.protocol.sites import Completion, Refusal, SequenceId, build_refusal, select_refusal
 from blockfed.protocol.workers import FOLD, PREPARE, Fold, FoldMember, Prepare, StagedSummary
+from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.state import BatchRecord
-from blockfed.server.coordinator.term import Assignment, Term
 from blockfed.server.coordinator.uploads import PendingUpload
 from blockfed.server.coordinator.voiding import refuse_early_outliers
 
 logger = logging.getLogger(__name__)
 
 
-async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[PendingUpload]) -> None:
-    recorder = term.recorder
+async def run_batch(
+    context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
+) -> None:
+    state_store = context.state_store
     completions = {upload: upload.completion for upload in uploads if upload.completion}
-    staged_uploads = await _select_staged_uploads(term, assignment, completions)
+    staged_uploads = await _select_staged_uploads(context, assignment, completions)
     if not staged_uploads:
         return
 
-    updates, faults = _measure_uploads(term, staged_uploads)
-    if await refuse_early_outliers(term):
+    updates, faults = _measure_uploads(context, staged_uploads)
+    if await refuse_early_outliers(context):
         return  # these uploads stay staged for the next batch, so their sites need not resend
-    faults = recorder.round.guard.find_outliers(updates, recorder.state.settings) | faults
+    faults = state_store.round.guard.find_outliers(updates, state_store.state.settings) | faults
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = [
@@ -43,55 +45,55 @@ async def run_batch(term: Term, assignment: Assignment, uploads: Sequence[Pendin
         if (update := accepted.get(upload.site))
     ]
     batch = BatchRecord(
-        batch_id=term.issue_stamp(),
+        batch_id=context.issue_stamp(),
         updates=tuple(accepted.values()),
         refused_norms={site: update.norms for site, update in updates.items() if site in faults},
     )
-    state, sites = recorder.state, [recorder.sites[site] for site in update_ids]
+    state, sites = state_store.state, [state_store.sites[site] for site in update_ids]
 
     def is_still_valid() -> bool:
         """An operator or a concurrent refusal may have changed what the validation relied on."""
         return (
-            recorder.state is state
-            and all(recorder.sites.get(site.name) is site for site in sites)
-            and not any(key in recorder.refusals.records for key in update_ids.items())
+            state_store.state is state
+            and all(state_store.sites.get(site.name) is site for site in sites)
+            and not any(key in state_store.refusals.records for key in update_ids.items())
         )
 
-    term.open_batch_id = batch.batch_id
+    context.open_batch_id = batch.batch_id
     try:
         if members:
-            await _fold_batch(term, assignment, batch.batch_id, members)
+            await _fold_batch(context, assignment, batch.batch_id, members)
         refusals = {(site, update_ids[site]): value for site, value in faults.items()}
-        if await recorder.record_batch(batch, refusals, is_still_valid):
+        if await state_store.record_batch(batch, refusals, is_still_valid):
             for upload in staged_uploads:
-                term.uploads.remove_upload(upload)
-                term.completion_limiter.refill_bucket(upload.site)
+                context.uploads.remove_upload(upload)
+                context.completion_limiter.refill_bucket(upload.site)
     finally:
-        term.open_batch_id = None
-    term.publish_changes(update_ids)
+        context.open_batch_id = None
+    context.publish_changes(update_ids)
 
 
 async def _select_staged_uploads(
-    term: Term, assignment: Assignment, completions: dict[PendingUpload, Completion]
+    context: LeaderContext, assignment: Assignment, completions: dict[PendingUpload, Completion]
 ) -> dict[PendingUpload, tuple[StagedSummary, ...]]:
     """Return the undecided uploads whose every chunk is staged, with the workers' summaries."""
     upload_ids = [completion.upload_id for completion in completions.values()]
-    summaries = await _prepare_uploads(term, assignment, upload_ids)
+    summaries = await _prepare_uploads(context, assignment, upload_ids)
     staged_uploads = {
         upload: parts
         for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
-        if await _check_upload(term, upload, completion, parts)
+        if await _check_upload(context, upload, completion, parts)
     }
     # A site may have been revoked while another upload was checked.
-    return {u: parts for u, parts in staged_uploads.items() if u.site in term.recorder.sites}
+    return {u: parts for u, parts in staged_uploads.items() if u.site in context.state_store.sites}
 
 
 async def _prepare_uploads(
-    term: Term, assignment: Assignment, upload_ids: Sequence[Stamp]
+    context: LeaderContext, assignment: Assignment, upload_ids: Sequence[SequenceId]
 ) -> list[tuple[StagedSummary, ...]]:
     """Return every worker's summary of each upload."""
-    stamp = term.issue_stamp()
-    replies = await term.send_commands(
+    stamp = context.issue_stamp()
+    replies = await context.send_commands(
         assignment.placement.workers,
         PREPARE,
         lambda _, worker: Prepare(
@@ -105,52 +107,55 @@ async def _prepare_uploads(
 
 
 async def _check_upload(
-    term: Term, upload: PendingUpload, completion: Completion, parts: Sequence[StagedSummary]
+    context: LeaderContext,
+    upload: PendingUpload,
+    completion: Completion,
+    parts: Sequence[StagedSummary],
 ) -> bool:
     """Return whether the upload is fully staged and undecided. Otherwise, notify its site."""
-    recorder, blocks = term.recorder, upload.declaration.example_counts
+    state_store, blocks = context.state_store, upload.declaration.example_counts
     chunk_count = len(
-        term.layout.get_trainable_chunks(blocks, upload.declaration.buffer_only_blocks)
+        context.layout.get_trainable_chunks(blocks, upload.declaration.buffer_only_blocks)
     )
     if (
-        await recorder.look_up_update(upload.site, upload.declaration)
-        or upload.site in recorder.round.updates
-        or upload.site not in recorder.sites
+        await state_store.look_up_update(upload.site, upload.declaration)
+        or upload.site in state_store.round.updates
+        or upload.site not in state_store.sites
     ):
-        term.uploads.remove_upload(upload)
+        context.uploads.remove_upload(upload)
     elif sum(part.chunk_count for part in parts) < chunk_count:
         upload.completion = None
     elif add_checksums(part.checksum for part in parts) != completion.checksum:
         logger.warning("the chunks of site %s do not match its checksum", upload.site)
-        term.uploads.remove_upload(upload)  # a new grant has no staged chunks
+        context.uploads.remove_upload(upload)  # a new grant has no staged chunks
     else:
         return True
-    term.publish_changes([upload.site])
+    context.publish_changes([upload.site])
     return False
 
 
 def _measure_uploads(
-    term: Term, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]
+    context: LeaderContext, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]
 ) -> tuple[dict[str, AcceptedUpdate], dict[str, Refusal]]:
     """Return the updates with valid values, which join the guard's samples, and the faults."""
-    recorder, updates, faults = term.recorder, {}, {}
+    state_store, updates, faults = context.state_store, {}, {}
     for upload, parts in uploads.items():
-        site, declaration = recorder.sites[upload.site], upload.declaration
-        value_fault = _find_value_fault(term.layout, parts)
-        if fault := select_refusal([recorder.check_declaration(site, declaration), value_fault]):
+        site, declaration = state_store.sites[upload.site], upload.declaration
+        value_fault = _find_value_fault(context.layout, parts)
+        if fault := select_refusal([state_store.check_declaration(site, declaration), value_fault]):
             faults[site.name] = fault
         if value_fault is None:
             norms = _combine_norms(part.squared_norms for part in parts)
             blocks = (
                 b for b in declaration.example_counts if b not in declaration.buffer_only_blocks
             )
-            updates[site.name] = recorder.round.build_accepted_update(
+            updates[site.name] = state_store.round.build_accepted_update(
                 site,
                 declaration,
                 {block: norms.get(block, 0) for block in blocks},
                 _combine_norms(part.squared_buffer_norms for part in parts),
             )
-            recorder.round.guard.add_update(updates[site.name])
+            state_store.round.guard.add_update(updates[site.name])
     return updates, faults
 
 
@@ -175,18 +180,21 @@ def _find_value_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Refusal
 
 
 async def _fold_batch(
-    term: Term, assignment: Assignment, batch_id: Stamp, members: Sequence[FoldMember]
+    context: LeaderContext,
+    assignment: Assignment,
+    batch_id: SequenceId,
+    members: Sequence[FoldMember],
 ) -> None:
     workers = assignment.placement.workers
-    await term.send_commands(
+    await context.send_commands(
         workers,
         FOLD,
         lambda _, worker: Fold(
             stamp=batch_id,
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
-            parents=term.recorder.round.heads,
+            parents=context.state_store.round.heads,
             members=tuple(members),
         ),
-        bytes_per_worker=term.layout.size * (1 + len(members) / 10) / len(workers),
+        bytes_per_worker=context.layout.size * (1 + len(members) / 10) / len(workers),
     )

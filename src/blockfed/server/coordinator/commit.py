@@ -14,32 +14,32 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
 from blockfed.server.coordinator.audit import append_actions
+from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.example_threshold import (
     find_blocks_below_threshold,
     record_hold_reason,
 )
-from blockfed.server.coordinator.term import Assignment, Term
 from blockfed.server.coordinator.votes import collect_votes
 
 LARGE_LEDGER_BYTES = 16 << 20
 logger = logging.getLogger(__name__)
 
 
-async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
+async def finalize_round(context: LeaderContext, assignment: Assignment) -> VersionRecord:
     """Have the workers compute the new chunks, and return the candidate version."""
-    open_round, placement = term.recorder.round, assignment.placement
-    settings = term.recorder.state.settings
+    open_round, placement = context.state_store.round, assignment.placement
+    settings = context.state_store.state.settings
     total_weights = open_round.compute_total_weights(settings)
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
-    small_blocks = total_weights.keys() & find_blocks_below_threshold(
-        term.layout.schema, settings, open_round.updates.values()
+    blocks_below_threshold = total_weights.keys() & find_blocks_below_threshold(
+        context.layout.schema, settings, open_round.updates.values()
     )
-    for name in small_blocks:
+    for name in blocks_below_threshold:
         del total_weights[name]
         parameter_weights.pop(name, None)
-    old_chunks = open_round.parent.manifest.index_chunks(term.layout)
-    stamp = term.issue_stamp()
-    replies = await term.send_commands(
+    old_chunks = open_round.parent.manifest.index_chunks(context.layout)
+    stamp = context.issue_stamp()
+    replies = await context.send_commands(
         placement.workers,
         FINALIZE,
         lambda worker_index, worker: Finalize(
@@ -51,22 +51,22 @@ async def finalize_round(term: Term, assignment: Assignment) -> VersionRecord:
             total_weights=total_weights,
             parameter_weights=parameter_weights,
         ),
-        bytes_per_worker=term.layout.size,  # they may all have to read it from one replica
+        bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )
     return await _build_candidate(
-        term, list(total_weights), list(parameter_weights), small_blocks, replies
+        context, list(total_weights), list(parameter_weights), blocks_below_threshold, replies
     )
 
 
 async def _build_candidate(
-    term: Term,
-    quorate_blocks: Sequence[str],
+    context: LeaderContext,
+    eligible_blocks: Sequence[str],
     parameter_blocks: Sequence[str],
-    small_blocks: set[str],
+    blocks_below_threshold: set[str],
     replies: Sequence[FinalizeReply],
 ) -> VersionRecord:
-    open_round = term.recorder.round
-    chunks = open_round.parent.manifest.index_chunks(term.layout)
+    open_round = context.state_store.round
+    chunks = open_round.parent.manifest.index_chunks(context.layout)
     squared_norms: Counter[str] = Counter()
     non_finite_blocks: set[str] = set()
     for reply in replies:
@@ -75,7 +75,7 @@ async def _build_candidate(
         non_finite_blocks.update(reply.non_finite_blocks)
     step_norms = {
         name: math.sqrt(squared_norms[name])
-        for name in quorate_blocks
+        for name in eligible_blocks
         if name not in non_finite_blocks
     }
     entries = dict(open_round.parent.manifest.blocks)
@@ -83,19 +83,19 @@ async def _build_candidate(
         entries[name] = BlockEntry(
             revision=entries[name].revision + 1,
             contributor_count=open_round.contributor_counts[name],
-            chunks=tuple(chunks[chunk.index] for chunk in term.layout.blocks[name].chunks),
+            chunks=tuple(chunks[chunk.index] for chunk in context.layout.blocks[name].chunks),
         )
     for name in sorted(non_finite_blocks):
         logger.error("block %s is held: its result is not finite", name)
     ledger = open_round.build_ledger(step_norms, non_finite_blocks, parameter_blocks)
-    return await _build_record(term, entries, record_hold_reason(ledger, small_blocks))
+    return await _build_record(context, entries, record_hold_reason(ledger, blocks_below_threshold))
 
 
-async def build_rollback(term: Term, number: int) -> VersionRecord:
+async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
     """Return a candidate with the content of version `number`. Revisions never repeat."""
-    parent = term.recorder.round.parent
+    parent = context.state_store.round.parent
     # A commit since the operator's request may have ended the version's retention.
-    restored_entries = (await term.recorder.read_retained_version(number)).manifest.blocks
+    restored_entries = (await context.state_store.read_retained_version(number)).manifest.blocks
     entries = dict(parent.manifest.blocks)
     for name, restored in restored_entries.items():
         if restored.chunks != entries[name].chunks:
@@ -105,47 +105,52 @@ async def build_rollback(term: Term, number: int) -> VersionRecord:
         latest_norms=parent.ledger.latest_norms,
         latest_samples=parent.ledger.latest_samples,
     )
-    return await _build_record(term, entries, ledger, rollback_of=number)
+    return await _build_record(context, entries, ledger, rollback_of=number)
 
 
-async def store_candidate(term: Term, record: VersionRecord) -> dict[str, str]:
+async def store_candidate(context: LeaderContext, record: VersionRecord) -> dict[str, str]:
     """Have a majority store `record`, and return the votes."""
     if len(record.ledger_json) > LARGE_LEDGER_BYTES:
-        await term.confirm_leadership()  # building and sending it together may outlast the timeout
-    request = VoteRequest(stamp=term.issue_stamp(), record=record, routing=term.routing)
-    return await collect_votes(term.network, term.replicas, request)
+        await (
+            context.confirm_leadership()
+        )  # building and sending it together may outlast the timeout
+    request = VoteRequest(stamp=context.issue_stamp(), record=record, routing=context.routing)
+    return await collect_votes(context.network, context.replicas, request)
 
 
 async def commit_candidate(
-    term: Term, record: VersionRecord, is_still_valid: Callable[[], bool] = lambda: True
+    context: LeaderContext, record: VersionRecord, is_still_valid: Callable[[], bool] = lambda: True
 ) -> None:
     """Have a majority store `record`, then publish it unless `is_still_valid` abandons it.
 
     Until then no site may learn a chunk's digest, with which it could read the chunk: an abandoned
     candidate can differ from the committed version by one update. See journal/prefetch.md.
     """
-    votes = await store_candidate(term, record)
-    if not await term.recorder.commit_version(record, votes, is_still_valid):
+    votes = await store_candidate(context, record)
+    if not await context.state_store.commit_version(record, votes, is_still_valid):
         if is_still_valid():
             raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
         logger.info("round %d reopens for an operator's command", record.manifest.number)
-        term.schedule.clear_cutoff()
+        context.schedule.clear_cutoff()
         return
     logger.info(
         "committed version %d with %d updates", record.manifest.number, len(record.ledger.updates)
     )
-    term.schedule, term.last_error = term.build_schedule(), None
-    term.version_signal.notify()
-    term.publish_changes(list(term.site_signals))
+    context.schedule, context.last_error = context.build_schedule(), None
+    context.version_signal.notify()
+    context.publish_changes(list(context.site_signals))
 
 
 async def _build_record(
-    term: Term, entries: dict[str, BlockEntry], ledger: Ledger, rollback_of: int | None = None
+    context: LeaderContext,
+    entries: dict[str, BlockEntry],
+    ledger: Ledger,
+    rollback_of: int | None = None,
 ) -> VersionRecord:
-    parent, schema_digest = term.recorder.state.latest, term.federation.schema_digest
-    evaluations = await term.recorder.evaluation_history.build_evaluations(
-        term.recorder.state, term.recorder.round.parent, term.recorder.evaluations
+    parent, schema_digest = context.state_store.state.latest, context.federation.schema_digest
+    evaluations = await context.state_store.evaluation_history.build_evaluations(
+        context.state_store.state, context.state_store.round.parent, context.state_store.evaluations
     )
     ledger = ledger.replace(evaluations=evaluations)
-    ledger = append_actions(ledger, term.recorder.round.parent, term.recorder.actions)
+    ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)

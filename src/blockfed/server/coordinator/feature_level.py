@@ -8,32 +8,34 @@ from typing import NoReturn
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.status import get_replica_statuses
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import ClusterState
-from blockfed.server.coordinator.term import Term
 
 CHECK_INTERVAL_SECONDS = 1
 
 logger = logging.getLogger(__name__)
 
 
-async def maintain_feature_level(term: Term) -> NoReturn:
-    placement = term.recorder.placement
+async def maintain_feature_level(context: LeaderContext) -> NoReturn:
+    placement = context.state_store.placement
     # By node. One that is down counts with its last version, until it is revoked or the term ends.
     workers = _index_oldest_processes(list(placement.workers) if placement else [])
     logged_names: list[str] = []
-    while (level := term.recorder.state.feature_level) < PROTOCOL_VERSION:
+    while (level := context.state_store.state.feature_level) < PROTOCOL_VERSION:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        statuses = await get_replica_statuses(term.network, term.replicas)
+        statuses = await get_replica_statuses(context.network, context.replicas)
         versions = {name: s.protocol_version if s else level for name, s in statuses.items()}
-        workers |= _index_oldest_processes([member.info for member in term.pool.members.values()])
+        workers |= _index_oldest_processes(
+            [member.info for member in context.pool.members.values()]
+        )
         versions |= {
             name: worker.protocol_version
             for name, worker in workers.items()
-            if worker.credential_id not in term.recorder.state.revoked_credentials
+            if worker.credential_id not in context.state_store.state.revoked_credentials
         }
         if not (names := sorted(name for name, version in versions.items() if version <= level)):
             new_level = min(versions.values())  # this replica is among them
-            await term.recorder.change_state(partial(_set_feature_level, new_level), None)
+            await context.state_store.change_state(partial(_set_feature_level, new_level), None)
             logger.info("the feature level is now %d", new_level)
         elif names != logged_names:
             logger.info("the feature level stays %d: %s are older or down", level, names)

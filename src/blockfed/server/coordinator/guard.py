@@ -27,7 +27,7 @@ class _Reference(NamedTuple):
     unreported_site_count: int  # of the sites that can still report in this round
     min_limits: tuple[float, float, float]  # of the norm, the buffer norm and the example count
 
-    def is_ordinary(self, update: AcceptedUpdate, block: str) -> bool:
+    def is_within_base_limits(self, update: AcceptedUpdate, block: str) -> bool:
         """Return whether `update` is within the limits without any allowance."""
         norm_limit, buffer_norm_limit, count_limit = self.min_limits
         return (
@@ -41,7 +41,7 @@ class Guard:
     """The samples of one round. They include refused updates, and outlive a voiding."""
 
     def __init__(self, layout: Layout, parent: Ledger) -> None:
-        self.restarting_sites: set[str] = set()  # whose refusal has voided this round
+        self.round_resetting_sites: set[str] = set()  # whose refusal has voided this round
         self._layout = layout
         stored = parent.latest_samples | {Quantity.NORM: parent.latest_norms}
         self._parent_samples = {q: _copy_samples(stored.get(q, {})) for q in Quantity}
@@ -95,7 +95,9 @@ class Guard:
         """
         if self._reviewed_inputs == (settings, is_closing):
             return {}
-        updates = {s: update for s, update in updates.items() if s not in self.restarting_sites}
+        updates = {
+            s: update for s, update in updates.items() if s not in self.round_resetting_sites
+        }
         refusals = dict(
             self._check_updates(updates, settings, is_closing=is_closing, is_review=True)
         )
@@ -118,10 +120,10 @@ class Guard:
     ) -> Iterator[tuple[str, Refusal]]:
         references: dict[tuple[str, bool, bool], _Reference] = {}
         for site, update in updates.items():
-            is_final = is_closing or site in self.restarting_sites
+            is_final = is_closing or site in self.round_resetting_sites
             for block in update.example_counts:
                 key = (block, is_final, block in update.norms)
-                if key in references and references[key].is_ordinary(update, block):
+                if key in references and references[key].is_within_base_limits(update, block):
                     continue  # a full check of a large round would outlast the leader timeout
                 quantities = self._list_unsettled(site, block) if is_review else list(Quantity)
                 if not quantities:
@@ -154,8 +156,10 @@ class Guard:
         counts = samples[Quantity.EXAMPLE_COUNT]
         unreported_count = 0 if is_final else max(0, self._site_counts[block] - len(counts))
         # If no third site will report and the block can advance, two sites judge each other.
-        is_quorate = len(counts) >= settings.get_min_contributors(self._layout.blocks[block].config)
-        min_sample_count = 2 if is_quorate and not unreported_count else MIN_SAMPLE_COUNT
+        is_eligible = len(counts) >= settings.get_min_contributors(
+            self._layout.blocks[block].config
+        )
+        min_sample_count = 2 if is_eligible and not unreported_count else MIN_SAMPLE_COUNT
         delta_counts = {site: counts[site] for site in samples[Quantity.NORM] if site in counts}
         if has_delta and len(delta_counts) >= min_sample_count:
             # A site that sends only buffers has no weight in the parameters.

@@ -7,7 +7,7 @@ from typing import Self
 from blockfed.concurrency import run_to_completion
 from blockfed.model.layout import Layout
 from blockfed.model.record import Record
-from blockfed.protocol.sites import Declaration, Stamp
+from blockfed.protocol.sites import Declaration, SequenceId
 from blockfed.server.coordinator.state import PERSISTED_PREFIX
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
@@ -19,7 +19,7 @@ class PersistedUpdate(Record):
     site: str
     credential_id: str  # a site that is enrolled again does not inherit the update
     declaration: Declaration
-    persisted_id: Stamp  # names the workers' files
+    persisted_id: SequenceId  # names the workers' files
     checksum: int | None = None  # None: the site is still sending, and etcd has no record
 
     @property
@@ -45,7 +45,7 @@ class PersistedTable:
         values = (await store.get_prefix(PERSISTED_PREFIX)).values()
         return cls(leadership, map(PersistedUpdate.decode, values))
 
-    def list_ids(self) -> tuple[Stamp, ...]:
+    def list_ids(self) -> tuple[SequenceId, ...]:
         return tuple(update.persisted_id for update in self.updates.values())
 
     async def record_checksum(self, update: PersistedUpdate, checksum: int) -> None:

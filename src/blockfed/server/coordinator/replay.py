@@ -23,12 +23,12 @@ from blockfed.protocol.persistence import (
 from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.updates import advance_update
-from blockfed.server.coordinator.persisted import PersistedUpdate
-from blockfed.server.coordinator.term import (
+from blockfed.server.coordinator.context import (
     COMMAND_TIMEOUT_SECONDS,
     MIN_COMMAND_BYTES_PER_SECOND,
-    Term,
+    LeaderContext,
 )
+from blockfed.server.coordinator.persisted import PersistedUpdate
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -40,56 +40,56 @@ Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can 
 logger = logging.getLogger(__name__)
 
 
-async def run_replays(term: Term) -> NoReturn:
+async def run_replays(context: LeaderContext) -> NoReturn:
     """Remove the persisted updates that can no longer count, and replay the missing ones."""
     replays: dict[str, asyncio.Task[None]] = {}  # by key
     try:
         while True:
             await asyncio.sleep(SCAN_INTERVAL_SECONDS)
             obsolete_keys = []
-            for key, update in list(term.persisted.updates.items()):
+            for key, update in list(context.persisted.updates.items()):
                 if key in replays and replays[key].done():
                     replays.pop(key).result()
                 with contextlib.suppress(RequestError):  # an old ledger is unavailable
-                    if await _is_obsolete(term, update):
+                    if await _is_obsolete(context, update):
                         obsolete_keys.append(key)
-                    elif key not in replays and _is_replayable(term, update):
-                        replays[key] = asyncio.create_task(_replay_with_retries(term, update))
+                    elif key not in replays and _is_replayable(context, update):
+                        replays[key] = asyncio.create_task(_replay_with_retries(context, update))
             for key in obsolete_keys:
                 if replay := replays.pop(key, None):
                     replay.cancel()
-            await term.persisted.remove_updates(obsolete_keys)
+            await context.persisted.remove_updates(obsolete_keys)
     finally:
         for replay in replays.values():
             replay.cancel()
 
 
-async def _is_obsolete(term: Term, update: PersistedUpdate) -> bool:
-    status = await term.recorder.look_up_update(update.site, update.declaration)
-    site = term.recorder.sites.get(update.site)
+async def _is_obsolete(context: LeaderContext, update: PersistedUpdate) -> bool:
+    status = await context.state_store.look_up_update(update.site, update.declaration)
+    site = context.state_store.sites.get(update.site)
     if site is None or site.credential_id != update.credential_id:
         return True
     if status:
         return status.state is not UpdateState.ACCEPTED
-    return term.recorder.check_declaration(site, update.declaration) is not None
+    return context.state_store.check_declaration(site, update.declaration) is not None
 
 
-def _is_replayable(term: Term, update: PersistedUpdate) -> bool:
-    site = term.recorder.sites.get(update.site)
+def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
+    site = context.state_store.sites.get(update.site)
     return (
         update.checksum is not None
         and site is not None
         and site.credential_id == update.credential_id
-        and update.site not in term.recorder.round.updates
-        and term.assignment is not None
+        and update.site not in context.state_store.round.updates
+        and context.assignment is not None
     )
 
 
-async def _replay_with_retries(term: Term, update: PersistedUpdate) -> None:
+async def _replay_with_retries(context: LeaderContext, update: PersistedUpdate) -> None:
     backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
-    while _is_replayable(term, update):
+    while _is_replayable(context, update):
         try:
-            await _replay_update(term, update)
+            await _replay_update(context, update)
         except LeadershipLostError:
             return
         except RequestError as error:
@@ -101,41 +101,43 @@ async def _replay_with_retries(term: Term, update: PersistedUpdate) -> None:
             return
 
 
-async def _replay_update(term: Term, update: PersistedUpdate) -> None:
+async def _replay_update(context: LeaderContext, update: PersistedUpdate) -> None:
     """Return once the update is accepted or final, or no longer replayable."""
-    inventory = await _locate_chunks(term, update)
+    inventory = await _locate_chunks(context, update)
     request, is_staged = SubmitRequest(declaration=update.declaration), False
-    while _is_replayable(term, update):
-        status = await advance_update(term, term.recorder.sites[update.site], request)
+    while _is_replayable(context, update):
+        status = await advance_update(context, context.state_store.sites[update.site], request)
         request = request.replace(completion=None)
         if status.plan and update.checksum is not None:
             if is_staged:
                 raise RequestError(ErrorCode.MISSING_STATE, "the staged chunks were not accepted")
-            await _restage_chunks(term, update, status.plan.grant, inventory)
+            await _restage_chunks(context, update, status.plan.grant, inventory)
             completion = Completion(upload_id=status.plan.grant.upload_id, checksum=update.checksum)
             request, is_staged = request.replace(completion=completion), True
         elif status.state in (UpdateState.WAITING, UpdateState.COMPLETE):
-            await term.site_signals[update.site].wait(SCAN_INTERVAL_SECONDS)
+            await context.site_signals[update.site].wait(SCAN_INTERVAL_SECONDS)
         else:
             return
 
 
-async def _locate_chunks(term: Term, update: PersistedUpdate) -> Inventory:
+async def _locate_chunks(context: LeaderContext, update: PersistedUpdate) -> Inventory:
     """Return the chunks that each worker can read, or raise unless they cover the update."""
-    missing_indexes = set(update.list_chunk_indexes(term.layout))
+    missing_indexes = set(update.list_chunk_indexes(context.layout))
     inventory: Inventory = {}
 
     async def list_chunks(worker: WorkerInfo) -> None:
         command = ListPersisted(
-            stamp=term.issue_stamp(), worker_id=worker.worker_id, persisted_id=update.persisted_id
+            stamp=context.issue_stamp(),
+            worker_id=worker.worker_id,
+            persisted_id=update.persisted_id,
         )
-        timeout = term.federation.cluster.worker_timeout_seconds
+        timeout = context.federation.cluster.worker_timeout_seconds
         with contextlib.suppress(RequestError):
-            reply = await term.network.call(worker.address, LIST_PERSISTED, command, timeout)
+            reply = await context.network.call(worker.address, LIST_PERSISTED, command, timeout)
             inventory[worker] = frozenset(reply.chunk_indexes)
             missing_indexes.difference_update(reply.chunk_indexes)
 
-    await run_all(list_chunks(member.info) for member in term.pool.list_responsive_members())
+    await run_all(list_chunks(member.info) for member in context.pool.list_responsive_members())
     if missing_indexes:
         detail = f"no worker has its persisted chunk {min(missing_indexes)}"
         raise RequestError(ErrorCode.MISSING_STATE, detail)
@@ -143,16 +145,16 @@ async def _locate_chunks(term: Term, update: PersistedUpdate) -> Inventory:
 
 
 async def _restage_chunks(
-    term: Term, update: PersistedUpdate, grant: Grant, inventory: Inventory
+    context: LeaderContext, update: PersistedUpdate, grant: Grant, inventory: Inventory
 ) -> None:
     """Have each owner read its chunks. A failure suspends no worker: a disk may have caused it."""
-    if (assignment := term.assignment) is None:
+    if (assignment := context.assignment) is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
-    placement, stamp = assignment.placement, term.issue_stamp()
+    placement, stamp = assignment.placement, context.issue_stamp()
     indexes_by_owner: dict[int, set[int]] = defaultdict(set)
-    for index in update.list_chunk_indexes(term.layout):
+    for index in update.list_chunk_indexes(context.layout):
         indexes_by_owner[placement.owners[index]].add(index)
-    timeout = COMMAND_TIMEOUT_SECONDS + term.layout.size / MIN_COMMAND_BYTES_PER_SECOND
+    timeout = COMMAND_TIMEOUT_SECONDS + context.layout.size / MIN_COMMAND_BYTES_PER_SECOND
 
     async def restage_shard(owner: WorkerInfo, indexes: set[int]) -> None:
         sources = []
@@ -172,7 +174,7 @@ async def _restage_chunks(
             grant=grant,
             sources=tuple(sources),
         )
-        await term.network.call(owner.address, RESTAGE, command, timeout)
+        await context.network.call(owner.address, RESTAGE, command, timeout)
 
     await run_all(
         restage_shard(placement.workers[owner], indexes)

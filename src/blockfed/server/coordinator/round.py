@@ -18,7 +18,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
-from blockfed.protocol.workers import Heads
+from blockfed.protocol.workers import LastBatchIds
 from blockfed.server.coordinator.guard import Guard
 from blockfed.server.coordinator.metrics import average_training_metrics
 from blockfed.server.coordinator.state import BatchRecord, ClusterState
@@ -37,7 +37,7 @@ class OpenRound:
         self.number = parent.manifest.number + 1
         self.batch_count = 0
         self.updates: dict[str, AcceptedUpdate] = {}  # by site
-        self.heads: Heads = {}
+        self.heads: LastBatchIds = {}
         self.contributor_counts: Counter[str] = Counter()
         self.guard = Guard(layout, parent.ledger)
         self._metric_bytes = 0

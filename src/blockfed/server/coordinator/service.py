@@ -13,19 +13,19 @@ from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
-from blockfed.protocol.sites import Stamp
+from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.versioning import check_protocol_version
 from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.driver import Driver
 from blockfed.server.coordinator.feature_level import maintain_feature_level
 from blockfed.server.coordinator.history import VersionHistory
 from blockfed.server.coordinator.persisted import PersistedTable
-from blockfed.server.coordinator.recorder import Recorder, encode_votes
 from blockfed.server.coordinator.restore import load_restore_point
 from blockfed.server.coordinator.state import STATE_KEY, ClusterState
-from blockfed.server.coordinator.term import Term
+from blockfed.server.coordinator.state_store import StateStore, encode_votes
 from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
 from blockfed.server.coordinator.votes import collect_votes
 from blockfed.server.coordinator.witnesses import WitnessTable
@@ -51,7 +51,7 @@ class Coordinator:
         history: VersionHistory,
         witnesses: WitnessTable,
     ) -> None:
-        self.term: Term | None = None
+        self.context: LeaderContext | None = None
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
         self._name = name
         self._federation = federation
@@ -95,7 +95,7 @@ class Coordinator:
         self,
         router: Router,
         endpoint: Call[Request, Reply],
-        handler: Callable[[Term, Peer, Request], Awaitable[Reply]],
+        handler: Callable[[LeaderContext, Peer, Request], Awaitable[Reply]],
     ) -> None:
         """Serve `endpoint` while this replica leads, and name the leader while it does not."""
 
@@ -103,9 +103,9 @@ class Coordinator:
             if isinstance(request, WitnessReport):  # whether or not this replica leads
                 self._witnesses.record_report(peer, request.attestation)
             try:
-                term = await self._get_term()
-                _admit_release(term, peer)
-                return await handler(term, peer, request)
+                context = await self._get_context()
+                _admit_release(context, peer)
+                return await handler(context, peer, request)
             except LeadershipLostError as error:
                 raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
@@ -130,35 +130,37 @@ class Coordinator:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
             finally:
                 self.election.leader = self._loss_guard = None
-                if term := self.term:
-                    self.term = None
-                    term.version_signal.notify()
-                    term.publish_changes(list(term.site_signals))
+                if context := self.context:
+                    self.context = None
+                    context.version_signal.notify()
+                    context.publish_changes(list(context.site_signals))
 
     async def _run_term(self, leadership: Leadership) -> NoReturn:
         value = await self._store.get(STATE_KEY)
         state = ClusterState.decode(value) if value else await self._bootstrap_state(leadership)
         layout = self._federation.layout
-        recorder = await Recorder.load_state(self._store, leadership, self._history, layout, state)
+        state_store = await StateStore.load_state(
+            self._store, leadership, self._history, layout, state
+        )
         persisted = await PersistedTable.load_updates(self._store, leadership)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
-        placed_workers = recorder.placement.workers if recorder.placement else ()
+        placed_workers = state_store.placement.workers if state_store.placement else ()
         await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
-        self._loss_guard = guard = LossGuard(self._witnesses, leadership, recorder)
+        self._loss_guard = guard = LossGuard(self._witnesses, leadership, state_store)
         await guard.resolve_loss(self._store, self._network, self._replicas)
-        self.term = Term(
+        self.context = LeaderContext(
             self._federation,
             self._replicas,
             self._network,
             leadership,
-            recorder,
+            state_store,
             persisted,
             self._witnesses,
         )
         self._term_started.notify()
         await run_until_first(
-            Driver(self.term).run(), guard.detect_loss(), maintain_feature_level(self.term)
+            Driver(self.context).run(), guard.detect_loss(), maintain_feature_level(self.context)
         )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
@@ -169,7 +171,7 @@ class Coordinator:
                 restored = await load_restore_point(self._network, self._replicas, leadership)
                 version = restored.latest if restored else self._federation.initial_version
                 record = await self._history.read_record(version)
-                stamp = Stamp(leadership.epoch, sequence)
+                stamp = SequenceId(leadership.epoch, sequence)
                 request = VoteRequest(stamp=stamp, record=record, routing=None)
                 votes = await collect_votes(self._network, self._replicas, request)
             except RequestError as error:
@@ -188,13 +190,15 @@ class Coordinator:
             await backoff.sleep()
         raise LeadershipLostError("no majority stored the initial version")
 
-    async def _get_term(self) -> Term:
+    async def _get_context(self) -> LeaderContext:
         if self.election.leader == self._name and not self.find_loss():
-            await self._term_started.wait_until(lambda: bool(self.term), TERM_START_TIMEOUT_SECONDS)
+            await self._term_started.wait_until(
+                lambda: bool(self.context), TERM_START_TIMEOUT_SECONDS
+            )
         if loss := self.find_loss():
             raise RequestError(ErrorCode.UNAVAILABLE, str(loss))
-        if self.term:
-            return self.term
+        if self.context:
+            return self.context
         leader = self.election.leader
         if leader is None:
             raise RequestError(ErrorCode.NO_QUORUM, f"{self._name} cannot reach a majority")
@@ -204,24 +208,24 @@ class Coordinator:
 
 
 async def _get_attested_version(
-    term: Term, peer: Peer, request: sites.VersionRequest
+    context: LeaderContext, peer: Peer, request: sites.VersionRequest
 ) -> sites.VersionOffer:
-    offer = await api.versions.get_version(term, peer, request)
-    return offer.replace(attestation=term.witnesses.issue_attestation(term.recorder.state))
+    offer = await api.versions.get_version(context, peer, request)
+    return offer.replace(attestation=context.witnesses.issue_attestation(context.state_store.state))
 
 
-def _admit_release(term: Term, peer: Peer) -> None:
+def _admit_release(context: LeaderContext, peer: Peer) -> None:
     """Record a site's release. Workers and operators must support the feature level."""
     if peer.role is Role.SITE:
-        term.site_releases[peer.name] = peer.release
+        context.site_releases[peer.name] = peer.release
     elif not peer.is_external:
-        level = term.recorder.state.feature_level
+        level = context.state_store.state.feature_level
         check_protocol_version(
             f"{peer.role} {peer.name}", peer.release, peer.protocol_version, level
         )
 
 
-async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -> Empty:
+async def _register_worker(context: LeaderContext, peer: Peer, worker: workers.WorkerInfo) -> Empty:
     if worker.address.node != peer.name:
         raise RequestError(ErrorCode.FORBIDDEN, f"{peer.name} cannot register {worker.address}")
     worker = worker.replace(
@@ -229,5 +233,5 @@ async def _register_worker(term: Term, peer: Peer, worker: workers.WorkerInfo) -
         release=peer.release,
         protocol_version=peer.protocol_version,
     )
-    term.pool.register_workers([worker])
+    context.pool.register_workers([worker])
     return Empty()

@@ -9,7 +9,7 @@ from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.sites import Refusal, Stamp
+from blockfed.protocol.sites import Refusal, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 from blockfed.server.coordinator.schedule import MIN_ROUND_FRACTION
 
@@ -28,7 +28,7 @@ RENEWAL_COMMAND = "certificate renew"  # in the audit log
 
 
 class BatchRecord(Record):
-    batch_id: Stamp
+    batch_id: SequenceId
     updates: tuple[AcceptedUpdate, ...]
     refused_norms: dict[str, dict[str, float]] = {}  # by site, then by block
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from blockfed.model.config import ClusterConfig
-from blockfed.protocol.sites import Completion, Declaration, Grant, Stamp, UpdateState
+from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
 
 # One batch is one etcd transaction, which holds at most 128 operations and 1.5 MiB.
 MAX_BATCH_UPDATES = 100
@@ -46,7 +46,7 @@ class UploadTable:
 
     def __init__(self) -> None:
         self.by_site: dict[str, PendingUpload] = {}
-        self.by_upload_id: dict[Stamp, PendingUpload] = {}
+        self.by_upload_id: dict[SequenceId, PendingUpload] = {}
 
     def add_upload(self, upload: PendingUpload) -> None:
         """Insert `upload` in place of the site's other one, or index its new grant."""
@@ -75,7 +75,7 @@ class UploadTable:
             upload.set_grant(grant, now, is_resumed=True)
             self.add_upload(upload)
 
-    def record_progress(self, upload_ids: Iterable[Stamp], now: float) -> None:
+    def record_progress(self, upload_ids: Iterable[SequenceId], now: float) -> None:
         for upload_id in upload_ids:
             if upload := self.by_upload_id.get(upload_id):
                 upload.active_at = upload.progressed_at = now

@@ -9,11 +9,11 @@ from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Network, Peer
-from blockfed.protocol.sites import Stamp
+from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator.audit import build_action
-from blockfed.server.coordinator.recorder import Recorder
 from blockfed.server.coordinator.restore import build_successor
 from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.votes import collect_votes
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
@@ -42,17 +42,19 @@ class VersionLoss(Record):
 class LossGuard:
     """Compares one term's history with the witnesses' attestations."""
 
-    def __init__(self, witnesses: WitnessTable, leadership: Leadership, recorder: Recorder) -> None:
+    def __init__(
+        self, witnesses: WitnessTable, leadership: Leadership, state_store: StateStore
+    ) -> None:
         self.loss: VersionLoss | None = None  # as stored in etcd
         self._witnesses = witnesses
         self._leadership = leadership
-        self._recorder = recorder
+        self._state_store = state_store
         self._acceptance: tuple[int, Action] | None = None
 
     def find_loss(self) -> VersionLoss | None:
         """Return the highest missing version, even if it is not stored in etcd yet."""
-        recorder = self._recorder
-        numbers = self._witnesses.find_missing_versions(recorder.state, recorder.history)
+        state_store = self._state_store
+        numbers = self._witnesses.find_missing_versions(state_store.state, state_store.history)
         losses = [VersionLoss(number=n, witness=witness) for witness, n in numbers.items()]
         return max(filter(None, [self.loss, *losses]), key=lambda loss: loss.number, default=None)
 
@@ -96,7 +98,7 @@ class LossGuard:
                 await self._witnesses.changed.wait()
 
     def _is_accepted(self, loss: VersionLoss) -> bool:
-        lost_versions = self._recorder.state.lost_versions
+        lost_versions = self._state_store.state.lost_versions
         return any(first <= loss.number <= last for first, last in lost_versions)
 
     async def _store_loss(self) -> None:
@@ -113,22 +115,24 @@ class LossGuard:
             # The version at which the histories diverge is unknown, so the range starts at 1.
             return state.mark_lost_versions(1, highest_number)
 
-        await self._recorder.change_state(mark_lost, action)
+        await self._state_store.change_state(mark_lost, action)
 
     async def _skip_lost_numbers(self, network: Network, replicas: Sequence[Address]) -> None:
         """Repeat the latest content until neither the version nor its parent has a lost number."""
-        recorder = self._recorder
-        latest_number = recorder.state.latest.number
+        state_store = self._state_store
+        latest_number = state_store.state.latest.number
         # At least one commit: it refuses the bases of both histories, and logs the acceptance.
-        target_number = max(latest_number + 1, recorder.state.lost_versions[-1][1] + 2)
-        while (number := recorder.round.number) <= target_number:
-            evaluations = await recorder.evaluation_history.build_evaluations(
-                recorder.state, recorder.round.parent, recorder.evaluations
+        target_number = max(latest_number + 1, state_store.state.lost_versions[-1][1] + 2)
+        while (number := state_store.round.number) <= target_number:
+            evaluations = await state_store.evaluation_history.build_evaluations(
+                state_store.state, state_store.round.parent, state_store.evaluations
             )
             record = build_successor(
-                recorder.round.parent, latest_number, recorder.actions, evaluations
+                state_store.round.parent, latest_number, state_store.actions, evaluations
             )
             # The term's own sequence numbers are positive, and a bootstrap precedes any loss.
-            stamp = Stamp(self._leadership.epoch, number - (1 << 62))
+            stamp = SequenceId(self._leadership.epoch, number - (1 << 62))
             request = VoteRequest(stamp=stamp, record=record, routing=None)
-            await recorder.commit_version(record, await collect_votes(network, replicas, request))
+            await state_store.commit_version(
+                record, await collect_votes(network, replicas, request)
+            )

@@ -11,7 +11,7 @@ from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS
 from blockfed.protocol.rpc import Router
 from blockfed.server.coordinator.api.status import count_updates, describe_blocks
-from blockfed.server.coordinator.term import Term
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.monitoring.usage import add_usage_route
 from blockfed.server.replica.service import Replica
 from blockfed.server.worker.service import Worker
@@ -68,8 +68,8 @@ def _add_routes(
 
 
 def _collect_replica(replica: Replica) -> Iterator[Metric]:
-    status, term = replica.get_status(), replica.coordinator.term
-    yield _build_gauge("leader", "1 if this replica leads.", term is not None)
+    status, context = replica.get_status(), replica.coordinator.context
+    yield _build_gauge("leader", "1 if this replica leads.", context is not None)
     yield _build_gauge("quorum", "1 if this replica reaches a majority.", status.leader is not None)
     yield _build_gauge(
         "data_lost", "1 if a witness has exposed an outdated disk.", replica.has_lost_data()
@@ -84,22 +84,22 @@ def _collect_replica(replica: Replica) -> Iterator[Metric]:
     yield CounterMetricFamily(
         "blockfed_corrupt_chunks", "Found on this disk.", status.corrupt_chunk_count
     )
-    if term:
-        yield from _collect_round(term)
+    if context:
+        yield from _collect_round(context)
 
 
-def _collect_round(term: Term) -> Iterator[Metric]:
-    recorder, blocks = term.recorder, describe_blocks(term)
-    remaining_seconds = term.schedule.deadline - get_monotonic_time()
+def _collect_round(context: LeaderContext) -> Iterator[Metric]:
+    state_store, blocks = context.state_store, describe_blocks(context)
+    remaining_seconds = context.schedule.deadline - get_monotonic_time()
     yield _build_gauge("round_remaining_seconds", "Negative once it is overdue.", remaining_seconds)
-    yield _build_gauge("round_paused", "1 while rounds are paused.", recorder.state.is_paused)
-    yield _build_gauge("sites", "Enrolled sites.", len(recorder.sites))
-    worker_count = len(term.assignment.placement.workers) if term.assignment else 0
+    yield _build_gauge("round_paused", "1 while rounds are paused.", state_store.state.is_paused)
+    yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
+    worker_count = len(context.assignment.placement.workers) if context.assignment else 0
     yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
-    yield _build_gauges("round_updates", "In the open round.", "state", count_updates(term))
+    yield _build_gauges("round_updates", "In the open round.", "state", count_updates(context))
     refusal_counts = dict.fromkeys(map(str, RefusalReason), 0)
-    for record in recorder.refusals.records.values():
-        refusal_counts[record.refusal.reason] += record.round_number == recorder.round.number
+    for record in state_store.refusals.records.values():
+        refusal_counts[record.refusal.reason] += record.round_number == state_store.round.number
     yield _build_gauges("round_refusals", "In the open round.", "reason", refusal_counts)
     for name, description, values in (
         ("revision", "In the latest version.", [b.revision for b in blocks.values()]),

@@ -31,8 +31,10 @@ def add_recovery_routes(
     async def accept_loss(peer: Peer, request: LossAcceptance) -> RecoveryStatus:
         witnesses.disk_evidence.accept_outdated_disk()
         coordinator.accept_loss(peer, request.highest_number)
-        term = None if coordinator.find_loss() else coordinator.term
-        return RecoveryStatus(latest_number=term.recorder.state.latest.number if term else None)
+        context = None if coordinator.find_loss() else coordinator.context
+        return RecoveryStatus(
+            latest_number=context.state_store.state.latest.number if context else None
+        )
 
     router.add_call(REPORT_ATTESTATION, record_report)
     router.add_call(ACCEPT_LOSS, accept_loss)

@@ -14,7 +14,7 @@ from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import Chain, ChainRequest, ReplicaStatus, Vote, VoteRequest
 from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
-from blockfed.protocol.sites import ChunkRequest, Stamp
+from blockfed.protocol.sites import ChunkRequest, SequenceId
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
 from blockfed.server.coordinator.service import Coordinator
@@ -23,13 +23,13 @@ from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
-from blockfed.server.replica.archive import Archive
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
 from blockfed.server.replica.record_store import RecordStore
 from blockfed.server.replica.recovery import add_recovery_routes, report_attestation
 from blockfed.server.replica.relay import add_relay_routes
+from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
 
@@ -48,7 +48,7 @@ logger = logging.getLogger(__name__)
 class _VoteJob:
     """The work for the newest vote request. It continues after the coordinator stops waiting."""
 
-    stamp: Stamp
+    stamp: SequenceId
     number: int
     task: asyncio.Task[RequestError | None]
 
@@ -89,7 +89,7 @@ class Replica:
         downloader = ChunkDownloader(
             network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
         )
-        self._archive = Archive(self._chunks, records, self.history, downloader)
+        self._version_store = VersionStore(self._chunks, records, self.history, downloader)
         self._version_at_start = self.history.highest_version
         self._witnesses = witnesses = WitnessTable(
             attestation_key, supervisor.disk_evidence if supervisor else None
@@ -167,12 +167,14 @@ class Replica:
             await self._check_state_not_outdated(state)
             vote_job = self._vote_job
             copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
-            incomplete_numbers = await self._archive.synchronize_versions(state, copying_number)
+            incomplete_numbers = await self._version_store.synchronize_versions(
+                state, copying_number
+            )
             # During a long copy, the oldest versions expire and the peers delete them.
             retained_numbers = (self.state or state).retained_versions
             if numbers := [n for n in incomplete_numbers if n in retained_numbers]:
                 self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
-            if vote_job and vote_job.number <= (self._archive.stored_version or -1):
+            if vote_job and vote_job.number <= (self._version_store.stored_version or -1):
                 self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
         self._changed.notify()
@@ -241,7 +243,7 @@ class Replica:
                 for digest in chunk.digests
                 if routing
             }
-            await self._archive.store_candidate(request.record, sources)
+            await self._version_store.store_candidate(request.record, sources)
         except RequestError as error:
             return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
         except OSError as error:
@@ -284,7 +286,7 @@ class Replica:
         disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,
-            stored_version=self._archive.stored_version,
+            stored_version=self._version_store.stored_version,
             is_caught_up=self._is_caught_up,
             free_disk_bytes=disk_usage.free,
             total_disk_bytes=disk_usage.total,
@@ -296,7 +298,9 @@ class Replica:
         )
 
     def _check_peer(self, peer: Peer) -> None:
-        state = self.coordinator.term.recorder.state if self.coordinator.term else self.state
+        state = (
+            self.coordinator.context.state_store.state if self.coordinator.context else self.state
+        )
         check_revocation(peer, state.revoked_credentials if state else None)
 
     def _raise_alert(self, activity: str, message: str) -> None:

@@ -5,19 +5,19 @@ from collections.abc import Iterable
 from blockfed.codec.kernels import Values
 from blockfed.model.layout import Chunk, Layout
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.sites import Stamp
-from blockfed.protocol.workers import Heads, Reconcile
+from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.workers import LastBatchIds, Reconcile
 
 
 class Accumulators:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
-        self._values: dict[tuple[int, Stamp], Values] = {}
+        self._values: dict[tuple[int, SequenceId], Values] = {}
 
-    def store_values(self, chunk_index: int, batch_id: Stamp, values: Values) -> None:
+    def store_values(self, chunk_index: int, batch_id: SequenceId, values: Values) -> None:
         self._values[chunk_index, batch_id] = values
 
-    def get_values(self, chunk: Chunk, batch_id: Stamp) -> Values:
+    def get_values(self, chunk: Chunk, batch_id: SequenceId) -> Values:
         """Return the accumulator. A missing one is lost, and never means "no contribution"."""
         values = self._values.get((chunk.index, batch_id))
         if values is None:
@@ -25,7 +25,7 @@ class Accumulators:
             raise RequestError(ErrorCode.MISSING_STATE, detail)
         return values
 
-    def list_chunks(self, heads: Heads) -> Iterable[int]:
+    def list_chunks(self, heads: LastBatchIds) -> Iterable[int]:
         return (index for index, batch_id in self._values if self._is_head(index, batch_id, heads))
 
     def remove_obsolete(self, command: Reconcile) -> None:
@@ -37,5 +37,5 @@ class Accumulators:
             or self._is_head(index, batch_id, command.heads)
         }
 
-    def _is_head(self, chunk_index: int, batch_id: Stamp, heads: Heads) -> bool:
+    def _is_head(self, chunk_index: int, batch_id: SequenceId, heads: LastBatchIds) -> bool:
         return heads.get(self._layout.chunks[chunk_index].block) == batch_id

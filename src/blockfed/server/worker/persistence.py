@@ -24,7 +24,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame
-from blockfed.protocol.sites import Stamp
+from blockfed.protocol.sites import SequenceId
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import create_directory, drop_cached_pages, sync_directory
 
@@ -48,10 +48,12 @@ class PersistedChunks:
         self.has_files = True  # an earlier process may have left some
         self._layout = layout
         self._directory = directory
-        self._write_counts: dict[Stamp, Counter[int]] = {}  # by persisted ID, then by chunk index
+        self._write_counts: dict[
+            SequenceId, Counter[int]
+        ] = {}  # by persisted ID, then by chunk index
 
     async def write_frames(
-        self, persisted_id: Stamp, frames: AsyncIterator[Frame]
+        self, persisted_id: SequenceId, frames: AsyncIterator[Frame]
     ) -> AsyncGenerator[Frame, None]:
         """Write and yield each frame. The file is durable once the iteration ends."""
         path = self._directory / "{}-{}-{}".format(*persisted_id, secrets.token_hex(8))
@@ -80,11 +82,11 @@ class PersistedChunks:
                 raise RequestError(ErrorCode.STORAGE_FULL, detail) from None
             raise
 
-    async def list_chunks(self, persisted_id: Stamp) -> list[int]:
+    async def list_chunks(self, persisted_id: SequenceId) -> list[int]:
         return sorted(await asyncio.to_thread(self._index_chunks, persisted_id))
 
     async def read_frames(
-        self, persisted_id: Stamp, chunk_indexes: Collection[int]
+        self, persisted_id: SequenceId, chunk_indexes: Collection[int]
     ) -> AsyncIterator[Frame]:
         """Yield the intact ones of `chunk_indexes`. Another machine may have the rest."""
         locations = await asyncio.to_thread(self._index_chunks, persisted_id)
@@ -95,7 +97,7 @@ class PersistedChunks:
                     yield Frame(index, payload)
                     break
 
-    async def remove_files(self, is_obsolete: Callable[[Stamp], bool]) -> None:
+    async def remove_files(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
         self.has_files = False
         for persisted_id in list(filter(is_obsolete, self._write_counts)):
             del self._write_counts[persisted_id]
@@ -105,13 +107,15 @@ class PersistedChunks:
             else:
                 self.has_files = True
 
-    def _list_files(self) -> dict[Path, Stamp]:
+    def _list_files(self) -> dict[Path, SequenceId]:
         try:
             names = os.listdir(self._directory)
         except OSError:
             return {}
         matches = filter(None, map(FILE_NAME_PATTERN.fullmatch, names))
-        return {self._directory / match[0]: Stamp(*map(int, match.groups())) for match in matches}
+        return {
+            self._directory / match[0]: SequenceId(*map(int, match.groups())) for match in matches
+        }
 
     def _create_file(self, path: Path) -> ChunkFile:
         used_bytes = 0
@@ -133,7 +137,7 @@ class PersistedChunks:
         drop_cached_pages(file.descriptor)
         sync_directory(self._directory)
 
-    def _index_chunks(self, persisted_id: Stamp) -> dict[int, list[tuple[Path, _Footer]]]:
+    def _index_chunks(self, persisted_id: SequenceId) -> dict[int, list[tuple[Path, _Footer]]]:
         """Return each chunk's paths and footers. A file without a footer is incomplete."""
         locations: dict[int, list[tuple[Path, _Footer]]] = {}
         for path, file_id in self._list_files().items():

@@ -26,7 +26,7 @@ from blockfed.protocol.rpc import (
     Role,
     Router,
 )
-from blockfed.protocol.sites import ChunkIndexes, ChunkRequest, Grant, Stamp
+from blockfed.protocol.sites import ChunkIndexes, ChunkRequest, Grant, SequenceId
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.protocol.workers import Command, Reconcile, ShardCommand, StagedSummary, WorkerInfo
 from blockfed.security.chunk_reads import add_chunk_route
@@ -78,9 +78,9 @@ class Worker:
         self._reconciled_at = -math.inf
         self._attestation: Attestation | None = None  # of the highest version
         # A grant below this stamp is valid only if it is among the live IDs.
-        self._live_stamp = Stamp(0, 0)
-        self._live_upload_ids: frozenset[Stamp] = frozenset()
-        self._active_upload_ids: set[Stamp] = set()
+        self._live_stamp = SequenceId(0, 0)
+        self._live_upload_ids: frozenset[SequenceId] = frozenset()
+        self._active_upload_ids: set[SequenceId] = set()
         self._ingested_bytes = 0
         self._served_bytes = 0
         self._get_cpu_seconds = get_cpu_seconds
@@ -211,7 +211,7 @@ class Worker:
             return chunk, encoding
         else:
             detail = (
-                f"chunk {chunk.index} has {header.size} bytes; expected {chunk.upload_size} "
+                f"chunk {chunk.index} has {header.size} bytes; expected {chunk.max_upload_bytes} "
                 f"of {chunk.upload_encoding} (declared encoding: {grant.declaration.encoding})"
             )
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
@@ -230,7 +230,7 @@ class Worker:
         if not is_authentic or (peer.role is Role.SITE and grant.site != peer.name):
             raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
 
-    def _is_upload_obsolete(self, upload_id: Stamp) -> bool:
+    def _is_upload_obsolete(self, upload_id: SequenceId) -> bool:
         return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
 
     async def _read_chunks(self, peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
@@ -301,7 +301,7 @@ class Worker:
             if self._persisted.has_files and self._reconcile:
                 await self._persisted.remove_files(self._is_persisted_obsolete)
 
-    def _is_persisted_obsolete(self, persisted_id: Stamp) -> bool:
+    def _is_persisted_obsolete(self, persisted_id: SequenceId) -> bool:
         if self._reconcile is None or persisted_id > self._reconcile.stamp:
             return False
         return persisted_id not in self._reconcile.persisted_ids

@@ -16,7 +16,7 @@ from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.sites import Grant, Stamp
+from blockfed.protocol.sites import Grant, SequenceId
 from blockfed.protocol.workers import StagedSummary
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
@@ -75,7 +75,7 @@ class StagedUpload:
 
 class Staging:
     def __init__(self, memory_budget: int, disk_budget: int, disk: DiskMonitor) -> None:
-        self.uploads: dict[Stamp, StagedUpload] = {}
+        self.uploads: dict[SequenceId, StagedUpload] = {}
         self.memory_bytes = 0
         self.disk_bytes = 0
         self.peak_disk_bytes = 0
@@ -114,7 +114,7 @@ class Staging:
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
 
-    async def read_payload(self, upload_id: Stamp, chunk: Chunk) -> Payload:
+    async def read_payload(self, upload_id: SequenceId, chunk: Chunk) -> Payload:
         upload = self.uploads.get(upload_id)
         if upload and (staged := upload.chunks.get(chunk.index)):
             if staged.content is not None:
@@ -129,7 +129,7 @@ class Staging:
         detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
         raise RequestError(ErrorCode.MISSING_STATE, detail)
 
-    def remove_uploads(self, is_obsolete: Callable[[Stamp], bool]) -> None:
+    def remove_uploads(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
         for upload_id in list(filter(is_obsolete, self.uploads)):
             self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
 

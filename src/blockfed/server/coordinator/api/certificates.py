@@ -20,22 +20,22 @@ from blockfed.security.authority import CLOCK_SKEW_ALLOWANCE, CertificateAuthori
 from blockfed.security.renewal import RENEWAL_MARGIN
 from blockfed.security.revocation import build_replaced_key_error
 from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import RENEWAL_COMMAND, ClusterState
-from blockfed.server.coordinator.term import Term
 from blockfed.transport.tls import compute_key_id
 
 MAX_EARLY_RENEWALS = 2  # each replaced key stays in the cluster's state until it expires
 
 
 async def join_site(
-    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
+    authority: CertificateAuthority, context: LeaderContext, peer: Peer, request: SigningRequest
 ) -> Certificate:
     """Redeem the caller's invitation. A request with the same public key is a retry."""
     public_key = _parse_public_key(request)
     key_digest = compute_digest(request.public_key_pem.encode())
 
     def enroll_site() -> list[SiteRecord]:
-        site = term.recorder.registry.get(peer.name)
+        site = context.state_store.registry.get(peer.name)
         if site is None or site.credential_id != peer.credential_id:
             problem = "was replaced by a newer one"
         elif site.state is SiteState.REVOKED:
@@ -50,27 +50,29 @@ async def join_site(
             return [site.replace(state=SiteState.ENROLLED, join_key_digest=key_digest)]
         raise RequestError(ErrorCode.FORBIDDEN, f"the token of site {peer.name!r} {problem}")
 
-    await term.confirm_leadership()
-    await term.recorder.save_sites(enroll_site, build_action(peer, "site join"))
+    await context.confirm_leadership()
+    await context.state_store.save_sites(enroll_site, build_action(peer, "site join"))
     return Certificate(
         pem=authority.sign_public_key(replace(peer, role=Role.SITE), public_key).decode()
     )
 
 
 async def renew_certificate(
-    authority: CertificateAuthority, term: Term, peer: Peer, request: SigningRequest
+    authority: CertificateAuthority, context: LeaderContext, peer: Peer, request: SigningRequest
 ) -> Certificate:
     """Replace the caller's key. Afterwards, the old key can only repeat this same request."""
     public_key = _parse_public_key(request)
     new_key_id = compute_key_id(peer.credential_id, public_key)
     if peer.role is Role.SITE:
-        await term.get_enrolled_site(peer)
-    await term.confirm_leadership()
+        await context.get_enrolled_site(peer)
+    await context.confirm_leadership()
     action = build_action(
         peer, RENEWAL_COMMAND, key_id=peer.key_id, new_key_id=new_key_id, expires_at=peer.expires_at
     )
-    await term.recorder.change_state(lambda state: _replace_key(state, peer, new_key_id), action)
-    term.pool.request_reconcile()
+    await context.state_store.change_state(
+        lambda state: _replace_key(state, peer, new_key_id), action
+    )
+    context.pool.request_reconcile()
     return Certificate(pem=authority.sign_public_key(peer, public_key).decode())
 
 

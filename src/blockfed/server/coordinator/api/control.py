@@ -18,8 +18,8 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.server.coordinator import state as keys
 from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import ClusterState
-from blockfed.server.coordinator.term import Term
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 
@@ -34,15 +34,17 @@ TRANSIENT_KEY_PREFIXES = (
 )
 
 
-async def set_paused(term: Term, peer: Peer, request: PauseRequest) -> Empty:
-    await term.confirm_leadership()  # a deposed leader would find nothing to change
+async def set_paused(context: LeaderContext, peer: Peer, request: PauseRequest) -> Empty:
+    await context.confirm_leadership()  # a deposed leader would find nothing to change
     action = build_action(peer, "round pause" if request.is_paused else "round resume")
-    await term.recorder.change_state(lambda old: old.replace(is_paused=request.is_paused), action)
-    term.driver_signal.notify()
+    await context.state_store.change_state(
+        lambda old: old.replace(is_paused=request.is_paused), action
+    )
+    context.driver_signal.notify()
     return Empty()
 
 
-async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
+async def set_pinned(context: LeaderContext, peer: Peer, request: PinRequest) -> Empty:
     def change_pins(state: ClusterState) -> ClusterState:
         numbers = set(state.pinned_versions) - {request.number}
         if request.is_pinned:
@@ -50,16 +52,16 @@ async def set_pinned(term: Term, peer: Peer, request: PinRequest) -> Empty:
             numbers.add(request.number)
         return state.replace(pinned_versions=tuple(sorted(numbers)))
 
-    await term.confirm_leadership()
+    await context.confirm_leadership()
     command = "version pin" if request.is_pinned else "version unpin"
     action = build_action(peer, command, number=request.number)
-    await term.recorder.change_state(change_pins, action)
+    await context.state_store.change_state(change_pins, action)
     return Empty()
 
 
-async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Settings:
+async def change_settings(context: LeaderContext, peer: Peer, request: SettingsChange) -> Settings:
     """Apply the change to the open round too. Its deadline moves with the round's duration."""
-    known_modalities = list_modalities(term.layout.schema.blocks)
+    known_modalities = list_modalities(context.layout.schema.blocks)
 
     def replace_settings(state: ClusterState) -> ClusterState:
         old, state = state.settings, apply_change(state, request)
@@ -68,7 +70,7 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
             detail = f"the modalities {unknown} are not among {known_modalities}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         if unknown := sorted(
-            new.min_examples.keys() - old.min_examples.keys() - term.layout.blocks.keys()
+            new.min_examples.keys() - old.min_examples.keys() - context.layout.blocks.keys()
         ):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
@@ -76,12 +78,12 @@ async def change_settings(term: Term, peer: Peer, request: SettingsChange) -> Se
 
     async def apply_settings() -> None:
         action = build_action(peer, "config set", values=request.values)
-        await term.recorder.change_state(replace_settings, action)
-        term.schedule.deadline = term.build_schedule().deadline
+        await context.state_store.change_state(replace_settings, action)
+        context.schedule.deadline = context.build_schedule().deadline
 
-    await term.confirm_leadership()
+    await context.confirm_leadership()
     await run_to_completion(apply_settings())  # the caller may disconnect between its two steps
-    return term.recorder.state.settings
+    return context.state_store.state.settings
 
 
 def apply_change(state: ClusterState, change: SettingsChange) -> ClusterState:
@@ -120,20 +122,24 @@ def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
         raise RequestError(ErrorCode.BAD_REQUEST, describe_validation_error(error)) from None
 
 
-async def get_recent_actions(term: Term, _peer: Peer, _request: Empty) -> RecentActions:
-    await term.confirm_leadership()
-    return RecentActions(latest=term.recorder.state.latest, actions=tuple(term.recorder.actions))
+async def get_recent_actions(context: LeaderContext, _peer: Peer, _request: Empty) -> RecentActions:
+    await context.confirm_leadership()
+    return RecentActions(
+        latest=context.state_store.state.latest, actions=tuple(context.state_store.actions)
+    )
 
 
-async def get_snapshot(store: MetadataStore, term: Term, _peer: Peer, _request: Empty) -> Snapshot:
-    async with term.recorder.lock:
+async def get_snapshot(
+    store: MetadataStore, context: LeaderContext, _peer: Peer, _request: Empty
+) -> Snapshot:
+    async with context.state_store.lock:
         try:
             values = await store.get_prefix("")
         except StoreUnavailableError as error:
             raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
-        state, actions = term.recorder.state, tuple(term.recorder.actions)
-        evaluations = tuple(term.recorder.evaluations)
-    await term.confirm_leadership()
+        state, actions = context.state_store.state, tuple(context.state_store.actions)
+        evaluations = tuple(context.state_store.evaluations)
+    await context.confirm_leadership()
     values[keys.STATE_KEY] = state.replace(grant_key="").encode()
     return Snapshot(
         values={

@@ -20,66 +20,75 @@ from blockfed.protocol.membership import SiteState
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
-from blockfed.server.coordinator.recorder import Recorder, serialize_calls
-from blockfed.server.coordinator.term import Term
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.state_store import StateStore, serialize_calls
 
 MAX_VALUES_PER_ROUND = 256  # for each site
 REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
 
 
 async def report_evaluation(
-    term: Term, peer: Peer, request: EvaluationRequest
+    context: LeaderContext, peer: Peer, request: EvaluationRequest
 ) -> EvaluationReceipt:
-    site = await term.get_enrolled_site(peer)
-    await term.confirm_leadership()  # a deposed leader would refuse the newest version as unknown
-    return EvaluationReceipt(refusal=await _record_report(term.recorder, site.name, request))
+    site = await context.get_enrolled_site(peer)
+    await (
+        context.confirm_leadership()
+    )  # a deposed leader would refuse the newest version as unknown
+    return EvaluationReceipt(refusal=await _record_report(context.state_store, site.name, request))
 
 
-async def get_evaluation(term: Term, _: Peer, request: VersionNumber) -> EvaluationSummary:
+async def get_evaluation(
+    context: LeaderContext, _: Peer, request: VersionNumber
+) -> EvaluationSummary:
     """Return the means of every acknowledged report, including those of the open round."""
-    await term.confirm_leadership()
-    recorder, number = term.recorder, request.number
-    if number + MAX_REPORT_DELAY_ROUNDS < recorder.round.number:
-        summaries = await recorder.evaluation_history.read_final_summaries(number)
+    await context.confirm_leadership()
+    state_store, number = context.state_store, request.number
+    if number + MAX_REPORT_DELAY_ROUNDS < state_store.round.number:
+        summaries = await state_store.evaluation_history.read_final_summaries(number)
         return EvaluationSummary(metrics=summaries)
-    evaluations = await recorder.evaluation_history.build_evaluations(
-        recorder.state,
-        recorder.round.parent,
-        [report for report in recorder.evaluations if report.version_number == number],
+    evaluations = await state_store.evaluation_history.build_evaluations(
+        state_store.state,
+        state_store.round.parent,
+        [report for report in state_store.evaluations if report.version_number == number],
     )
     return EvaluationSummary(metrics=evaluations.summaries.get(number, {}))
 
 
 @serialize_calls
 async def _record_report(
-    recorder: Recorder, site: str, request: EvaluationRequest
+    state_store: StateStore, site: str, request: EvaluationRequest
 ) -> Refusal | None:
     """Record the metrics that `site` has not yet reported, and refuse other values of the rest."""
-    number, latest = request.version.number, recorder.state.latest.number
-    if number > latest or recorder.history.get_digest(number) != request.version.digest:
+    number, latest = request.version.number, state_store.state.latest.number
+    if number > latest or state_store.history.get_digest(number) != request.version.digest:
         detail = f"no version {number} with digest {request.version.digest} was committed"
         return build_refusal(RefusalReason.UNKNOWN_BASE_VERSION, detail)
     if latest - number >= EVALUATION_WINDOW:
         detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
-    all_reports = await recorder.evaluation_history.list_reports(number, recorder.round.parent)
-    all_reports += [report for report in recorder.evaluations if report.version_number == number]
+    all_reports = await state_store.evaluation_history.list_reports(
+        number, state_store.round.parent
+    )
+    all_reports += [report for report in state_store.evaluations if report.version_number == number]
     reports = [report for report in all_reports if report.site == site]
     reported_names = {name for report in reports for name in report.metrics}
     new_names = [name for name in request.metrics if name not in reported_names]
     new_counts = {name: request.example_counts[name] for name in new_names}
-    if count_limits := _find_inflated_counts(recorder, new_counts, all_reports):
+    if count_limits := _find_inflated_counts(state_store, new_counts, all_reports):
         new_names = [name for name in new_names if name not in count_limits]
-    names = _limit_names(recorder, number, new_names)[: MAX_METRICS_PER_SITE - len(reported_names)]
+    names = _limit_names(state_store, number, new_names)[
+        : MAX_METRICS_PER_SITE - len(reported_names)
+    ]
     if names:
-        _check_rate(recorder, site, len(names))
-        await recorder.write_evaluations(_build_reports(site, request, names))
+        _check_rate(state_store, site, len(names))
+        await state_store.write_evaluations(_build_reports(site, request, names))
     if count_limits:
         name, limit = min(count_limits.items())
         detail = (
             f"metric {name!r} has example count {new_counts[name]}, above the limit of {limit:.0f} "
             "from the other sites' counts and "
-            f"max_count_ratio={recorder.state.settings.rounds.max_count_ratio:g}; it would decide "
+            f"max_count_ratio={state_store.state.settings.rounds.max_count_ratio:g}; "
+            "it would decide "
             f"the mean alone. Version {number} did not record {format_names(count_limits)}"
         )
         return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
@@ -94,14 +103,14 @@ async def _record_report(
 
 
 def _find_inflated_counts(
-    recorder: Recorder, counts: Mapping[str, int], reports: Sequence[EvaluationReport]
+    state_store: StateStore, counts: Mapping[str, int], reports: Sequence[EvaluationReport]
 ) -> dict[str, float]:
     """Return the limit of each metric whose count is inflated, whichever sites report later.
 
     A count that only later reports expose is recorded, and then left out of the mean.
     """
-    max_ratio = recorder.state.settings.rounds.max_count_ratio
-    site_count = sum(site.state is not SiteState.REVOKED for site in recorder.registry.values())
+    max_ratio = state_store.state.settings.rounds.max_count_ratio
+    site_count = sum(site.state is not SiteState.REVOKED for site in state_store.registry.values())
     groups, limits = group_by_metric(reports), {}
     for name in counts.keys() & groups.keys():
         samples = [counts[name], *(report.example_count for report in groups[name])]
@@ -111,23 +120,25 @@ def _find_inflated_counts(
     return limits
 
 
-def _limit_names(recorder: Recorder, number: int, names: Sequence[str]) -> list[str]:
+def _limit_names(state_store: StateStore, number: int, names: Sequence[str]) -> list[str]:
     """Return the `names` that version `number` has, and then as many others as its limit allows."""
     known_names = set[str]().union(
-        recorder.round.parent.ledger.evaluations.summaries.get(number, ()),
-        *(report.metrics for report in recorder.evaluations if report.version_number == number),
+        state_store.round.parent.ledger.evaluations.summaries.get(number, ()),
+        *(report.metrics for report in state_store.evaluations if report.version_number == number),
     )
     free_count = max(0, MAX_METRICS_PER_VERSION - len(known_names))
     unknown_names = [name for name in names if name not in known_names]
     return [name for name in names if name in known_names] + unknown_names[:free_count]
 
 
-def _check_rate(recorder: Recorder, site: str, new_value_count: int) -> None:
-    value_count = sum(len(report.metrics) for report in recorder.evaluations if report.site == site)
+def _check_rate(state_store: StateStore, site: str, new_value_count: int) -> None:
+    value_count = sum(
+        len(report.metrics) for report in state_store.evaluations if report.site == site
+    )
     if value_count + new_value_count > MAX_VALUES_PER_ROUND:
         detail = f"site {site!r} can report {MAX_VALUES_PER_ROUND} metric values in one round"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
-    if sum(report.encoded_size for report in recorder.evaluations) >= MAX_EVALUATION_BYTES:
+    if sum(report.encoded_size for report in state_store.evaluations) >= MAX_EVALUATION_BYTES:
         detail = f"the open round holds its limit of {MAX_EVALUATION_BYTES:,} bytes of evaluations"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
 

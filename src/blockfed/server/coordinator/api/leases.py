@@ -4,8 +4,8 @@ import time
 
 from blockfed.protocol.leases import LEASE_SECONDS, LeasedVersions, LeaseRequest
 from blockfed.protocol.rpc import Peer, Role
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import ClusterState, Lease
-from blockfed.server.coordinator.term import Term
 
 # These bound the disk space and the size of the state that sites can claim.
 MAX_LEASES_PER_SITE = 2
@@ -13,9 +13,9 @@ MAX_SITE_LEASES = 256
 MAX_SITE_LEASED_VERSIONS = 8
 
 
-async def set_lease(term: Term, peer: Peer, request: LeaseRequest) -> LeasedVersions:
-    site = (await term.get_enrolled_site(peer)).name if peer.role is Role.SITE else None
-    await term.confirm_leadership()
+async def set_lease(context: LeaderContext, peer: Peer, request: LeaseRequest) -> LeasedVersions:
+    site = (await context.get_enrolled_site(peer)).name if peer.role is Role.SITE else None
+    await context.confirm_leadership()
     key = f"{peer.role}/{peer.name}/{request.lease_id}"
 
     def replace_lease(state: ClusterState) -> ClusterState:
@@ -29,11 +29,11 @@ async def set_lease(term: Term, peer: Peer, request: LeaseRequest) -> LeasedVers
             leases = add_site_lease(leases, key, lease)
         # The limit bounds the writes to etcd. A release needs a grant, and the rest write nothing.
         if site and key in leases:
-            term.lease_limiter.acquire_units(site)
+            context.lease_limiter.acquire_units(site)
         return state.replace(leases=leases)
 
-    await term.recorder.change_state(replace_lease, None)
-    lease = term.recorder.state.leases.get(key)
+    await context.state_store.change_state(replace_lease, None)
+    lease = context.state_store.state.leases.get(key)
     return LeasedVersions(numbers=lease.numbers if lease else ())
 
 

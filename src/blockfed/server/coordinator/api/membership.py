@@ -21,115 +21,115 @@ from blockfed.protocol.membership import (
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
 from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import ClusterState
-from blockfed.server.coordinator.term import Term
 
 REVOCATION_POLL_SECONDS = 0.05
 
 
-async def list_sites(term: Term, _peer: Peer, _request: Empty) -> Registry:
-    await term.confirm_leadership()
-    sites = tuple(site for _, site in sorted(term.recorder.registry.items()))
-    return Registry(sites=sites, modalities=tuple(list_modalities(term.layout.schema.blocks)))
+async def list_sites(context: LeaderContext, _peer: Peer, _request: Empty) -> Registry:
+    await context.confirm_leadership()
+    sites = tuple(site for _, site in sorted(context.state_store.registry.items()))
+    return Registry(sites=sites, modalities=tuple(list_modalities(context.layout.schema.blocks)))
 
 
-async def add_sites(term: Term, peer: Peer, request: SiteBatch) -> Empty:
+async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> Empty:
     """Register `request.sites`. Each replaces an invited or revoked site of the same name."""
-    recorder = term.recorder
+    state_store = context.state_store
 
     def select_new_sites() -> list[SiteRecord]:
-        sites_by_lowercase = {name.lower(): site for name, site in recorder.registry.items()}
+        sites_by_lowercase = {name.lower(): site for name, site in state_store.registry.items()}
         new_sites = []
         for site in request.sites:
-            _check_modalities(term, site)
+            _check_modalities(context, site)
             old_site = sites_by_lowercase.get(site.name.lower())
             if old_site is None or old_site.credential_id != site.credential_id:  # else a retry
-                _check_replacement(term, old_site, site)
+                _check_replacement(context, old_site, site)
                 sites_by_lowercase[site.name.lower()] = site
                 new_sites.append(site)
-        _check_capacity(term, new_sites)
+        _check_capacity(context, new_sites)
         return new_sites
 
     fields = {"name", "modalities", "weight_multiplier", "state"}
     action = build_action(
         peer, "site add", sites=[s.model_dump(include=fields) for s in request.sites]
     )
-    await recorder.save_sites(select_new_sites, action)
+    await state_store.save_sites(select_new_sites, action)
     return Empty()
 
 
-async def update_site(term: Term, peer: Peer, request: SiteChange) -> SiteRecord:
+async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -> SiteRecord:
     changes = request.model_dump(exclude_none=True)
 
     def change_site() -> list[SiteRecord]:
-        site = _get_record(term, request.name).replace(**changes)
+        site = _get_record(context, request.name).replace(**changes)
         if site.state is SiteState.REVOKED:
             raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
-        _check_modalities(term, site)
-        _check_capacity(term, [site])
+        _check_modalities(context, site)
+        _check_capacity(context, [site])
         return [site]
 
-    await term.confirm_leadership()
-    await term.recorder.save_sites(change_site, build_action(peer, "site update", **changes))
-    return term.recorder.registry[request.name]
+    await context.confirm_leadership()
+    await context.state_store.save_sites(change_site, build_action(peer, "site update", **changes))
+    return context.state_store.registry[request.name]
 
 
-async def revoke_site(term: Term, peer: Peer, request: SiteName) -> RevocationResult:
+async def revoke_site(context: LeaderContext, peer: Peer, request: SiteName) -> RevocationResult:
     """Reply once no version that is committed later can count the site."""
-    recorder, name = term.recorder, request.name
-    await term.confirm_leadership()
-    result = _describe_rebuild(term, name)
-    await recorder.save_sites(
-        lambda: [_get_record(term, name).replace(state=SiteState.REVOKED)],
+    state_store, name = context.state_store, request.name
+    await context.confirm_leadership()
+    result = _describe_rebuild(context, name)
+    await state_store.save_sites(
+        lambda: [_get_record(context, name).replace(state=SiteState.REVOKED)],
         build_action(peer, "site revoke", name=name),
     )
-    if name in recorder.round.updates:  # it may have been accepted during the write
-        result = _describe_rebuild(term, name)
-    if upload := term.uploads.by_site.get(name):
-        term.uploads.remove_upload(upload)
-    term.publish_changes([name])
-    term.driver_signal.notify()
+    if name in state_store.round.updates:  # it may have been accepted during the write
+        result = _describe_rebuild(context, name)
+    if upload := context.uploads.by_site.get(name):
+        context.uploads.remove_upload(upload)
+    context.publish_changes([name])
+    context.driver_signal.notify()
     for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
-        if name not in recorder.round.updates:
+        if name not in state_store.round.updates:
             return result
-        await term.site_signals[name].wait(REVOCATION_POLL_SECONDS)
+        await context.site_signals[name].wait(REVOCATION_POLL_SECONDS)
     raise RequestError(ErrorCode.UNAVAILABLE, f"the open round still holds an update of {name!r}")
 
 
-async def revoke_credential(term: Term, peer: Peer, request: Revocation) -> Empty:
+async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocation) -> Empty:
     """Revoke a worker's or a monitor's credential. A revoked worker counts as lost."""
 
     def add_credential(state: ClusterState) -> ClusterState:
         credential_ids = dict.fromkeys([*state.revoked_credentials, request.credential_id])
         return state.replace(revoked_credentials=tuple(credential_ids))
 
-    await term.confirm_leadership()
+    await context.confirm_leadership()
     action = build_action(peer, "node revoke", **request.model_dump())
-    await term.recorder.change_state(add_credential, action)
-    term.pool.request_reconcile()
+    await context.state_store.change_state(add_credential, action)
+    context.pool.request_reconcile()
     return Empty()
 
 
-async def get_requirements(term: Term, peer: Peer, _: Empty) -> RoundRequirements:
-    layout = term.layout
-    block_names = layout.get_permitted_blocks((await term.get_enrolled_site(peer)).modalities)
+async def get_requirements(context: LeaderContext, peer: Peer, _: Empty) -> RoundRequirements:
+    layout = context.layout
+    block_names = layout.get_permitted_blocks((await context.get_enrolled_site(peer)).modalities)
     return RoundRequirements(
-        workers=tuple(member.info.address for member in term.pool.list_responsive_members()),
-        upload_bytes=sum(c.upload_size for c in layout.get_trainable_chunks(block_names)),
+        workers=tuple(member.info.address for member in context.pool.list_responsive_members()),
+        upload_bytes=sum(c.max_upload_bytes for c in layout.get_trainable_chunks(block_names)),
         download_bytes=sum(
             c.download_size for name in block_names for c in layout.blocks[name].chunks
         ),
-        duration_seconds=term.recorder.state.settings.rounds.duration_seconds,
+        duration_seconds=context.state_store.state.settings.rounds.duration_seconds,
     )
 
 
-def _describe_rebuild(term: Term, revoked_site: str) -> RevocationResult:
-    updates = term.recorder.round.updates
+def _describe_rebuild(context: LeaderContext, revoked_site: str) -> RevocationResult:
+    updates = context.state_store.round.updates
     if revoked_site not in updates:
         return RevocationResult()
     persisted_ids = {
         (update.site, update.declaration.update_id)
-        for update in term.persisted.updates.values()
+        for update in context.persisted.updates.values()
         if update.checksum is not None
     }
     other_sites = sorted(updates.keys() - {revoked_site})
@@ -141,28 +141,28 @@ def _describe_rebuild(term: Term, revoked_site: str) -> RevocationResult:
     )
 
 
-def _get_record(term: Term, name: str) -> SiteRecord:
-    if site := term.recorder.registry.get(name):
+def _get_record(context: LeaderContext, name: str) -> SiteRecord:
+    if site := context.state_store.registry.get(name):
         return site
     raise RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
 
 
-def _check_modalities(term: Term, site: SiteRecord) -> None:
-    known_names = list_modalities(term.layout.schema.blocks)
+def _check_modalities(context: LeaderContext, site: SiteRecord) -> None:
+    known_names = list_modalities(context.layout.schema.blocks)
     if unknown_names := sorted(set(site.modalities).difference(known_names)):
         detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
-def _check_capacity(term: Term, changed_sites: Sequence[SiteRecord]) -> None:
+def _check_capacity(context: LeaderContext, changed_sites: Sequence[SiteRecord]) -> None:
     """Refuse growth beyond what one round can commit. An invitation reserves its site's share."""
 
     def count_load(sites: Iterable[SiteRecord]) -> tuple[int, int]:
         groups = Counter(site.modalities for site in sites if site.state is not SiteState.REVOKED)
-        get_blocks = term.layout.get_permitted_blocks
+        get_blocks = context.layout.get_permitted_blocks
         return groups.total(), sum(n * len(get_blocks(key)) for key, n in groups.items())
 
-    registry = term.recorder.registry
+    registry = context.state_store.registry
     old_load = count_load(registry.values())
     new_load = count_load((registry | {site.name: site for site in changed_sites}).values())
     has_grown = any(new > old for new, old in zip(new_load, old_load, strict=True))
@@ -174,8 +174,10 @@ def _check_capacity(term: Term, changed_sites: Sequence[SiteRecord]) -> None:
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
-def _check_replacement(term: Term, old_site: SiteRecord | None, site: SiteRecord) -> None:
-    if site.credential_id in term.recorder.state.revoked_credentials:
+def _check_replacement(
+    context: LeaderContext, old_site: SiteRecord | None, site: SiteRecord
+) -> None:
+    if site.credential_id in context.state_store.state.revoked_credentials:
         problem = "has a revoked credential"
     elif old_site is None:
         return
@@ -183,7 +185,7 @@ def _check_replacement(term: Term, old_site: SiteRecord | None, site: SiteRecord
         problem = f"differs from site {old_site.name!r} only in letter case"
     elif old_site.state is SiteState.ENROLLED:
         problem = "is already enrolled; to give it a new key, revoke it first"
-    elif site.name in term.recorder.round.updates:
+    elif site.name in context.state_store.round.updates:
         detail = f"the open round still holds an update of the revoked site {site.name!r}"
         raise RequestError(ErrorCode.UNAVAILABLE, detail)
     else:

@@ -5,26 +5,32 @@ from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.persisted import PersistedUpdate
-from blockfed.server.coordinator.term import Term
 
 MAX_UNACCEPTED_UPDATES_PER_SITE = 2
 
 
-async def persist_update(term: Term, peer: Peer, request: PersistRequest) -> PersistStatus:
-    site, recorder, table = await term.get_enrolled_site(peer), term.recorder, term.persisted
+async def persist_update(
+    context: LeaderContext, peer: Peer, request: PersistRequest
+) -> PersistStatus:
+    site, state_store, table = (
+        await context.get_enrolled_site(peer),
+        context.state_store,
+        context.persisted,
+    )
     declaration, completion = request.declaration, request.completion
-    status = await recorder.look_up_update(site.name, declaration)
+    status = await state_store.look_up_update(site.name, declaration)
     if status and status.state is not UpdateState.ACCEPTED:
         return PersistStatus(is_durable=True)
-    if status is None and recorder.check_declaration(site, declaration):
+    if status is None and state_store.check_declaration(site, declaration):
         return PersistStatus()  # the site's own request makes the refusal final
 
     new_update = PersistedUpdate(
         site=site.name,
         credential_id=site.credential_id,
         declaration=declaration,
-        persisted_id=term.issue_stamp(),
+        persisted_id=context.issue_stamp(),
     )
     if status is None and new_update.key not in table.updates:
         update_count = sum(other.site == site.name for other in table.updates.values())
@@ -38,10 +44,10 @@ async def persist_update(term: Term, peer: Peer, request: PersistRequest) -> Per
         await table.record_checksum(update, completion.checksum)
         recorded = table.updates.get(update.key)
         return PersistStatus(is_durable=recorded is not None and recorded.checksum is not None)
-    if update.checksum is not None or term.routing is None:
+    if update.checksum is not None or context.routing is None:
         return PersistStatus(is_durable=update.checksum is not None)
     claims = GrantClaims(
         upload_id=update.persisted_id, site=site.name, declaration=update.declaration
     )
-    grant = sign_grant(claims, recorder.state.grant_key)
-    return PersistStatus(plan=UploadPlan(grant=grant, routing=term.routing, is_resumed=False))
+    grant = sign_grant(claims, state_store.state.grant_key)
+    return PersistStatus(plan=UploadPlan(grant=grant, routing=context.routing, is_resumed=False))

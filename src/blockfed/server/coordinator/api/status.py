@@ -12,36 +12,36 @@ from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Network, Peer
 from blockfed.protocol.sites import UpdateState
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.example_threshold import count_examples_without_largest
-from blockfed.server.coordinator.term import Term
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 ALERT_HOLD_COUNT = 3
 
 
-async def get_status(term: Term, _peer: Peer, _request: Empty) -> ClusterStatus:
-    await term.confirm_leadership()
-    replicas = await get_replica_statuses(term.network, term.replicas)
-    recorder, state = term.recorder, term.recorder.state
-    blocks = describe_blocks(term)
+async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> ClusterStatus:
+    await context.confirm_leadership()
+    replicas = await get_replica_statuses(context.network, context.replicas)
+    state_store, state = context.state_store, context.state_store.state
+    blocks = describe_blocks(context)
     return ClusterStatus(
-        federation=term.federation.name,
-        leader=term.leadership.replica,
+        federation=context.federation.name,
+        leader=context.leadership.replica,
         latest=state.latest,
         retained_versions=tuple(state.retained_versions),
         pinned_versions=state.pinned_versions,
         best_versions=state.best_versions,
-        seconds_to_deadline=term.schedule.deadline - get_monotonic_time(),
+        seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         is_paused=state.is_paused,
         settings=state.settings,
-        site_count=len(recorder.sites),
-        update_counts=count_updates(term),
+        site_count=len(state_store.sites),
+        update_counts=count_updates(context),
         blocks=blocks,
-        workers=_describe_workers(term),
+        workers=_describe_workers(context),
         replicas=replicas,
         feature_level=state.feature_level,
-        sites_by_release=_group_sites_by_release(term),
-        alerts=tuple(_list_alerts(term, blocks, replicas)),
+        sites_by_release=_group_sites_by_release(context),
+        alerts=tuple(_list_alerts(context, blocks, replicas)),
     )
 
 
@@ -61,22 +61,22 @@ async def _get_replica_status(network: Network, address: Address) -> ReplicaStat
         return None
 
 
-def count_updates(term: Term) -> dict[str, int]:
+def count_updates(context: LeaderContext) -> dict[str, int]:
     """Return the number of the open round's updates in each state."""
-    counts = Counter(upload.state.value for upload in term.uploads.by_site.values())
-    counts[UpdateState.ACCEPTED] = len(term.recorder.round.updates)
-    counts[UpdateState.REFUSED] = term.recorder.refusals.round_counts.total()
+    counts = Counter(upload.state.value for upload in context.uploads.by_site.values())
+    counts[UpdateState.ACCEPTED] = len(context.state_store.round.updates)
+    counts[UpdateState.REFUSED] = context.state_store.refusals.round_counts.total()
     return counts
 
 
-def describe_blocks(term: Term) -> dict[str, BlockStatus]:
-    open_round, settings = term.recorder.round, term.recorder.state.settings
-    thresholds = compute_min_examples(term.layout.schema, settings)
+def describe_blocks(context: LeaderContext) -> dict[str, BlockStatus]:
+    open_round, settings = context.state_store.round, context.state_store.state.settings
+    thresholds = compute_min_examples(context.layout.schema, settings)
     example_counts = count_examples_without_largest(open_round.updates.values())
     last_health = {  # A block of constants never advances, which is no reason for an alert.
         name: health
         for name, health in open_round.parent.ledger.blocks.items()
-        if term.layout.blocks[name].trainable_chunks
+        if context.layout.blocks[name].trainable_chunks
     }
     return {
         name: BlockStatus(
@@ -87,21 +87,21 @@ def describe_blocks(term: Term) -> dict[str, BlockStatus]:
             min_examples=thresholds.get(name, 0),
             example_count=example_counts.get(name, 0),
         )
-        for name, block in term.layout.blocks.items()
+        for name, block in context.layout.blocks.items()
     }
 
 
-def _group_sites_by_release(term: Term) -> dict[str, list[str]]:
+def _group_sites_by_release(context: LeaderContext) -> dict[str, list[str]]:
     groups: dict[str, list[str]] = {}
-    for name in sorted(term.recorder.sites):
-        groups.setdefault(term.site_releases.get(name, "unknown"), []).append(name)
+    for name in sorted(context.state_store.sites):
+        groups.setdefault(context.site_releases.get(name, "unknown"), []).append(name)
     return groups
 
 
-def _describe_workers(term: Term) -> tuple[WorkerStatus, ...]:
+def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
     chunk_counts = {}
-    if term.assignment:
-        placement = term.assignment.placement
+    if context.assignment:
+        placement = context.assignment.placement
         for worker, shard in zip(placement.workers, placement.shards, strict=True):
             chunk_counts[worker.worker_id] = len(shard)
     return tuple(
@@ -114,25 +114,27 @@ def _describe_workers(term: Term) -> tuple[WorkerStatus, ...]:
             staged_memory_bytes=member.report.staged_memory_bytes,
             staged_disk_bytes=member.report.staged_disk_bytes,
         )
-        for worker_id, member in term.pool.members.items()
+        for worker_id, member in context.pool.members.items()
         if member.report
     )
 
 
 def _list_alerts(
-    term: Term, blocks: dict[str, BlockStatus], replicas: dict[str, ReplicaStatus | None]
+    context: LeaderContext,
+    blocks: dict[str, BlockStatus],
+    replicas: dict[str, ReplicaStatus | None],
 ) -> list[str]:
-    alerts = [] if term.assignment else ["no worker is available"]
-    if term.last_error:
-        alerts.append(f"a step of the open round failed and was retried: {term.last_error}")
+    alerts = [] if context.assignment else ["no worker is available"]
+    if context.last_error:
+        alerts.append(f"a step of the open round failed and was retried: {context.last_error}")
     alerts += dict.fromkeys(  # the processes of a node share its disk
         f"{member.info.address.node}: {member.report.disk_alert}"
-        for member in term.pool.members.values()
+        for member in context.pool.members.values()
         if member.report and member.report.disk_alert
     )
     for name, replica in replicas.items():
         alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
-    example_counts = count_examples_without_largest(term.recorder.round.parent.ledger.updates)
+    example_counts = count_examples_without_largest(context.state_store.round.parent.ledger.updates)
     for name, block in blocks.items():
         health = block.last_round
         is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT

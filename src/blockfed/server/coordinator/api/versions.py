@@ -12,62 +12,62 @@ from blockfed.protocol.sites import (
     VersionOffer,
     VersionRequest,
 )
-from blockfed.server.coordinator.term import Term
+from blockfed.server.coordinator.context import LeaderContext
 
 POLLING_SITES_PER_SECOND = 200
 
 
-async def get_profile(term: Term, peer: Peer, _: Empty) -> SiteProfile:
-    modalities = await _get_modalities(term, peer)
-    return SiteProfile(encoded_schema=term.federation.encoded_schema, modalities=modalities)
+async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfile:
+    modalities = await _get_modalities(context, peer)
+    return SiteProfile(encoded_schema=context.federation.encoded_schema, modalities=modalities)
 
 
-async def get_version(term: Term, peer: Peer, request: VersionRequest) -> VersionOffer:
-    recorder = term.recorder
+async def get_version(context: LeaderContext, peer: Peer, request: VersionRequest) -> VersionOffer:
+    state_store = context.state_store
     if peer.role is Role.SITE:
-        await term.get_enrolled_site(peer)
-    await term.confirm_leadership()
-    _check_ancestor(term, request.highest_seen)
+        await context.get_enrolled_site(peer)
+    await context.confirm_leadership()
+    _check_ancestor(context, request.highest_seen)
 
-    record = await _wait_for_record(term, request)
+    record = await _wait_for_record(context, request)
     if request.number is not None:
-        record = await recorder.read_retained_version(request.number)
-    poll_seconds = choose_poll_seconds(len(recorder.sites))
+        record = await state_store.read_retained_version(request.number)
+    poll_seconds = choose_poll_seconds(len(state_store.sites))
     if record is None:
         return VersionOffer(poll_seconds=poll_seconds)
-    modalities = await _get_modalities(term, peer)
+    modalities = await _get_modalities(context, peer)
     return VersionOffer(
         digest=record.digest,
         manifest_json=None if record.digest == request.known_digest else record.manifest_json,
-        routing=term.routing,
+        routing=context.routing,
         modalities=modalities,
         poll_seconds=poll_seconds,
     )
 
 
-async def get_latest(term: Term, _peer: Peer, _request: Empty) -> VersionId:
-    await term.confirm_leadership()
-    return term.recorder.state.latest
+async def get_latest(context: LeaderContext, _peer: Peer, _request: Empty) -> VersionId:
+    await context.confirm_leadership()
+    return context.state_store.state.latest
 
 
-async def get_record(term: Term, _: Peer, request: VersionNumber) -> VersionRecord:
-    if request.number > term.recorder.state.latest.number:
-        await term.confirm_leadership()
-        term.recorder.state.check_retained(request.number)
-    return await term.recorder.history.read_version(request.number)
+async def get_record(context: LeaderContext, _: Peer, request: VersionNumber) -> VersionRecord:
+    if request.number > context.state_store.state.latest.number:
+        await context.confirm_leadership()
+        context.state_store.state.check_retained(request.number)
+    return await context.state_store.history.read_version(request.number)
 
 
-async def _wait_for_record(term: Term, request: VersionRequest) -> VersionRecord | None:
+async def _wait_for_record(context: LeaderContext, request: VersionRequest) -> VersionRecord | None:
     """Return the latest version once it is above `request.after`."""
 
     def is_committed() -> bool:
-        return request.after is None or term.recorder.state.latest.number > request.after
+        return request.after is None or context.state_store.state.latest.number > request.after
 
     # A commit during the wait is itself a write that confirms the leadership.
-    await term.version_signal.wait_until(
-        lambda: is_committed() or term.leadership.is_lost, request.poll_seconds
+    await context.version_signal.wait_until(
+        lambda: is_committed() or context.leadership.is_lost, request.poll_seconds
     )
-    return term.recorder.round.parent if is_committed() else None
+    return context.state_store.round.parent if is_committed() else None
 
 
 def choose_poll_seconds(site_count: int) -> float:
@@ -75,17 +75,19 @@ def choose_poll_seconds(site_count: int) -> float:
     return min(max(POLL_SECONDS, site_count / POLLING_SITES_PER_SECOND), MAX_POLL_SECONDS)
 
 
-def _check_ancestor(term: Term, seen: VersionId | None) -> None:
-    if seen and term.recorder.history.get_digest(seen.number) != seen.digest:
-        if any(first <= seen.number <= last for first, last in term.recorder.state.lost_versions):
+def _check_ancestor(context: LeaderContext, seen: VersionId | None) -> None:
+    if seen and context.state_store.history.get_digest(seen.number) != seen.digest:
+        if any(
+            first <= seen.number <= last for first, last in context.state_store.state.lost_versions
+        ):
             return
         detail = (
             f"this site saw a version {seen.number} that is not in the cluster's history, "
-            f"whose latest version is {term.recorder.state.latest.number}"
+            f"whose latest version is {context.state_store.state.latest.number}"
         )
         raise RequestError(ErrorCode.FORKED_HISTORY, detail)
 
 
-async def _get_modalities(term: Term, peer: Peer) -> tuple[str, ...]:
+async def _get_modalities(context: LeaderContext, peer: Peer) -> tuple[str, ...]:
     """Return the caller's modalities: none for an operator. Raises for a site not enrolled."""
-    return (await term.get_enrolled_site(peer)).modalities if peer.role is Role.SITE else ()
+    return (await context.get_enrolled_site(peer)).modalities if peer.role is Role.SITE else ()

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from blockfed.site.spare_file import claim_spare_file, open_locked_file, retire_file
+from blockfed.site.file_recycling import claim_spare_file, open_locked_file, recycle_file
 
 
 @pytest.fixture
@@ -15,7 +15,7 @@ def path(tmp_path):
 
 def test_unused_spare_is_claimed_once(path):
     open_locked_file(path, os.O_RDONLY)
-    retire_file(path)
+    recycle_file(path)
 
     assert claim_spare_file(path.parent).read_bytes() == b"old"
     assert claim_spare_file(path.parent).read_bytes() == b""
@@ -25,7 +25,7 @@ def test_mapped_spare_is_not_claimed(path):
     file = open_locked_file(path, os.O_RDONLY)
     mapping = mmap.mmap(file.descriptor, 0, access=mmap.ACCESS_COPY)
     del file
-    retire_file(path)
+    recycle_file(path)
 
     claim_spare_file(path.parent).write_bytes(b"new")
 
@@ -35,7 +35,7 @@ def test_mapped_spare_is_not_claimed(path):
 def test_file_that_is_claimed_between_open_and_lock_is_not_returned(path, monkeypatch):
     def claim_and_lock(*arguments):
         monkeypatch.undo()
-        retire_file(path)
+        recycle_file(path)
         claim_spare_file(path.parent).write_bytes(b"new")
         fcntl.flock(*arguments)
 

@@ -40,7 +40,7 @@ HTTP_STATUSES = {
 }
 
 
-class Exchange:
+class RequestHandler:
     """Reads one request from `stream` and answers it. `cancel` cancels the calling task."""
 
     def __init__(
@@ -93,7 +93,7 @@ class Exchange:
         is_site = self._peer.role == Role.SITE
         is_site_call = is_site and isinstance(endpoint, Call)
         if is_site_call:
-            await CALL_QUEUE.wait_for_turn()
+            await CALL_QUEUE.acquire_slot()
         if parser.they_are_waiting_for_100_continue:
             await self._stream.write(CONTINUE_HEAD)
         # After its request a caller is silent, so any input means that it has disconnected.
@@ -116,7 +116,7 @@ class Exchange:
         while await reader.read_header():
             pass
         if is_site_call:  # one commit ends the long polls of all sites
-            await CALL_QUEUE.wait_for_turn()
+            await CALL_QUEUE.acquire_slot()
         return bytes(reply.encode())
 
     async def _send_frames(self, frames: AsyncIterator[Frame]) -> None:

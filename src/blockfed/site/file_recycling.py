@@ -42,7 +42,7 @@ def is_file_locked(path: Path) -> bool:
     return False
 
 
-def retire_file(path: Path) -> None:
+def recycle_file(path: Path) -> None:
     """Make `path`, if it exists, the spare of its directory."""
     with contextlib.suppress(FileNotFoundError):
         path.replace(path.with_name(SPARE_FILE_NAME))

@@ -21,7 +21,7 @@ MAX_PARALLEL_READS = 4
 logger = logging.getLogger(__name__)
 
 
-class Archive:
+class VersionStore:
     def __init__(
         self,
         chunks: ChunkStore,

@@ -35,24 +35,24 @@ Result = TypeVar("Result")
 
 
 def serialize_calls(
-    method: Callable[Concatenate["Recorder", Parameters], Awaitable[Result]],
-) -> Callable[Concatenate["Recorder", Parameters], Coroutine[Any, Any, Result]]:
+    method: Callable[Concatenate["StateStore", Parameters], Awaitable[Result]],
+) -> Callable[Concatenate["StateStore", Parameters], Coroutine[Any, Any, Result]]:
     """Run `method` alone, and to its end even if a disconnecting caller is cancelled."""
 
     @functools.wraps(method)
     async def run_serialized(
-        recorder: "Recorder", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+        state_store: "StateStore", /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Result:
         async def run_locked() -> Result:
-            async with recorder.lock:
-                return await method(recorder, *args, **kwargs)
+            async with state_store.lock:
+                return await method(state_store, *args, **kwargs)
 
         return await run_to_completion(run_locked())
 
     return run_serialized
 
 
-class Recorder:
+class StateStore:
     """Memory changes only after etcd has, and each decision is rechecked under the lock."""
 
     def __init__(
@@ -90,19 +90,21 @@ class Recorder:
         for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
             open_round.append_batch(BatchRecord.decode(value))
             await asyncio.sleep(0)  # a large round takes longer than the leader timeout
-        recorder = cls(leadership, history, state, open_round)
+        state_store = cls(leadership, history, state, open_round)
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
-        recorder._index_sites([SiteRecord.decode(value) for value in site_values])
+        state_store._index_sites([SiteRecord.decode(value) for value in site_values])
         refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
-        recorder.refusals.add_records(map(RefusalRecord.decode, refusal_values), open_round.number)
+        state_store.refusals.add_records(
+            map(RefusalRecord.decode, refusal_values), open_round.number
+        )
         actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
-        recorder.actions = list_new_actions(open_round.parent.ledger, actions)
+        state_store.actions = list_new_actions(open_round.parent.ledger, actions)
         report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
         reports = map(EvaluationReport.decode, report_values)
-        recorder.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
+        state_store.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
         if placement_value := await store.get(keys.PLACEMENT_KEY):
-            recorder.placement = Placement.decode(placement_value)
-        return recorder
+            state_store.placement = Placement.decode(placement_value)
+        return state_store
 
     async def read_retained_version(self, number: int) -> VersionRecord:
         self.state.check_retained(number)
@@ -161,7 +163,7 @@ class Recorder:
         return True
 
     @serialize_calls
-    async def void_round(self, refusals_by_site: Mapping[str, Refusal]) -> None:
+    async def reset_round(self, refusals_by_site: Mapping[str, Refusal]) -> None:
         """Drop every batch. The given accepted sites are refused, and the others must resend."""
         updates = self.round.updates
         records = self._build_refusals(

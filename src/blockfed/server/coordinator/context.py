@@ -11,14 +11,14 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
-from blockfed.protocol.sites import Routing, Stamp
+from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
 from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.placement import Placement
-from blockfed.server.coordinator.recorder import Recorder
 from blockfed.server.coordinator.schedule import Schedule
+from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.uploads import UploadTable
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.coordinator.workers import WorkerPool
@@ -40,20 +40,20 @@ COMPLETIONS_PER_SECOND = 0.5
 class Assignment:
     """A placement that every worker in it has acknowledged."""
 
-    id: Stamp
+    id: SequenceId
     placement: Placement
     admission: Admission
     balancer: Balancer
 
 
-class Term:
+class LeaderContext:
     def __init__(
         self,
         federation: Federation,
         replicas: Sequence[Address],
         network: Network,
         leadership: Leadership,
-        recorder: Recorder,
+        state_store: StateStore,
         persisted: PersistedTable,
         witnesses: WitnessTable,
     ) -> None:
@@ -62,7 +62,7 @@ class Term:
         self.replicas = replicas
         self.network = network
         self.leadership = leadership
-        self.recorder = recorder
+        self.state_store = state_store
         self.persisted = persisted
         self.witnesses = witnesses
         self._sequence = itertools.count(1)
@@ -81,7 +81,7 @@ class Term:
         self.site_releases: dict[str, str] = {}  # by site: as of that request
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
-        self.open_batch_id: Stamp | None = None
+        self.open_batch_id: SequenceId | None = None
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.last_error: RequestError | None = None  # of a step in the open round
         self.is_recovering = True  # still collecting the grants of earlier leaders
@@ -97,11 +97,11 @@ class Term:
     def routing(self) -> Routing | None:
         return self.assignment.placement.routing if self.assignment else None
 
-    def issue_stamp(self) -> Stamp:
-        return Stamp(self.leadership.epoch, next(self._sequence))
+    def issue_stamp(self) -> SequenceId:
+        return SequenceId(self.leadership.epoch, next(self._sequence))
 
     def build_schedule(self) -> Schedule:
-        state, now = self.recorder.state, get_monotonic_time()
+        state, now = self.state_store.state, get_monotonic_time()
         duration_seconds = state.settings.rounds.duration_seconds
         schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
         schedule.extend_for_sites(state.voided_sites, now)
@@ -114,7 +114,7 @@ class Term:
 
     async def get_enrolled_site(self, peer: Peer) -> SiteRecord:
         """Return the record of the calling site and update its contact time, or raise."""
-        site = self.recorder.sites.get(peer.name)
+        site = self.state_store.sites.get(peer.name)
         if site and site.credential_id == peer.credential_id:
             self.contact_times[site.name] = get_monotonic_time()
             return site
@@ -143,20 +143,20 @@ class Term:
             self.site_signals[site].notify()
 
     def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
-        placement = self.recorder.placement
+        placement = self.state_store.placement
         return Reconcile.model_construct(  # validating every upload ID for every worker is slow
             stamp=self.issue_stamp(),
             worker_id=worker.worker_id,
-            heads=self.recorder.round.heads,
+            heads=self.state_store.round.heads,
             open_batch_id=self.open_batch_id,
             live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
             persisted_ids=self.persisted.list_ids(),
-            grant_key=self.recorder.state.grant_key,
-            revoked_credentials=self.recorder.state.revoked_credentials,
+            grant_key=self.state_store.state.grant_key,
+            revoked_credentials=self.state_store.state.revoked_credentials,
             is_needed=placement is not None
             and worker.worker_id in placement.worker_ids
             and self.pool.has_eligible_worker(),
-            attestation=self.witnesses.issue_attestation(self.recorder.state),
+            attestation=self.witnesses.issue_attestation(self.state_store.state),
         )
 
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:
@@ -166,5 +166,5 @@ class Term:
         self.uploads.record_progress(report.active_upload_ids, now)
         for grant in report.grants if self.is_recovering else ():
             # Whether the update is already final is checked again before it joins a batch.
-            if grant.site not in self.recorder.round.updates:
+            if grant.site not in self.state_store.round.updates:
                 self.uploads.adopt_grant(grant, now)
