@@ -162,7 +162,9 @@ MUTATIONS = {
     ),
     "4_vote_does_not_pin_chunks": Mutation(
         {
-            "blockfed.server.replica.version_store.VersionStore._collect_garbage": _collect_candidates
+            "blockfed.server.replica.version_store.VersionStore._collect_garbage": (
+                _collect_candidates
+            )
         },
         "P1",
     ),

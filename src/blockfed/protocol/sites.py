@@ -173,6 +173,7 @@ class ChunkIndexes(Record):
 class SiteProfile(Record):
     encoded_schema: str
     modalities: tuple[str, ...]
+    feature_level: int = 1  # a request may have the fields of protocol versions up to this one
 
 
 class VersionRequest(WitnessReport):
@@ -192,6 +193,7 @@ class VersionOffer(Record):
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
     attestation: Attestation | None = None  # of the latest version
+    feature_level: int = 1  # as in `SiteProfile`
 
 
 class ChunkRequest(Record):

@@ -84,6 +84,7 @@ class LeaderContext:
         self.open_batch_id: SequenceId | None = None
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.last_error: RequestError | None = None  # of a step in the open round
+        self.activity = "the workers' reports to a new leader"  # what the driver waits for
         self.is_recovering = True  # still collecting the grants of earlier leaders
         self.pool = WorkerPool(
             network,

@@ -14,7 +14,7 @@ from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
-from blockfed.protocol.versioning import check_protocol_version
+from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_version
 from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
@@ -178,6 +178,7 @@ class Coordinator:
                 logger.info("the initial version is not stored yet: %s", error)
             else:
                 state = restored or ClusterState(
+                    feature_level=PROTOCOL_VERSION,
                     latest=record.id,
                     deadline=time.time() + settings.rounds.duration_seconds,
                     settings=settings,
@@ -211,7 +212,9 @@ async def _get_attested_version(
     context: LeaderContext, peer: Peer, request: sites.VersionRequest
 ) -> sites.VersionOffer:
     offer = await api.versions.get_version(context, peer, request)
-    return offer.replace(attestation=context.witnesses.issue_attestation(context.state_store.state))
+    state = context.state_store.state
+    attestation = context.witnesses.issue_attestation(state)
+    return offer.replace(attestation=attestation, feature_level=state.feature_level)
 
 
 def _admit_release(context: LeaderContext, peer: Peer) -> None:

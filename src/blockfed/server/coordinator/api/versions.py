@@ -19,7 +19,11 @@ POLLING_SITES_PER_SECOND = 200
 
 async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfile:
     modalities = await _get_modalities(context, peer)
-    return SiteProfile(encoded_schema=context.federation.encoded_schema, modalities=modalities)
+    return SiteProfile(
+        encoded_schema=context.federation.encoded_schema,
+        modalities=modalities,
+        feature_level=context.state_store.state.feature_level,
+    )
 
 
 async def get_version(context: LeaderContext, peer: Peer, request: VersionRequest) -> VersionOffer:
