@@ -13,9 +13,9 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
-from blockfed.torch.member import Member
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
+from blockfed.torch.session import SiteSession
 
 VersionCallback = Callable[["ContinuousSite"], object]
 
@@ -136,10 +136,10 @@ class ContinuousSite:
         def connect_to_cluster() -> None:
             client = self._resources.enter_context(Client(site_directory))
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
-            member = Member(self._ranks.module, client, selector, timeout)
-            self._merger = Merger(member, self.example_counts)
+            session = SiteSession(self._ranks.module, client, selector, timeout)
+            self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
-            self._resources.callback(member.save_after_interruption)
+            self._resources.callback(session.save_after_interruption)
 
         self._resources.callback(setattr, self, "_is_ready", False)
         self._ranks.wait_on_owner(connect_to_cluster)

@@ -20,8 +20,14 @@ from blockfed.site.rounds import UploadTimer
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks
-from blockfed.torch.member import Member, Update, convert_metrics, log_refusal, wait_for_outcome
 from blockfed.torch.naming import is_sharded_module
+from blockfed.torch.session import (
+    SiteSession,
+    Update,
+    convert_metrics,
+    log_refusal,
+    wait_for_outcome,
+)
 from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.steps import StepCounter
 from blockfed.torch.unsubmitted import save_unsubmitted_training
@@ -55,28 +61,28 @@ def join_federation(
         return
     client, selector = Client(site_directory), BlockSelector()
     try:
-        member = Member(model, client, selector, timeout)
-        for submission in member.resumed_submissions:
+        session = SiteSession(model, client, selector, timeout)
+        for submission in session.resumed_submissions:
             wait_for_outcome(submission, timeout)
         training_round = None
         for _ in itertools.count() if round_count is None else range(round_count):
-            training_round = TrainingRound(member, previous=training_round)
+            training_round = TrainingRound(session, previous=training_round)
             try:
                 yield training_round
             except GeneratorExit:  # `break`, or an exception in the body
-                member.save_after_interruption()
+                session.save_after_interruption()
                 raise
             finally:
                 base = training_round._end_round()
-            member.save_private_blocks(is_submitted=False)
+            session.save_private_blocks(is_submitted=False)
             if not training_round._has_completed_submit:
-                save_unsubmitted_training(member.binding, base, client.directory)
+                save_unsubmitted_training(session.binding, base, client.directory)
             del base  # frees the version before the next one is fetched
         if training_round and training_round._submission:
             wait_for_outcome(training_round._submission, timeout)
-        version = member.fetch_version(None, timeout)
-        member.save_private_blocks(is_submitted=False)
-        member.binding.load_version(version.tensors)
+        version = session.fetch_version(None, timeout)
+        session.save_private_blocks(is_submitted=False)
+        session.binding.load_version(version.tensors)
     finally:
         selector.close()
         _close_when_final(client, timeout)
@@ -85,21 +91,21 @@ def join_federation(
 class TrainingRound:
     """One pass of the loop. When it starts, the model holds version `base_version`."""
 
-    def __init__(self, member: Member, previous: "TrainingRound | None") -> None:
+    def __init__(self, session: SiteSession, previous: "TrainingRound | None") -> None:
         """A counted update is in a version above its base, so no base is trained twice."""
-        outcome, timeout = None, member.timeout
+        outcome, timeout = None, session.timeout
         if previous and previous._submission:
             outcome = wait_for_outcome(previous._submission, timeout)
         started_at = time.monotonic()
-        base = member.fetch_version(previous.base_version if previous else None, timeout)
+        base = session.fetch_version(previous.base_version if previous else None, timeout)
         self.base_version: int = base.number
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
-        self._member = member
+        self._session = session
         self._base: Version | None = base  # None once the round has ended
         self._timer: UploadTimer = (
             previous._timer if previous else UploadTimer(time.monotonic() - started_at)
         )
-        self._info = member.client.get_round_info(timeout)
+        self._info = session.client.get_round_info(timeout)
         self._kept_blocks: KeptBlocks = previous._kept_blocks if previous else KeptBlocks()
         self._update: Update | None = None
         self._submission: Submission | None = None
@@ -107,11 +113,11 @@ class TrainingRound:
         if previous:
             self._kept_blocks.record_outcome(previous._update, outcome, base, self._info.status)
             previous._update = previous._submission = None  # closes their files
-        member.save_private_blocks(is_submitted=False)
-        self._progress = DeferredProgress(member.binding, self._kept_blocks, base.tensors)
-        member.binding.load_version(base.tensors)
-        self._step_counter = StepCounter(member.binding.model)
-        member.selector.start_round(member.binding)
+        session.save_private_blocks(is_submitted=False)
+        self._progress = DeferredProgress(session.binding, self._kept_blocks, base.tensors)
+        session.binding.load_version(base.tensors)
+        self._step_counter = StepCounter(session.binding.model)
+        session.selector.start_round(session.binding)
 
     @property
     def seconds_left(self) -> float:
@@ -133,7 +139,7 @@ class TrainingRound:
 
         `step_count` replaces the observed number of optimizer steps in this round.
         """
-        member, base, started_at = self._member, self._get_base(), time.monotonic()
+        session, base, started_at = self._session, self._get_base(), time.monotonic()
         if self._submission:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         step_count = self._step_counter.step_count if step_count is None else step_count
@@ -141,15 +147,17 @@ class TrainingRound:
         self._progress.restore_progress(skip_changed_blocks=step_count > 0)
         step_count += self._kept_blocks.step_count
         kept_blocks = self._kept_blocks.first_bases
-        update = member.prepare_update(base, example_counts, metrics or {}, step_count, kept_blocks)
+        update = session.prepare_update(
+            base, example_counts, metrics or {}, step_count, kept_blocks
+        )
         self.declared_counts = update.selection.example_counts
         if not self.declared_counts:
             self._has_completed_submit = True
             return None
         with log_refusal(base.number):
-            arrays = TrainedArrays(member.binding, self.declared_counts, base.tensors)
-            submission = update.start_upload(member.client, arrays, member.timeout)
-            submission.wait_until_accepted(member.timeout)
+            arrays = TrainedArrays(session.binding, self.declared_counts, base.tensors)
+            submission = update.start_upload(session.client, arrays, session.timeout)
+            submission.wait_until_accepted(session.timeout)
             self._timer.record_upload(time.monotonic() - started_at, self._info)
             self._update, self._submission, self._has_completed_submit = update, submission, True
         return self._submission
@@ -158,7 +166,7 @@ class TrainingRound:
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
-        self._member.report_evaluation(self._get_base(), convert_metrics(metrics), example_count)
+        self._session.report_evaluation(self._get_base(), convert_metrics(metrics), example_count)
 
     def _end_round(self) -> Version:
         base, self._base = self._get_base(), None

@@ -10,7 +10,7 @@ from blockfed.protocol.sites import Outcome
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding, copy_tensors
 from blockfed.torch.gradients import is_capturing_graph, observe_steps
-from blockfed.torch.member import Update
+from blockfed.torch.session import Update
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
 
 

@@ -20,10 +20,10 @@ from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import Arrays
 from blockfed.torch.declaration import AmbiguousTrainingError
 from blockfed.torch.examples import ExampleCounter
-from blockfed.torch.exchange import Exchange, ExchangeResult, run_in_background
 from blockfed.torch.held_blocks import KeptBlocks
-from blockfed.torch.member import Member, convert_metrics
+from blockfed.torch.session import SiteSession, convert_metrics
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
+from blockfed.torch.transfer import BackgroundTransfer, TransferResult, run_in_background
 
 CARRY_FACTOR = 0.5
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
@@ -36,20 +36,20 @@ logger = logging.getLogger(__name__)
 class Merger:
     """Only the constructor and `wait_for_uploads` wait for the network."""
 
-    def __init__(self, member: Member, example_counts: Mapping[str, int]) -> None:
-        compute_block_counts(member.binding.schema, example_counts)  # fails before any training
+    def __init__(self, session: SiteSession, example_counts: Mapping[str, int]) -> None:
+        compute_block_counts(session.binding.schema, example_counts)  # fails before any training
         started_at = time.monotonic()
-        self.base = member.fetch_version(None, member.timeout)  # B; without tensors in an exchange
+        self.base = session.fetch_version(None, session.timeout)  # B; without tensors in a transfer
         self._timer = UploadTimer(download_seconds=time.monotonic() - started_at)
-        self._info = member.client.get_round_info(member.timeout)
-        self._poll = member.client.start_round_poll(self._info.status.latest_version)
-        self._member = member
+        self._info = session.client.get_round_info(session.timeout)
+        self._poll = session.client.start_round_poll(self._info.status.latest_version)
+        self._session = session
         self._example_counts = dict(example_counts)  # as of the last snapshot
-        self._example_counter = ExampleCounter(member.binding)
-        member.selector.input_log.on_call = self._example_counter.record_call
+        self._example_counter = ExampleCounter(session.binding)
+        session.selector.input_log.on_call = self._example_counter.record_call
         self._snapshot = Snapshot()
         self._snapshot_counts: dict[str, int] = {}  # by block in the snapshot
-        self._exchange: Exchange | None = None
+        self._transfer: BackgroundTransfer | None = None
         self._kept_blocks = KeptBlocks()
         self._progress_blocks: set[str] = set()  # kept or carried
         self._merged_arrays: Arrays = {}  # of those blocks, in the snapshot's buffer
@@ -59,23 +59,23 @@ class Merger:
 
     @property
     def has_unsubmitted_progress(self) -> bool:
-        return not self._exchange and bool(self._step_count or self._progress_blocks)
+        return not self._transfer and bool(self._step_count or self._progress_blocks)
 
     @property
     def is_merge_due(self) -> bool:
-        return self._exchange is not None and self._exchange.result.done()
+        return self._transfer is not None and self._transfer.result.done()
 
     def count_step(self, example_count: int | None) -> None:
         self._example_counter.count_step(example_count)
         self._step_count += 1
         if self._poll.done():
             self._record_info(self._poll.result())
-            self._poll = self._member.client.start_round_poll(self._info.status.latest_version)
+            self._poll = self._session.client.start_round_poll(self._info.status.latest_version)
         while self._reports and self._reports[0].done():
             self._reports.pop(0).result()
 
     def is_snapshot_due(self, step_seconds: float, steps_per_round: int | None) -> bool:
-        if self._exchange:
+        if self._transfer:
             return False
         if steps_per_round is None and self._info.status.close_when_complete:
             steps_per_round = STEPS_WHEN_CLOSING_EARLY
@@ -87,7 +87,7 @@ class Merger:
         self, example_counts: Mapping[str, int], metrics: Mapping[str, SupportsFloat]
     ) -> None:
         step_count = self._earlier_step_count + self._step_count
-        update = self._member.prepare_update(
+        update = self._session.prepare_update(
             self.base, example_counts, metrics, step_count, self._progress_blocks
         )
         counts = self._example_counter.limit_counts(update.selection.example_counts)
@@ -95,40 +95,40 @@ class Merger:
         self._example_counts = dict(example_counts)
         self._take_snapshot()
         arrays = {name: convert_to_array(value) for name, value in self._snapshot.tensors.items()}
-        self._exchange = Exchange(self._member, update, arrays)
+        self._transfer = BackgroundTransfer(self._session, update, arrays)
 
     def await_resumed_updates(self) -> None:
         """Train on while an earlier process's update is pending. Call it after the first load."""
-        if self._member.resumed_submissions:
+        if self._session.resumed_submissions:
             self._take_snapshot()
-            self._exchange = Exchange(self._member, None, {})
+            self._transfer = BackgroundTransfer(self._session, None, {})
 
     def prepare_merge(self) -> int | None:
         """Compute the merged values, and return the next version's number if there is one."""
-        assert self._exchange is not None
-        exchange, result = self._exchange, self._exchange.result.result()
-        base_number, self.base, self._exchange = self.base.number, result.version, None
+        assert self._transfer is not None
+        transfer, result = self._transfer, self._transfer.result.result()
+        base_number, self.base, self._transfer = self.base.number, result.version, None
         self._record_info(result.info)
-        if exchange.upload_seconds is not None:
-            self._timer.record_upload(exchange.upload_seconds, result.info)
+        if transfer.upload_seconds is not None:
+            self._timer.record_upload(transfer.upload_seconds, result.info)
         if self.base.number == base_number:  # the base already contained the resumed update
             return None
-        self._member.save_private_blocks(is_submitted=False)
+        self._session.save_private_blocks(is_submitted=False)
         self._kept_blocks.record_outcome(
-            exchange.update, result.outcome, result.version, result.info.status
+            transfer.update, result.outcome, result.version, result.info.status
         )
         carried_blocks = self._find_carried_blocks() if _can_carry(result, base_number) else set()
         self._merge_blocks(carried_blocks.difference(self._kept_blocks.first_bases))
         return self.base.number
 
     def load_base(self, with_progress: bool) -> None:
-        member = self._member
+        session = self._session
         merged_arrays = self._merged_arrays if with_progress else {}
-        member.binding.load_version({**self.base.tensors, **merged_arrays})
+        session.binding.load_version({**self.base.tensors, **merged_arrays})
         if with_progress:
             self._merged_arrays = {}
             self._example_counter.discard_calls()  # those of `on_version`
-            member.selector.start_round(member.binding)
+            session.selector.start_round(session.binding)
 
     def start_report(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
@@ -138,39 +138,39 @@ class Merger:
             build_evaluation_request(version.id, values, example_count)  # raises for bad input
             self._reports.append(
                 run_in_background(
-                    lambda: self._member.report_evaluation(version, values, example_count)
+                    lambda: self._session.report_evaluation(version, values, example_count)
                 )
             )
 
     def wait_for_uploads(self) -> None:
         """Wait until the last update is accepted, unless that takes a round or an outage begins."""
-        exchange, timeout = self._exchange, self._member.timeout
+        transfer, timeout = self._transfer, self._session.timeout
         if timeout is None:
             timeout = self._info.status.duration_seconds + EXIT_SILENCE_SECONDS
-        if exchange:
-            exchange.encoded.wait()
+        if transfer:
+            transfer.encoded.wait()
             if self._step_count:
                 message = "the last %d steps are not submitted, because an update is not yet final"
                 logger.warning(message, self._step_count)
         deadline = time.monotonic() + timeout
         try:
-            while exchange and not exchange.accepted.wait(EXIT_POLL_SECONDS):
+            while transfer and not transfer.accepted.wait(EXIT_POLL_SECONDS):
                 if (seconds_left := deadline - time.monotonic()) <= 0:
                     raise TimeoutError(f"the last update was not accepted in {timeout} s")
-                self._member.client.get_round_info(min(seconds_left, EXIT_SILENCE_SECONDS))
+                self._session.client.get_round_info(min(seconds_left, EXIT_SILENCE_SECONDS))
             for report in self._reports:
                 report.result(min(timeout, EXIT_SILENCE_SECONDS))
         except TimeoutError as error:
             logger.warning("exiting; the next start resends an update from the outbox: %s", error)
-        if exchange and exchange.error:
-            raise exchange.error
+        if transfer and transfer.error:
+            raise transfer.error
 
     def _record_info(self, info: RoundInfo) -> None:
         self._info = max(self._info, info, key=lambda i: (i.status.latest_version, i.received_at))
 
     def _take_snapshot(self) -> None:
         """Copy every block that may train, and release B, whose memory G will need."""
-        binding = self._member.binding
+        binding = self._session.binding
         self._snapshot_counts = {
             block: count
             for block, count in compute_block_counts(binding.schema, self._example_counts).items()
@@ -179,20 +179,20 @@ class Merger:
         self._snapshot.capture_tensors(
             select_tensors(binding, self._snapshot_counts, TensorKind.PARAMETER, TensorKind.BUFFER)
         )
-        self._member.selector.start_round(binding)
+        self._session.selector.start_round(binding)
         self._example_counter.record_snapshot()
         self.base, self._step_count = replace(self.base, tensors={}), 0
 
     def _find_carried_blocks(self) -> set[str]:
         """Return the blocks whose parameters have trained since the snapshot."""
-        member, counts = self._member, self._snapshot_counts
-        explicit_blocks = member.list_explicit_blocks(self._example_counts)
+        session, counts = self._session, self._snapshot_counts
+        explicit_blocks = session.list_explicit_blocks(self._example_counts)
         # The snapshot omits constants, such as a lookup table, so those compare as unchanged.
-        references = member.binding.tensors | self._snapshot.tensors
+        references = session.binding.tensors | self._snapshot.tensors
         while True:
             try:
-                selection = member.selector.select_blocks(
-                    member.binding, references.__getitem__, counts, explicit_blocks
+                selection = session.selector.select_blocks(
+                    session.binding, references.__getitem__, counts, explicit_blocks
                 )
             except AmbiguousTrainingError as error:
                 logger.warning("the changes of blocks %s are not carried", error.blocks)
@@ -202,7 +202,7 @@ class Merger:
 
     def _merge_blocks(self, carried_blocks: set[str]) -> None:
         """Overwrite the snapshot, not the module, in which a tied tensor would merge twice."""
-        binding, values = self._member.binding, self._snapshot.tensors
+        binding, values = self._session.binding, self._snapshot.tensors
         kept_blocks = self._kept_blocks.first_bases
         kept = select_tensors(binding, kept_blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
         carried = select_tensors(binding, carried_blocks, TensorKind.PARAMETER)
@@ -219,7 +219,7 @@ class Merger:
         self._step_count = 0
 
 
-def _can_carry(result: ExchangeResult, base_number: int) -> bool:
+def _can_carry(result: TransferResult, base_number: int) -> bool:
     """Training that continued from a refused, rolled-back or expired state is discarded."""
     status = result.info.status
     is_expired = result.version.number - base_number > status.max_staleness + 1

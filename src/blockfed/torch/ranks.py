@@ -9,9 +9,9 @@ from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError
 from blockfed.torch.binding import copy_tensors
-from blockfed.torch.exchange import run_in_background
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.replica import HostReplica
+from blockfed.torch.transfer import run_in_background
 
 HEARTBEAT_SECONDS = 0.1
 FAILED = -2  # in place of the owner's result

@@ -1,4 +1,4 @@
-"""What both training loops share: a module's state as a member of a federation."""
+"""What both training loops share: a module, its site's client, and their state across rounds."""
 
 import contextlib
 import logging
@@ -54,7 +54,7 @@ class Update:
         )
 
 
-class Member:
+class SiteSession:
     """The state that lasts from one round to the next."""
 
     def __init__(
