@@ -49,12 +49,12 @@ async def run_batch(
         updates=tuple(accepted.values()),
         refused_norms={site: update.norms for site, update in updates.items() if site in faults},
     )
-    state, sites = state_store.state, [state_store.sites[site] for site in update_ids]
+    settings, sites = state_store.state.settings, [state_store.sites[site] for site in update_ids]
 
     def is_still_valid() -> bool:
         """An operator or a concurrent refusal may have changed what the validation relied on."""
         return (
-            state_store.state is state
+            state_store.state.settings == settings
             and all(state_store.sites.get(site.name) is site for site in sites)
             and not any(key in state_store.refusals.records for key in update_ids.items())
         )

@@ -29,10 +29,10 @@ async def roll_back(context: LeaderContext, peer: Peer, request: RollbackRequest
         if manifest.rollback_of == request.number:
             return Progress(number=number)
     state.check_retained(request.number)  # a newer state may already contain this rollback
-    if context.state_store.state is state:
+    if context.state_store.state.latest == state.latest:
         action = build_action(peer, "version rollback", number=request.number)
         await context.state_store.log_request(action)
-    if context.state_store.state is state and context.rollback_number is None:
+    if context.state_store.state.latest == state.latest and context.rollback_number is None:
         context.rollback_number = request.number
         context.driver_signal.notify()
     await _wait_for_version(context, state.latest.number + 1)
