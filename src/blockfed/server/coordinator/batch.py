@@ -59,8 +59,7 @@ async def run_batch(
             and not any(key in state_store.refusals.records for key in update_ids.items())
         )
 
-    context.open_batch_id = batch.batch_id
-    try:
+    with context.open_batch(batch.batch_id):
         if members:
             await _fold_batch(context, assignment, batch.batch_id, members)
         refusals = {(site, update_ids[site]): value for site, value in faults.items()}
@@ -68,8 +67,6 @@ async def run_batch(
             for upload in staged_uploads:
                 context.uploads.remove_upload(upload)
                 context.completion_limiter.refill_bucket(upload.site)
-    finally:
-        context.open_batch_id = None
     context.publish_changes(update_ids)
 
 

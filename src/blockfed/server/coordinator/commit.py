@@ -1,44 +1,32 @@
 """Turns the open round, or a rollback, into the next committed version."""
 
 import logging
-import math
 import time
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
-from blockfed.model.schema import TensorKind
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
-from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
+from blockfed.protocol.workers import FINALIZE, Finalize
 from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.example_threshold import (
-    find_blocks_below_threshold,
-    record_hold_reason,
-)
+from blockfed.server.coordinator.seal import SealedRound
 from blockfed.server.coordinator.votes import collect_votes
 
 LARGE_LEDGER_BYTES = 16 << 20
 logger = logging.getLogger(__name__)
 
 
-async def finalize_round(context: LeaderContext, assignment: Assignment) -> VersionRecord:
+async def finalize_round(
+    context: LeaderContext, assignment: Assignment, sealed: SealedRound
+) -> VersionRecord:
     """Have the workers compute the new chunks, and return the candidate version."""
-    open_round, placement = context.state_store.round, assignment.placement
-    settings = context.state_store.state.settings
-    total_weights = open_round.compute_total_weights(settings)
-    parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
-    blocks_below_threshold = total_weights.keys() & find_blocks_below_threshold(
-        context.layout.schema, settings, open_round.updates.values()
-    )
-    for name in blocks_below_threshold:
-        del total_weights[name]
-        parameter_weights.pop(name, None)
-    old_chunks = open_round.parent.manifest.index_chunks(context.layout)
+    placement = assignment.placement
+    old_chunks = sealed.round.parent.manifest.index_chunks(context.layout)
     stamp = context.issue_stamp()
+    context.set_activity("the workers to compute the new version")
     replies = await context.send_commands(
         placement.workers,
         FINALIZE,
@@ -47,48 +35,13 @@ async def finalize_round(context: LeaderContext, assignment: Assignment) -> Vers
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
             owned_chunks={index: old_chunks[index] for index in placement.shards[worker_index]},
-            heads=open_round.heads,
-            total_weights=total_weights,
-            parameter_weights=parameter_weights,
+            heads=sealed.round.heads,
+            total_weights=dict(sealed.buffer_weights),
+            parameter_weights=dict(sealed.parameter_weights),
         ),
         bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )
-    return await _build_candidate(
-        context, list(total_weights), list(parameter_weights), blocks_below_threshold, replies
-    )
-
-
-async def _build_candidate(
-    context: LeaderContext,
-    eligible_blocks: Sequence[str],
-    parameter_blocks: Sequence[str],
-    blocks_below_threshold: set[str],
-    replies: Sequence[FinalizeReply],
-) -> VersionRecord:
-    open_round = context.state_store.round
-    chunks = open_round.parent.manifest.index_chunks(context.layout)
-    squared_norms: Counter[str] = Counter()
-    non_finite_blocks: set[str] = set()
-    for reply in replies:
-        chunks.update(reply.new_chunks)
-        squared_norms.update(reply.squared_step_norms)
-        non_finite_blocks.update(reply.non_finite_blocks)
-    step_norms = {
-        name: math.sqrt(squared_norms[name])
-        for name in eligible_blocks
-        if name not in non_finite_blocks
-    }
-    entries = dict(open_round.parent.manifest.blocks)
-    for name in step_norms:
-        entries[name] = BlockEntry(
-            revision=entries[name].revision + 1,
-            contributor_count=open_round.contributor_counts[name],
-            chunks=tuple(chunks[chunk.index] for chunk in context.layout.blocks[name].chunks),
-        )
-    for name in sorted(non_finite_blocks):
-        logger.error("block %s is held: its result is not finite", name)
-    ledger = open_round.build_ledger(step_norms, non_finite_blocks, parameter_blocks)
-    return await _build_record(context, entries, record_hold_reason(ledger, blocks_below_threshold))
+    return await _build_record(context, *sealed.build_version(replies))
 
 
 async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
@@ -114,6 +67,7 @@ async def store_candidate(context: LeaderContext, record: VersionRecord) -> dict
         await (
             context.confirm_leadership()
         )  # building and sending it together may outlast the timeout
+    context.set_activity("a majority of the replicas to store the new version")
     request = VoteRequest(stamp=context.issue_stamp(), record=record, routing=context.routing)
     return await collect_votes(context.network, context.replicas, request)
 
@@ -136,9 +90,7 @@ async def commit_candidate(
     logger.info(
         "committed version %d with %d updates", record.manifest.number, len(record.ledger.updates)
     )
-    context.schedule, context.last_error = context.build_schedule(), None
-    context.version_signal.notify()
-    context.publish_changes(list(context.site_signals))
+    context.start_round()
 
 
 async def _build_record(

@@ -3,7 +3,8 @@
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
@@ -26,6 +27,7 @@ from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.leadership import Leadership
 
 CONFIRMATION_TIMEOUT_SECONDS = 2
+REDECLARATION_SECONDS = 5  # for sites to find a new leader
 # A command's timeout catches only a worker that is slow but still answers reconciles.
 COMMAND_TIMEOUT_SECONDS = 20
 MIN_COMMAND_BYTES_PER_SECOND = 20e6
@@ -107,6 +109,47 @@ class LeaderContext:
         schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
         schedule.extend_for_sites(state.voided_sites, now)
         return schedule
+
+    def start_round(self) -> None:
+        """Schedule the round that a commit has opened, and wake everyone who waits for that."""
+        self.schedule, self.last_error = self.build_schedule(), None
+        self.version_signal.notify()
+        self.publish_changes(list(self.site_signals))
+
+    def set_activity(self, description: str) -> None:
+        self.activity = description
+
+    def record_error(self, error: RequestError) -> None:
+        self.last_error = error
+        self.schedule.clear_cutoff()
+
+    def end_recovery(self) -> None:
+        self.is_recovering = False
+        self.schedule.extend_for_sites(
+            self.uploads.by_site, get_monotonic_time(), REDECLARATION_SECONDS
+        )
+
+    def set_assignment(self, new: Assignment | None) -> None:
+        old, self.assignment = self.assignment, new
+        if old and new and old.placement != new.placement:
+            # These sites were on time, but must now resend the chunks that moved.
+            sites = [upload.site for upload in self.uploads.list_complete_uploads()]
+            self.schedule.extend_for_sites(sites, get_monotonic_time())
+        if new:
+            self.publish_changes(self.uploads.by_site)
+
+    def set_rollback_number(self, number: int | None) -> None:
+        self.rollback_number = number
+        self.driver_signal.notify()
+
+    @contextmanager
+    def open_batch(self, batch_id: SequenceId) -> Iterator[None]:
+        """Have the workers keep the accumulators of a batch that is not recorded yet."""
+        self.open_batch_id = batch_id
+        try:
+            yield
+        finally:
+            self.open_batch_id = None
 
     async def confirm_leadership(self) -> None:
         """Make the reads that follow linearizable, or raise `no_quorum`."""

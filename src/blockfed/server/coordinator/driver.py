@@ -20,6 +20,7 @@ from blockfed.server.coordinator.commit import (
 )
 from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.replay import run_replays
+from blockfed.server.coordinator.seal import SealedRound, seal_round
 from blockfed.server.coordinator.uploads import limit_batch
 from blockfed.server.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
 from blockfed.server.metadata.leadership import LeadershipLostError
@@ -28,7 +29,6 @@ from blockfed.transport.leader import Backoff
 TICK_SECONDS = 0.25
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
-REDECLARATION_SECONDS = 5  # for sites to find a new leader
 MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
 EARLY_VOTE_BYTES_PER_SECOND = 150e6  # of a slow replica
 MIN_EARLY_VOTE_SECONDS = 2  # a smaller model commits quickly enough without one
@@ -58,8 +58,7 @@ class Driver:
                 await self._run_step()
             except RequestError as error:
                 logger.warning("round %d: %s", self._context.state_store.round.number, error)
-                self._context.last_error = error
-                self._context.schedule.clear_cutoff()
+                self._context.record_error(error)
                 await backoff.sleep()
             else:
                 backoff = Backoff()
@@ -72,10 +71,7 @@ class Driver:
             lambda: all(member.report for member in context.pool.members.values()),
             2 * context.federation.cluster.worker_timeout_seconds,
         )
-        context.is_recovering = False
-        context.schedule.extend_for_sites(
-            context.uploads.by_site, get_monotonic_time(), REDECLARATION_SECONDS
-        )
+        context.end_recovery()
 
     async def _run_step(self) -> None:
         context = self._context
@@ -85,7 +81,7 @@ class Driver:
                     context, await build_rollback(context, context.rollback_number)
                 )
             finally:
-                context.rollback_number = None  # after a failure, the operator asks again
+                context.set_rollback_number(None)  # after a failure, the operator asks again
             return
         await refuse_revoked_sites(context)
         assignment = await self._ensure_assignment()
@@ -100,45 +96,50 @@ class Driver:
         if cutoff is not None:
             uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
         elif not uploads and self._is_early_vote_due(now):
-            await store_candidate(context, await self._finalize_round(assignment))
+            await store_candidate(
+                context, await self._finalize_round(assignment, self._seal_round())
+            )
             return
         elif not context.uploads.is_batch_due(context.federation.cluster, now):
+            context.set_activity("the deadline, or sites that must resend their updates")
             timeout = min(TICK_SECONDS, context.federation.cluster.batch_delay_seconds)
             await context.driver_signal.wait(timeout)
             return
 
         if uploads:
             self._is_assignment_valid = False  # stays so if a worker fails
+            context.set_activity(f"the workers to fold {len(uploads)} updates")
             await run_batch(context, assignment, limit_batch(uploads))
             self._is_assignment_valid = True
         elif not await refuse_early_outliers(context, is_closing=True):
             await self._commit_round(assignment)
 
+    def _seal_round(self) -> SealedRound:
+        state_store = self._context.state_store
+        return seal_round(state_store.round, state_store.state.settings)
+
     async def _commit_round(self, assignment: Assignment) -> None:
-        context, state_store, state = (
-            self._context,
-            self._context.state_store,
-            self._context.state_store.state,
-        )
+        context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
 
         def is_still_valid() -> bool:
-            """Return False if an operator's command since the cutoff affects the candidate."""
+            """Return False if an operator's command since the seal reopens the round."""
             revoked_credentials = state_store.state.revoked_credentials
             return (
-                state_store.state.settings == state.settings
+                state_store.state.settings == sealed.settings
                 and self._get_cutoff(get_monotonic_time()) is not None
-                and state_store.round.updates.keys() <= state_store.sites.keys()
+                and sealed.round.updates.keys() <= state_store.sites.keys()
                 and not any(
                     worker.credential_id in revoked_credentials
                     for worker in assignment.placement.workers
                 )
             )
 
-        await commit_candidate(context, await self._finalize_round(assignment), is_still_valid)
+        candidate = await self._finalize_round(assignment, sealed)
+        await commit_candidate(context, candidate, is_still_valid)
 
-    async def _finalize_round(self, assignment: Assignment) -> VersionRecord:
+    async def _finalize_round(self, assignment: Assignment, sealed: SealedRound) -> VersionRecord:
         self._is_assignment_valid = False
-        candidate = await finalize_round(self._context, assignment)
+        candidate = await finalize_round(self._context, assignment, sealed)
         self._is_assignment_valid = True
         return candidate
 
@@ -188,16 +189,11 @@ class Driver:
             self._workers_seen_at = get_monotonic_time()
             self._assignment_attempt_count += 1
             may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS
+            context.set_activity("the workers to take over chunks and their accumulators")
             new = await assign_chunks(context, weights, may_copy=may_copy)
         self._assignment_attempt_count = 0
         self._is_assignment_valid = True
-        context.assignment = new
-        if old and new and old.placement != new.placement:
-            # These sites were on time, but must now resend the chunks that moved.
-            sites = [upload.site for upload in context.uploads.list_complete_uploads()]
-            context.schedule.extend_for_sites(sites, get_monotonic_time())
-        if new:
-            context.publish_changes(context.uploads.by_site)
+        context.set_assignment(new)
         return new
 
     async def _wait_for_workers(self) -> None:
@@ -205,6 +201,7 @@ class Driver:
         timeout = 2 * context.federation.cluster.worker_timeout_seconds
         if get_monotonic_time() - self._workers_seen_at > timeout:
             raise LeadershipLostError("no worker is reachable; another replica may reach them")
+        context.set_activity("a worker: none is reachable")
         await context.driver_signal.wait(TICK_SECONDS)
 
     async def _run_admission(self) -> NoReturn:

@@ -1,9 +1,11 @@
 """The open round, and every decision about it, as pure functions of recorded state."""
 
+import copy
 import logging
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from typing import Self
 
 from pydantic_core import to_json
 
@@ -52,6 +54,13 @@ class OpenRound:
             self._metric_bytes += len(to_json(update.metrics))
         for site, norms in batch.refused_norms.items():
             self.guard.add_norms(site, norms)
+
+    def copy_content(self) -> Self:
+        """Return a copy whose updates later batches do not change. It shares the guard."""
+        result = copy.copy(self)
+        result.updates = dict(self.updates)
+        result.contributor_counts = self.contributor_counts.copy()
+        return result
 
     def check_declaration(
         self,

@@ -33,8 +33,7 @@ async def roll_back(context: LeaderContext, peer: Peer, request: RollbackRequest
         action = build_action(peer, "version rollback", number=request.number)
         await context.state_store.log_request(action)
     if context.state_store.state.latest == state.latest and context.rollback_number is None:
-        context.rollback_number = request.number
-        context.driver_signal.notify()
+        context.set_rollback_number(request.number)
     await _wait_for_version(context, state.latest.number + 1)
     return Progress(number=None)
 

@@ -1,0 +1,82 @@
+"""An immutable snapshot of a round, and the version that follows from it. Pure.
+
+See journal/sealed-round.md.
+"""
+
+import logging
+import math
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from blockfed.model.config import Settings
+from blockfed.model.ledger import Ledger
+from blockfed.model.manifest import BlockEntry
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.workers import FinalizeReply
+from blockfed.server.coordinator.example_threshold import (
+    find_blocks_below_threshold,
+    record_hold_reason,
+)
+from blockfed.server.coordinator.round import OpenRound
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class SealedRound:
+    """Everything that determines a candidate's blocks. Later batches do not change it."""
+
+    round: OpenRound
+    settings: Settings
+    buffer_weights: Mapping[str, float]  # the denominator of each block that advances
+    parameter_weights: Mapping[str, float]  # of each block whose parameters advance too
+    blocks_below_threshold: frozenset[str]
+
+    def build_version(
+        self, replies: Sequence[FinalizeReply]
+    ) -> tuple[dict[str, BlockEntry], Ledger]:
+        """Return the manifest's entries and the ledger, given every worker's new chunks."""
+        layout, parent = self.round.layout, self.round.parent.manifest
+        chunks = parent.index_chunks(layout)
+        squared_norms: Counter[str] = Counter()
+        non_finite_blocks: set[str] = set()
+        for reply in replies:
+            chunks.update(reply.new_chunks)
+            squared_norms.update(reply.squared_step_norms)
+            non_finite_blocks.update(reply.non_finite_blocks)
+        step_norms = {
+            name: math.sqrt(squared_norms[name])
+            for name in self.buffer_weights
+            if name not in non_finite_blocks
+        }
+        entries = dict(parent.blocks)
+        for name in step_norms:
+            entries[name] = BlockEntry(
+                revision=entries[name].revision + 1,
+                contributor_count=self.round.contributor_counts[name],
+                chunks=tuple(chunks[chunk.index] for chunk in layout.blocks[name].chunks),
+            )
+        for name in sorted(non_finite_blocks):
+            logger.error("block %s is held: its result is not finite", name)
+        ledger = self.round.build_ledger(step_norms, non_finite_blocks, self.parameter_weights)
+        return entries, record_hold_reason(ledger, self.blocks_below_threshold)
+
+
+def seal_round(open_round: OpenRound, settings: Settings) -> SealedRound:
+    """Decide which blocks advance with the updates that `open_round` has now."""
+    buffer_weights = open_round.compute_total_weights(settings)
+    parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
+    blocks_below_threshold = frozenset(buffer_weights).intersection(
+        find_blocks_below_threshold(open_round.layout.schema, settings, open_round.updates.values())
+    )
+    for name in blocks_below_threshold:
+        del buffer_weights[name]
+        parameter_weights.pop(name, None)
+    return SealedRound(
+        open_round.copy_content(),
+        settings,
+        buffer_weights,
+        parameter_weights,
+        blocks_below_threshold,
+    )
