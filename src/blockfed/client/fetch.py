@@ -40,12 +40,14 @@ class Profile:
     layout: Layout
     schema_digest: Digest
     modalities: tuple[str, ...]
+    feature_level: int = 1  # as of the last fetch
 
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
     reply = await leader.call(GET_PROFILE, Empty())
     layout = Layout(Schema.decode_tolerantly(reply.encoded_schema))
-    return Profile(layout, compute_digest(reply.encoded_schema.encode()), reply.modalities)
+    schema_digest = compute_digest(reply.encoded_schema.encode())
+    return Profile(layout, schema_digest, reply.modalities, reply.feature_level)
 
 
 class ChunkSink(Protocol):
@@ -119,6 +121,7 @@ class VersionFetcher:
     ) -> None:
         self.highest_seen = highest_seen
         self.modalities = profile.modalities  # the site's, as of the last offer
+        self.feature_level = profile.feature_level
         self.last_error: RequestError | None = None
         self._leader = leader
         self._profile = profile
@@ -216,7 +219,7 @@ class VersionFetcher:
             if error.code is ErrorCode.NOT_FOUND:
                 raise VersionUnavailableError(error.detail) from None
             raise
-        self.modalities = reply.modalities
+        self.modalities, self.feature_level = reply.modalities, reply.feature_level
         if previous and reply.digest == previous.version.digest:
             version, manifest = previous.version, previous.manifest
         else:

@@ -2,11 +2,12 @@
 
 from enum import StrEnum
 from functools import cached_property
+from typing import Annotated
 
 from pydantic import JsonValue
 
 from blockfed.model.evaluation import Evaluations
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 
 
 class Quantity(StrEnum):
@@ -29,6 +30,8 @@ class AcceptedUpdate(Record):
     buffer_only_blocks: tuple[str, ...] = ()  # without weight in the blocks' parameters
     buffer_norms: dict[str, float] = {}  # by declared block that has buffers
     step_count: int | None = None
+    trained_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # as in `Declaration`
+    unchanged_mask: Annotated[str, OMIT_IF_EMPTY] = ""  # as in `Declaration`
 
     def get_samples(self, block: str) -> dict[Quantity, float]:
         """Return each quantity of `block`, or 0 if the update has none."""

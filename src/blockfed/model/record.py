@@ -22,6 +22,8 @@ Name = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*$",
 Count = Annotated[int, Field(strict=True, ge=0)]
 PositiveCount = Annotated[int, Field(strict=True, gt=0)]
 PositiveNumber = Annotated[float, Field(gt=0, allow_inf_nan=False)]
+# For a field that an older release refuses: a record encodes it only if it has content.
+OMIT_IF_EMPTY = Field(exclude_if=lambda value: not value)
 
 
 class Record(BaseModel):

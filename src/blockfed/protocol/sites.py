@@ -18,7 +18,14 @@ from pydantic import (
 from blockfed.model.codec import Encoding
 from blockfed.model.config import MAX_BLOCK_COUNT
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Count, Digest, PositiveNumber, Record, is_unknown_code
+from blockfed.model.record import (
+    OMIT_IF_EMPTY,
+    Count,
+    Digest,
+    PositiveNumber,
+    Record,
+    is_unknown_code,
+)
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.signed import SignedRecord
@@ -26,6 +33,7 @@ from blockfed.protocol.witnesses import Attestation, WitnessReport
 
 MAX_EXAMPLE_COUNT = 10**12
 MAX_STEP_COUNT = 10**12
+WHOLE_MODEL = "*"  # the one modality of a federation that names none
 MAX_DETAIL_LENGTH = 500
 MAX_DIGESTS_PER_READ = 4096
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
@@ -52,6 +60,13 @@ class Declaration(Record):
     # The declared blocks whose parameters did not train. They are neither sent nor weighted.
     buffer_only_blocks: Annotated[tuple[Label, ...], Field(max_length=MAX_BLOCK_COUNT)] = ()
     encoding: Encoding | None = None  # of the parameters; None: the schema's upload encoding
+    # The distinct examples that this update was trained on, by modality or block. They are for the
+    # example threshold, and never a weight. If empty, `example_counts` stands for them.
+    trained_counts: Annotated[
+        dict[Label, Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]], OMIT_IF_EMPTY
+    ] = {}
+    # The parameters whose delta is zero. Bit N stands for the schema's Nth tensor, by name.
+    unchanged_mask: Annotated[str, StringConstraints(pattern=r"^[0-9a-f]*$"), OMIT_IF_EMPTY] = ""
 
 
 class GrantClaims(Record):

@@ -185,6 +185,7 @@ class Client(Session):
         *,
         metrics: Mapping[str, float] | None = None,
         step_count: int | None = None,
+        trained_counts: Mapping[str, int] | None = None,
         buffer_only_blocks: Collection[str] = (),
         lookup_tables: Collection[str] = (),
         timeout: float | None = None,
@@ -194,6 +195,8 @@ class Client(Session):
 
         Of `buffer_only_blocks`, such as a frozen encoder with batch norm, only the buffers count.
         `step_count` is the number of optimizer steps since `base`, for the server's norm guard.
+        `trained_counts` gives the distinct examples of those steps by modality or block, for the
+        example threshold. It is no weight, and its default is `example_counts`.
         The site's policy applies to the tensors in `lookup_tables`, and to the schema's tables.
 
         Raises `UpdateRefusedError` or `PolicyError`. After a timeout an update that is already
@@ -210,6 +213,7 @@ class Client(Session):
                 buffer_only_blocks,
                 lookup_tables,
                 step_count,
+                trained_counts,
             )
             await update.wait_until_accepted()
             return update
@@ -224,6 +228,7 @@ class Client(Session):
         *,
         metrics: Mapping[str, float] | None = None,
         step_count: int | None = None,
+        trained_counts: Mapping[str, int] | None = None,
         buffer_only_blocks: Collection[str] = (),
         lookup_tables: Collection[str] = (),
         timeout: float | None = None,
@@ -242,6 +247,7 @@ class Client(Session):
             buffer_only_blocks,
             lookup_tables,
             step_count,
+            trained_counts,
         )
         return Submission(self, self.run_coroutine(update, timeout))
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from blockfed.errors import BlockfedError
 from blockfed.model.config import BlockConfig, list_modalities
 from blockfed.model.schema import Schema, format_names
-from blockfed.protocol.sites import MAX_STEP_COUNT
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, MAX_STEP_COUNT, WHOLE_MODEL
 
 
 class ExampleCountError(BlockfedError, ValueError):
@@ -41,6 +41,24 @@ def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> d
         return default if block.name in modalities else counts.get(block.name, default)
 
     return {block.name: compute_count(block) for block in schema.blocks if not block.private}
+
+
+def validate_trained_counts(schema: Schema, trained_counts: Mapping[str, int]) -> dict[str, int]:
+    """Return the counts to declare. Without modalities, the model has the smallest of them."""
+    modalities = list_modalities(schema.blocks)
+    known_keys = {*modalities, *(block.name for block in schema.blocks)}
+    counts = {
+        key: min(validate_count(f"trained_counts[{key!r}]", count), MAX_EXAMPLE_COUNT)
+        for key, count in trained_counts.items()
+    }
+    if unknown_keys := counts.keys() - known_keys:
+        if modalities:
+            raise ExampleCountError(
+                f"trained_counts has the unknown keys {format_names(unknown_keys)}; the modalities "
+                f"and blocks are {format_names(known_keys)}"
+            )
+        counts[WHOLE_MODEL] = min(counts.pop(key) for key in unknown_keys)
+    return counts
 
 
 def validate_step_count(step_count: int | None) -> int | None:

@@ -43,6 +43,7 @@ class DeltaEncoder:
         buffer_only_blocks: Collection[str] = (),
     ) -> None:
         self.faults: list[Refusal] = []
+        self.changed_tensors: set[str] = set()  # the parameters with a delta other than zero
         self.example_counts = {
             str(name)[:100] or "?": self._convert_count(name, count)
             for name, count in example_counts.items()
@@ -83,6 +84,19 @@ class DeltaEncoder:
         for detail in filter(None, details):
             self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
 
+    def format_unchanged_mask(self, is_size_fixed: bool) -> str:
+        """Return `Declaration.unchanged_mask`, once `encode_chunks` has returned."""
+        tensors = self._layout.schema.tensors
+        blocks = set(self._block_names).difference(self.buffer_only_blocks)
+        mask = sum(
+            1 << index
+            for index, (name, tensor) in enumerate(sorted(tensors.items()))
+            if tensor.kind is TensorKind.PARAMETER
+            and tensor.block in blocks
+            and name not in self.changed_tensors
+        )
+        return f"{mask:0{len(tensors) // 4 + 1}x}" if mask or is_size_fixed else ""
+
     @np.errstate(all="ignore")
     def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
         """Return parameters' deltas or buffers' values, without the rounding of the base."""
@@ -93,6 +107,8 @@ class DeltaEncoder:
             untrained = round_base(fetched[piece.chunk_range], part)
             if chunk.kind is TensorKind.PARAMETER:
                 np.subtract(part, untrained, out=window, dtype=np.float32, casting="unsafe")
+                if piece.name not in self.changed_tensors and (window[0] or window.any()):
+                    self.changed_tensors.add(piece.name)
             else:
                 np.copyto(window, part, casting="unsafe", where=part != untrained)
         return values

@@ -80,8 +80,14 @@ class Outbox:
         encoder: DeltaEncoder,
         metrics: Mapping[str, float],
         step_count: int | None = None,
+        trained_counts: Mapping[str, int] | None = None,
+        is_size_fixed: bool = False,
     ) -> tuple[OutboxEntry, Path]:
-        """Encode an update into a draft, which is deleted with the entry unless stored."""
+        """Encode an update into a draft, which is deleted with the entry unless stored.
+
+        `trained_counts` is None for servers below feature level 2, which refuse the threshold's
+        fields. With `is_size_fixed`, the size of no payload depends on its values.
+        """
         temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
         uncompressed_checksums = {}
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
@@ -90,7 +96,7 @@ class Outbox:
         def write_chunk(chunk: Chunk, payload: Payload) -> None:
             index, content = chunk.index, payload.content
             checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
-            if chunk.kind is TensorKind.PARAMETER:
+            if chunk.kind is TensorKind.PARAMETER and not is_size_fixed:
                 content = compress_payload(payload).content
             if content is not payload.content:
                 checksum = compute_chunk_checksum(index, content)
@@ -126,6 +132,11 @@ class Outbox:
             buffer_only_blocks=encoder.buffer_only_blocks,
             encoding=encoder.encoding,
         )
+        if trained_counts is not None:
+            declaration = declaration.replace(
+                trained_counts=dict(trained_counts),
+                unchanged_mask=encoder.format_unchanged_mask(is_size_fixed),
+            )
         record = OutboxRecord(
             declaration=declaration, checksums=dict(sorted(checksums.items())), sizes=sizes
         )

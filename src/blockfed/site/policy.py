@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from pydantic import ValidationError
+from pydantic import StrictBool, ValidationError
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
@@ -35,6 +35,9 @@ DEFAULT_POLICY = """\
 # The lookup tables whose training this site sends, by exact tensor name. The rows that change
 # reveal the words or codes in the site's records to every member of the federation.
 allowed_lookup_tables = []
+
+# true: uploads are not compressed, so a proxy cannot tell from their size how many values changed.
+fixed_upload_size = false
 """
 
 
@@ -44,6 +47,9 @@ class PolicyError(BlockfedError):
 
 class SitePolicy(Record):
     allowed_lookup_tables: tuple[str, ...] = ()
+    # Conceals from the network how many values changed. It is off because frozen tensors are then
+    # uploaded whole; turn it on behind an untrusted proxy. See journal/lookup-tables.md.
+    fixed_upload_size: StrictBool = False
 
 
 def write_default_policy(site_directory: Path) -> None:

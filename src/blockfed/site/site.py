@@ -30,11 +30,11 @@ from blockfed.protocol.sites import (
     select_refusal,
 )
 from blockfed.site.attestation import read_attestation, store_attestation
-from blockfed.site.counts import validate_step_count
+from blockfed.site.counts import validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
-from blockfed.site.policy import check_lookup_tables
+from blockfed.site.policy import check_lookup_tables, read_policy
 from blockfed.site.upload import UpdateSender
 from blockfed.storage.records import read_record, write_record
 from blockfed.transport.leader import LeaderClient
@@ -125,6 +125,7 @@ class Site:
             except BaseException:
                 cache.close_files()
                 raise
+            self._profile = profile = replace(profile, feature_level=fetcher.feature_level)
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
@@ -171,9 +172,12 @@ class Site:
         buffer_only_blocks: Collection[str] = (),
         lookup_tables: Collection[str] = (),
         step_count: int | None = None,
+        trained_counts: Mapping[str, int] | None = None,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
-        layout = (await self.get_profile()).layout
+        profile = await self.get_profile()
+        layout = profile.layout
+        valid_counts = validate_trained_counts(layout.schema, trained_counts or {})
         valid_metrics = validate_metrics(metrics or {})
         step_count = validate_step_count(step_count)
 
@@ -182,7 +186,14 @@ class Site:
                 self._directory, layout, base, tensors, example_counts, lookup_tables
             )
             encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
-            return encoder, *self._outbox.encode_update(base.id, encoder, valid_metrics, step_count)
+            return encoder, *self._outbox.encode_update(
+                base.id,
+                encoder,
+                valid_metrics,
+                step_count,
+                valid_counts if profile.feature_level >= 2 else None,
+                read_policy(self._directory).fixed_upload_size,
+            )
 
         if base.file is None:
             base = await self.reopen_version(base.id)

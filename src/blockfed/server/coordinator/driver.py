@@ -116,7 +116,7 @@ class Driver:
 
     def _seal_round(self) -> SealedRound:
         state_store = self._context.state_store
-        return seal_round(state_store.round, state_store.state.settings)
+        return seal_round(state_store.round, state_store.state.settings, state_store.sites)
 
     async def _commit_round(self, assignment: Assignment) -> None:
         context, state_store, sealed = self._context, self._context.state_store, self._seal_round()

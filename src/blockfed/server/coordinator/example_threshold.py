@@ -1,12 +1,26 @@
 """Holds a block whose step would come from too few examples to conceal their tokens."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
-from blockfed.model.config import Settings
+from blockfed.model.config import Settings, list_modalities
 from blockfed.model.ledger import AcceptedUpdate, HoldReason, Ledger
-from blockfed.model.schema import Schema
+from blockfed.model.schema import Schema, format_names
 from blockfed.model.table_readers import compute_min_examples
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.sites import WHOLE_MODEL, Declaration, Refusal, build_refusal
+
+
+def check_threshold_fields(schema: Schema, declaration: Declaration) -> Refusal | None:
+    known_keys = {WHOLE_MODEL, *list_modalities(schema.blocks), *(b.name for b in schema.blocks)}
+    if unknown_keys := declaration.trained_counts.keys() - known_keys:
+        detail = f"trained_counts has the unknown keys {format_names(unknown_keys)}"
+    elif len(declaration.unchanged_mask) > len(schema.tensors) // 4 + 1:
+        detail = f"unchanged_mask is too long for {len(schema.tensors)} tensors"
+    else:
+        return None
+    return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
 
 
 def count_examples_without_largest(updates: Iterable[AcceptedUpdate]) -> dict[str, int]:
@@ -26,7 +40,10 @@ def count_examples_without_largest(updates: Iterable[AcceptedUpdate]) -> dict[st
 
 
 def find_blocks_below_threshold(
-    schema: Schema, settings: Settings, updates: Iterable[AcceptedUpdate]
+    schema: Schema,
+    settings: Settings,
+    updates: Iterable[AcceptedUpdate],
+    sites: Mapping[str, SiteRecord],
 ) -> set[str]:
     counts, thresholds = (
         count_examples_without_largest(updates),

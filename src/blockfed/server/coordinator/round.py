@@ -21,6 +21,7 @@ from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
 from blockfed.protocol.workers import LastBatchIds
+from blockfed.server.coordinator.example_threshold import check_threshold_fields
 from blockfed.server.coordinator.guard import Guard
 from blockfed.server.coordinator.metrics import average_training_metrics
 from blockfed.server.coordinator.state import BatchRecord, ClusterState
@@ -74,6 +75,7 @@ class OpenRound:
             self._check_base(state, site, declaration, base_digest)
             or self._check_blocks(site, declaration.example_counts)
             or self._check_buffer_only_blocks(declaration)
+            or check_threshold_fields(self.layout.schema, declaration)
         )
 
     def build_accepted_update(
@@ -100,6 +102,8 @@ class OpenRound:
             buffer_norms=dict(buffer_norms),
             step_count=declaration.step_count,
             buffer_only_blocks=declaration.buffer_only_blocks,
+            trained_counts=declaration.trained_counts,
+            unchanged_mask=declaration.unchanged_mask,
         )
 
     def compute_total_weights(

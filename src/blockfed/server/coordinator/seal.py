@@ -13,6 +13,7 @@ from blockfed.model.config import Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.schema import TensorKind
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.example_threshold import (
     find_blocks_below_threshold,
@@ -63,12 +64,16 @@ class SealedRound:
         return entries, record_hold_reason(ledger, self.blocks_below_threshold)
 
 
-def seal_round(open_round: OpenRound, settings: Settings) -> SealedRound:
+def seal_round(
+    open_round: OpenRound, settings: Settings, sites: Mapping[str, SiteRecord]
+) -> SealedRound:
     """Decide which blocks advance with the updates that `open_round` has now."""
     buffer_weights = open_round.compute_total_weights(settings)
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
     blocks_below_threshold = frozenset(buffer_weights).intersection(
-        find_blocks_below_threshold(open_round.layout.schema, settings, open_round.updates.values())
+        find_blocks_below_threshold(
+            open_round.layout.schema, settings, open_round.updates.values(), sites
+        )
     )
     for name in blocks_below_threshold:
         del buffer_weights[name]

@@ -105,6 +105,8 @@ def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
     for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):
         size += BYTES_PER_BLOCK * len(upload.declaration.example_counts)
         size += BYTES_PER_METRIC * len(upload.declaration.metrics)
+        size += BYTES_PER_METRIC * len(upload.declaration.trained_counts)
+        size += len(upload.declaration.unchanged_mask)
         if count and size > MAX_BATCH_BYTES:
             return uploads[:count]
     return uploads[:MAX_BATCH_UPDATES]
