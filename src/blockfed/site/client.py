@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import operator
 import os
 import threading
@@ -29,6 +30,8 @@ from blockfed.site.site import PendingUpdate, Site
 # Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.
 MIN_THREADED_BYTES = 32 << 20
 MIN_THREADED_CHUNK_BYTES = 256 << 10
+
+logger = logging.getLogger(__name__)
 
 
 class Submission:
@@ -70,10 +73,11 @@ class Client(Session):
         self.run_coroutine(self._site.resume_updates(), None)
         exit_handlers.add(self)
 
-    def close(self, *, persist: bool = True) -> None:
+    def close(self, *, persist: bool = True, timeout: float | None = None) -> None:
         """Persist the accepted or resumed updates, so that they count without this process.
 
-        With `persist=False` they stay in the outbox only, as after a crash.
+        With `persist=False`, or after `timeout` seconds, they stay in the outbox only, as after a
+        crash. A timeout logs a warning.
         """
         if self._find_misuse():
             super().close()
@@ -81,7 +85,9 @@ class Client(Session):
         with self._close_lock:
             try:
                 if persist and not self._is_closed:
-                    self.run_coroutine(self._site.persist_updates(), None)
+                    self.run_coroutine(self._site.persist_updates(), timeout)
+            except TimeoutError as error:
+                logger.warning("an update is not persisted, and stays in the outbox: %s", error)
             finally:
                 super().close()
 
