@@ -215,7 +215,7 @@ def test_programming_error_is_raised_and_leaves_the_round_usable(cluster, enroll
     train_model(model)
     with pytest.raises(ValueError, match="unknown keys 'x-ray'"):
         training_round.submit({"x-ray": 16})
-    with pytest.raises(BlockfedError, match="invalid_example_count"):
+    with pytest.raises(BlockfedError, match="has a count above"):
         training_round.submit({"report": 10**15})
     submission = training_round.submit(COUNTS)
     train_model(model)

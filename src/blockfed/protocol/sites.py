@@ -35,13 +35,15 @@ MAX_EXAMPLE_COUNT = 10**12
 MAX_STEP_COUNT = 10**12
 WHOLE_MODEL = "*"  # the one modality of a federation that names none
 MAX_DETAIL_LENGTH = 500
+MAX_LABEL_LENGTH = 100
+MAX_METRIC_COUNT = 64  # in one request
 MAX_DIGESTS_PER_READ = 4096
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
 MAX_POLL_SECONDS = 120  # that a site may ask for instead
 
-Label = Annotated[str, StringConstraints(min_length=1, max_length=100)]
+Label = Annotated[str, StringConstraints(min_length=1, max_length=MAX_LABEL_LENGTH)]
 PollSeconds = Annotated[float, Field(ge=POLL_SECONDS, le=MAX_POLL_SECONDS)]
-Metrics = Annotated[dict[Label, FiniteFloat], Field(max_length=64)]
+Metrics = Annotated[dict[Label, FiniteFloat], Field(max_length=MAX_METRIC_COUNT)]
 
 
 class SequenceId(NamedTuple):

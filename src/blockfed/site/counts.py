@@ -23,6 +23,8 @@ def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> d
         raise ExampleCountError(
             "example_counts is empty; give the number of examples of each modality"
         )
+    if max(counts.values()) > MAX_EXAMPLE_COUNT:
+        raise ExampleCountError(f"example_counts={counts} has a count above {MAX_EXAMPLE_COUNT}")
     block_names = {block.name for block in schema.blocks}
     modalities = set(list_modalities(schema.blocks))
     # A federation without modalities has no names to check against.

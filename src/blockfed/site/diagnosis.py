@@ -10,6 +10,7 @@ from pathlib import Path
 
 from blockfed.client.connection import open_network
 from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.model.schema import format_names
 from blockfed.protocol import membership
@@ -18,6 +19,7 @@ from blockfed.protocol.membership import RoundRequirements
 from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.security.renewal import read_certificate
 from blockfed.site.directory_check import check_site_directory
+from blockfed.site.policy import read_policy
 from blockfed.site.tls_diagnostics import (
     CheckError,
     check_identity,
@@ -73,6 +75,8 @@ class Diagnosis:
         async with self._network:
             with self._record_failure("directory"):
                 check_site_directory(self._directory)
+            with self._record_failure("policy"):
+                self._check_policy()
             with self._record_failure("key"):
                 self._check_key_mode()
             with self._record_failure("certificate"):
@@ -93,6 +97,14 @@ class Diagnosis:
 
     def _add_finding(self, subject: str, result: str, remedy: str | None = None) -> None:
         self._findings.append(Finding(subject=subject, result=result, remedy=remedy))
+
+    def _check_policy(self) -> None:
+        try:
+            read_policy(self._directory)
+        except ConfigurationError as error:
+            raise CheckError(
+                str(error), "Correct the file; until then, no update is sent."
+            ) from None
 
     def _check_key_mode(self) -> None:
         path = self._directory / CREDENTIAL_FILE_NAME

@@ -1,12 +1,14 @@
 """A `join_continuously` block for trainers that own the loop and call hooks."""
 
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
+from fnmatch import fnmatchcase
 from pathlib import Path
-from typing import Any
+from typing import Any, SupportsFloat
 
 from torch import nn
 
+from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
 from blockfed.torch.continuous import ContinuousSite, join_continuously
 
 
@@ -14,6 +16,7 @@ class ContinuousCallback:
     """`options` go to `join_continuously`. It can be pickled until training starts.
 
     `select_module` returns the federation's model, if that is a part of the trainer's module.
+    Updates report the logged values whose names match a glob pattern in `metric_names`.
     """
 
     def __init__(
@@ -22,12 +25,17 @@ class ContinuousCallback:
         example_counts: Mapping[str, int],
         *,
         select_module: Callable[[Any], nn.Module] | None = None,
+        metric_names: Collection[str] = ("*loss*",),
         **options: Any,
     ) -> None:
         super().__init__()
         self.site: ContinuousSite | None = None  # while training runs
         self._arguments, self._options = (site_directory, example_counts), options
         self._select_module = select_module
+        patterns = [metric_names] if isinstance(metric_names, str) else metric_names
+        self._metric_patterns = [pattern.lower() for pattern in patterns]
+        self._reported_names: set[str] = set()
+        self._is_in_site_call = False  # which may run `on_version`
         self._block = contextlib.ExitStack()
 
     def start_training(self, model: nn.Module) -> None:
@@ -35,11 +43,27 @@ class ContinuousCallback:
         self.end_training(InterruptedError("the previous training run did not end"))
         module = self._select_module(model) if self._select_module else model
         block = join_continuously(module, *self._arguments, **self._options)
-        self.site = self._block.enter_context(block)
+        with self._enter_site_call():
+            self.site = self._block.enter_context(block)
+
+    def record_metrics(self, logged_values: Mapping[str, Any]) -> None:
+        """Pass the selected scalars to the next update, as far as its limits allow."""
+        for name, value in logged_values.items():
+            if (
+                self.site is not None
+                and not self._is_in_site_call  # values that `on_version` logs describe the version
+                and isinstance(value, SupportsFloat)
+                and any(fnmatchcase(name.lower(), pattern) for pattern in self._metric_patterns)
+                and len(name) <= MAX_LABEL_LENGTH
+                and len(self._reported_names | {name}) <= MAX_METRIC_COUNT
+            ):
+                self._reported_names.add(name)
+                self.site.record_metrics({name: value})
 
     def finish_step(self) -> None:
         assert self.site is not None, "start_training was not called"
-        self.site.finish_step()
+        with self._enter_site_call():
+            self.site.finish_step()
 
     def end_training(self, error: BaseException | None = None) -> None:
         """Leave the block. After `error`, the remaining progress is not submitted."""
@@ -48,3 +72,15 @@ class ContinuousCallback:
             self._block.close()
         else:
             self._block.__exit__(type(error), error, error.__traceback__)
+
+    @contextlib.contextmanager
+    def _enter_site_call(self) -> Iterator[None]:
+        """Leave the block if the call raises, because a trainer may have no hook for that."""
+        self._is_in_site_call = True
+        try:
+            yield
+        except BaseException as error:
+            self.end_training(error)
+            raise
+        finally:
+            self._is_in_site_call = False

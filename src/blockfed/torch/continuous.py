@@ -103,7 +103,7 @@ class ContinuousSite:
         if example_count is not None:
             example_count = validate_count("example_count", example_count)
         started_at, self._is_ready = time.monotonic(), False
-        self._metrics.update(metrics or {})
+        self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, example_count))
         if action is not None:
@@ -119,6 +119,10 @@ class ContinuousSite:
             self._merge_version()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
+
+    def record_metrics(self, metrics: Mapping[str, SupportsFloat]) -> None:
+        """Set training metrics of the next update, without counting a step."""
+        self._metrics.update(metrics)
 
     def report_evaluation(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]

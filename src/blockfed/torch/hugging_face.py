@@ -23,5 +23,8 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
     def on_step_end(self, *_: Any, **__: Any) -> None:
         self.finish_step()
 
+    def on_log(self, *_: Any, logs: dict[str, Any], **__: Any) -> None:
+        self.record_metrics(logs)
+
     def on_train_end(self, *_: Any, **__: Any) -> None:
         self.end_training()

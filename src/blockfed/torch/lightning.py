@@ -4,27 +4,48 @@ from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, Trainer
 
+from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
+from blockfed.torch.steps import StepCounter
+
+NESTED_RUN_MESSAGE = (
+    "a Lightning Trainer cannot run validate, test or predict on a module during its fit; in "
+    "on_version, call the module in your own loop, or pass copy.deepcopy(module) to another Trainer"
+)
 
 
 class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     """Takes the arguments of `join_continuously`, without the model."""
 
-    _global_step = 0
+    _step_count = 0
+
+    def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
+        if self._is_in_site_call:
+            raise BlockfedError(NESTED_RUN_MESSAGE)
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._step_counter, self._step_count = StepCounter(pl_module), trainer.global_step
         self.start_training(pl_module)
-        self._global_step = trainer.global_step
 
-    def on_train_batch_end(self, trainer: Trainer, *_: Any) -> None:
-        if trainer.global_step != self._global_step:  # not while gradients accumulate
-            self._global_step = trainer.global_step
+    def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, *_: Any) -> None:
+        if pl_module.trainer is not trainer:
+            raise BlockfedError(NESTED_RUN_MESSAGE)
+
+    def on_train_batch_end(self, trainer: Trainer, pl_module: LightningModule, *_: Any) -> None:
+        # `global_step` omits the steps of an unwrapped optimizer, and both omit handwritten ones.
+        step_count = trainer.global_step + self._step_counter.step_count
+        has_visible_steps = pl_module.automatic_optimization or self._step_counter.step_count
+        if step_count != self._step_count or not has_visible_steps:  # else gradients accumulate
+            self._step_count = step_count
+            self.record_metrics(trainer.callback_metrics)
             self.finish_step()
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self.record_metrics(trainer.callback_metrics)
         self.end_training()
 
     def on_exception(
         self, trainer: Trainer, pl_module: LightningModule, exception: BaseException
     ) -> None:
-        self.end_training(exception)
+        if not self._is_in_site_call:  # else a nested run failed, and on_version has not returned
+            self.end_training(exception)

@@ -19,14 +19,12 @@ from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.counts import compute_block_counts
 from blockfed.site.outbox import CorruptOutboxError
+from blockfed.site.policy import read_policy
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.storage import PrivateStore
-
-# The next round would repeat these refusals, so they are raised instead of logged.
-PROGRAMMING_ERRORS = (RefusalReason.SCHEMA_MISMATCH, RefusalReason.INVALID_EXAMPLE_COUNT)
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +58,7 @@ class SiteSession:
     def __init__(
         self, model: nn.Module, client: Client, selector: BlockSelector, timeout: float | None
     ) -> None:
+        read_policy(client.directory)  # an invalid file raises before any training
         self.client = client
         self.timeout = timeout
         self.selector = selector
@@ -134,9 +133,12 @@ class SiteSession:
     def report_evaluation(
         self, version: Version, metrics: dict[str, float], example_count: int | Mapping[str, int]
     ) -> None:
-        if metrics:
-            with log_refusal(version.number, "evaluation of"):
+        """Log every refusal: the limits on names and counts depend on other sites' reports."""
+        try:
+            if metrics:
                 self.client.report_evaluation(version, metrics, example_count, timeout=self.timeout)
+        except UpdateRefusedError as error:
+            logger.warning("the evaluation of version %d was refused: %s", version.number, error)
 
 
 def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome | None:
@@ -154,13 +156,14 @@ def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome |
 
 
 @contextlib.contextmanager
-def log_refusal(base_version: int, subject: str = "update from") -> Iterator[None]:
+def log_refusal(base_version: int) -> Iterator[None]:
+    """Raise only a refusal that the site alone caused, and that every round would repeat."""
     try:
         yield
     except UpdateRefusedError as error:
-        if error.reason in PROGRAMMING_ERRORS:
+        if error.reason is RefusalReason.SCHEMA_MISMATCH:
             raise
-        logger.warning("the %s version %d was refused: %s", subject, base_version, error)
+        logger.warning("the update from version %d was refused: %s", base_version, error)
     except CorruptOutboxError as error:
         logger.warning("the update from version %d was dropped: %s", base_version, error)
 
