@@ -134,3 +134,13 @@ def test_state_dict_without_torch_names_the_extra(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "torch", None)
     with pytest.raises(ConfigurationError, match=r"blockfed\[torch\]"):
         Checkpoint(tmp_path / "model.pt")
+
+
+@pytest.mark.parametrize("version", ["2.6.0", "2.9.1+cpu"])
+def test_state_dict_is_not_loaded_by_a_vulnerable_torch(tmp_path, monkeypatch, version):
+    torch.save({"weight": torch.ones(2)}, tmp_path / "model.pt")
+    monkeypatch.setattr(torch, "__version__", torch.torch_version.TorchVersion(version))
+    monkeypatch.delattr(torch, "load")
+
+    with pytest.raises(ConfigurationError, match=r"needs torch 2\.10 or later.*safetensors"):
+        Checkpoint(tmp_path / "model.pt")

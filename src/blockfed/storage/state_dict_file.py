@@ -13,7 +13,7 @@ from blockfed.model.schema import TensorHeader, format_names
 
 ZIP_MAGIC = b"PK\x03\x04"
 PICKLE_MAGIC = b"\x80"
-MIN_TORCH_VERSION = "2.6"  # before it, a file can run code despite weights_only (CVE-2025-32434)
+MIN_TORCH_VERSION = "2.10"  # before it, a file can bypass weights_only (CVE-2026-24747)
 STATE_DICT_KEYS = ("state_dict", "model_state_dict", "model")  # in a training checkpoint
 
 
@@ -67,7 +67,10 @@ def _load_state_dict(path: Path) -> dict[str, Any]:
     except ImportError:
         raise ConfigurationError(f"{requirement}; install blockfed[torch]") from None
     if torch.__version__ < MIN_TORCH_VERSION:  # TorchVersion compares by release
-        raise ConfigurationError(f"{requirement}, not {torch.__version__}")
+        raise ConfigurationError(
+            f"{requirement}, because a file can run code in {torch.__version__} (CVE-2026-24747); "
+            "upgrade torch, or write the tensors with safetensors.torch.save_file"
+        )
     is_zip = _read_prefix(path).startswith(ZIP_MAGIC)
     try:
         content = torch.load(path, map_location="cpu", weights_only=True, mmap=is_zip)
