@@ -247,9 +247,29 @@ def test_proxy_is_used_only_when_enabled_and_not_excluded(tmp_path, monkeypatch)
     assert send_through_proxy(tmp_path, monkeypatch, reply, is_enabled=False) == []
 
 
-def test_proxy_refusal_names_the_status(tmp_path, monkeypatch):
-    with pytest.raises(RequestError, match=r"unreachable: .*407"):
-        send_through_proxy(tmp_path, monkeypatch, b"HTTP/1.1 407 Denied\r\n\r\n")
+@pytest.mark.parametrize(
+    "reply",
+    [
+        b"HTTP/1.0 200 Connection established\r\nContent-Length: 7\r\n\r\n",
+        b"HTTP/1.1 200\n\n",
+        b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n\r\n",
+    ],
+)
+def test_each_form_of_a_successful_proxy_reply_opens_the_tunnel(tmp_path, monkeypatch, reply):
+    assert len(send_through_proxy(tmp_path, monkeypatch, reply)) == 1
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected_cause"),
+    [
+        (b"HTTP/1.1 407 Denied\r\n\r\n", "407 'Denied'"),
+        (b"SSH-2.0 200\r\n\r\n", "reply to CONNECT is invalid"),
+        pytest.param(b"HTTP/1.1 200 OK\r\nA: " + b"a" * 20000, "too long", id="oversized"),
+    ],
+)
+def test_proxy_failure_names_the_cause(tmp_path, monkeypatch, reply, expected_cause):
+    with pytest.raises(RequestError, match=f"unreachable: .*{expected_cause}"):
+        send_through_proxy(tmp_path, monkeypatch, reply)
 
 
 def test_port_in_use_names_the_port(tmp_path):

@@ -8,6 +8,7 @@ import urllib.request
 from urllib.parse import SplitResult, unquote, urlsplit
 
 import aiohappyeyeballs
+import h11
 
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
@@ -28,9 +29,10 @@ MAX_PROXY_REPLY_BYTES = 16 << 10
 class ProxyError(OSError):
     """The proxy did not open a tunnel."""
 
-    def __init__(self, target: str, status_line: bytes) -> None:
-        super().__init__(f"the proxy answered CONNECT {target} with {status_line!r:.200}")
-        self.status = status_line.partition(b" ")[2][:3].decode("latin-1")
+    def __init__(self, target: str, response: h11.Response) -> None:
+        self.status = str(response.status_code)
+        reason = response.reason.decode("latin-1")
+        super().__init__(f"the proxy answered CONNECT {target} with {self.status} {reason!r:.200}")
 
 
 def read_environment_proxy() -> SplitResult | None:
@@ -115,25 +117,37 @@ def _create_socket(candidate: aiohappyeyeballs.AddrInfoType) -> socket.socket:
 
 async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socket:
     target = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
-    if not target.isprintable():
-        raise OSError(f"invalid host {host!r}")
-    head = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n"
+    headers = [("Host", target)]
     if proxy.username:
         secret = f"{unquote(proxy.username)}:{unquote(proxy.password or '')}".encode()
-        head += f"Proxy-Authorization: Basic {base64.b64encode(secret).decode()}\r\n"
-    loop = asyncio.get_running_loop()
+        headers.append(("Proxy-Authorization", f"Basic {base64.b64encode(secret).decode()}"))
+    parser = h11.Connection(h11.CLIENT, max_incomplete_event_size=MAX_PROXY_REPLY_BYTES)
+    try:
+        head = parser.send(h11.Request(method="CONNECT", target=target, headers=headers))
+    except h11.LocalProtocolError:
+        raise OSError(f"invalid host {host!r}") from None
     connection = await _open_socket(str(proxy.hostname), proxy.port or 80)
     try:
-        connection.sendall(f"{head}\r\n".encode(), SEND_FLAGS)  # it fits in the empty buffer
-        reply = b""
-        while b"\r\n\r\n" not in reply and len(reply) < MAX_PROXY_REPLY_BYTES:
-            if not (piece := await loop.sock_recv(connection, MAX_PROXY_REPLY_BYTES)):
-                break
-            reply += piece
-        status_line = reply.partition(b"\r\n")[0]
-        if not status_line.partition(b" ")[2].startswith(b"2"):
-            raise ProxyError(target, status_line)
+        connection.sendall(head, SEND_FLAGS)  # it fits in the empty buffer
+        response = await _read_proxy_response(connection, parser)
+        if response.status_code >= 300:
+            raise ProxyError(target, response)
     except BaseException:
         connection.close()
         raise
     return connection
+
+
+async def _read_proxy_response(connection: socket.socket, parser: h11.Connection) -> h11.Response:
+    loop = asyncio.get_running_loop()
+    try:
+        while not isinstance(event := parser.next_event(), h11.Response):
+            if event is h11.NEED_DATA:
+                if not (content := await loop.sock_recv(connection, MAX_PROXY_REPLY_BYTES)):
+                    raise OSError("the proxy closed the connection without a reply to CONNECT")
+                parser.receive_data(content)
+            else:  # endless interim replies must not prevent the timeout
+                await asyncio.sleep(0)
+    except h11.RemoteProtocolError as error:
+        raise OSError(f"the proxy's reply to CONNECT is invalid: {error!s:.200}") from None
+    return event
