@@ -1,5 +1,6 @@
 import socket
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -9,9 +10,19 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_CONGE
 
 
 @pytest.fixture(autouse=True)
-def use_builtin_algorithm(monkeypatch):
-    monkeypatch.setattr(sockets, "LONG_PATH_ALGORITHM", b"reno")  # every process may select it
+def reset_short_path_hosts(monkeypatch):
     monkeypatch.setattr(sockets, "_short_path_hosts", set())
+
+
+@pytest.fixture
+def long_path_algorithm(monkeypatch):
+    """Use two algorithms that every process may select: Reno, and then the system's default."""
+    name = Path("/proc/sys/net/ipv4/tcp_congestion_control").read_bytes().strip()
+    if name == b"reno":
+        pytest.skip("needs a default other than Reno")
+    monkeypatch.setattr(sockets, "SHORT_PATH_ALGORITHMS", [b"reno"])
+    monkeypatch.setattr(sockets, "LONG_PATH_ALGORITHM", name)
+    return name
 
 
 def read_algorithms(monkeypatch, is_long_path):
@@ -28,15 +39,26 @@ def read_algorithms(monkeypatch, is_long_path):
             return {end.getsockopt(*option).rstrip(b"\0") for end in (client, server)}
 
 
-def test_both_ends_switch_on_a_long_path(monkeypatch):
+def test_both_ends_switch_on_a_long_path(monkeypatch, long_path_algorithm):
+    assert read_algorithms(monkeypatch, is_long_path=True) == {long_path_algorithm}
+
+
+def test_host_with_a_short_path_never_switches(monkeypatch, long_path_algorithm):
+    assert read_algorithms(monkeypatch, is_long_path=False) == {b"reno"}
     assert read_algorithms(monkeypatch, is_long_path=True) == {b"reno"}
 
 
-def test_host_with_a_short_path_never_switches(monkeypatch):
-    algorithms = read_algorithms(monkeypatch, is_long_path=False)
+def test_reno_is_selected_if_cubic_is_forbidden():
+    class UnprivilegedSocket(socket.socket):
+        def setsockopt(self, level, option, value):
+            if value == b"cubic":
+                raise PermissionError
+            super().setsockopt(level, option, value)
 
-    assert b"reno" not in algorithms
-    assert read_algorithms(monkeypatch, is_long_path=True) == algorithms
+    with UnprivilegedSocket() as connection:
+        sockets.select_congestion_control(connection)
+
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 4) == b"reno"
 
 
 def test_missing_algorithm_leaves_the_initial_one(monkeypatch):

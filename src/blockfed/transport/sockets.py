@@ -23,6 +23,8 @@ SEND_FLAGS: int = getattr(socket, "MSG_NOSIGNAL", 0)
 RECEIVE_WINDOW_BYTES = 1200 << 10  # so that a default frame passes in one turn
 SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least 600 MB/s
 LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
+# A kernel whose default is BBR forbids CUBIC to unprivileged processes, but always allows Reno.
+SHORT_PATH_ALGORITHMS = (b"cubic", b"reno")
 LONG_PATH_ALGORITHM = b"bbr"  # CUBIC takes a link's random loss for congestion
 MAX_REMEMBERED_HOSTS = 1 << 16
 
@@ -54,14 +56,16 @@ os.register_at_fork(after_in_child=_close_inherited_sockets)
 
 
 def select_congestion_control(connection: socket.socket) -> None:
-    """Start with CUBIC, before connecting or accepting: BBR's pacing timers would outlive it.
+    """Start without BBR, before connecting or accepting: its pacing timers would outlive it.
 
     Hundreds of short streams under BBR never leave its start-up phase, which ignores loss. They
     overflow a shared queue, and some then stall for over 10 s. See journal/scale-out.md.
     `configure_socket` switches a connection on a long path to `LONG_PATH_ALGORITHM`.
     """
-    with contextlib.suppress(AttributeError, OSError):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    for algorithm in SHORT_PATH_ALGORITHMS:
+        with contextlib.suppress(AttributeError, OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+            return
 
 
 class TcpStatistics(NamedTuple):
