@@ -20,6 +20,35 @@ were allowed, which suppresses the probes for 10 s; it now counts only open conn
 At a limit of 1, a long poll would hold the connection for 5-120 s. It is closed when another request waits, and
 repeated after a growing delay, so that two polls cannot starve each other.
 
+### Polls that starved an upload
+
+The delay was not enough. The leader holds a submission that names an unreachable worker for 2 s, and each repetition
+starts those 2 s again. With short rounds, each new round poll began without a delay and evicted it after 0.25 s. A site
+stalled for up to 161 s.
+
+| Option | Verdict |
+|---|---|
+| Never evict a submission | It also waits for the commit, up to 120 s, and would block fetches. Not built. |
+| Double the time before an eviction, for every competitor | A poll would take half of the time from a long transfer. Not built. |
+| Only give the round poll a lower priority | Any other repeated call, such as `get_round_info` during an exit, starves it in the same way. |
+| **A lower priority, and a doubling time against calls only** | A reply that takes 0.6 s needs 1 attempt beside the round poll, and at most 4 beside other calls. |
+
+A request could also reuse an idle connection whose eviction had begun, and so pass the queue. It now waits its turn.
+
+### Idle connections
+
+A client that fills the limit exactly never discovers it, so closing idle connections only under a known limit would
+still lock a second process out. Sharing slots between processes through lock files would miss a site's other machines.
+Every idle connection of a site is therefore closed after 30 s. That costs a handshake for each worker and transfer,
+which was not measured at scale. 30 s keeps an upload's connections for a download that follows a prompt commit.
+
+### Limits that did not exist
+
+When two nodes restart, an attempt and its probe both fail, and the repeated attempt then succeeds. That looked like
+proof of a limit, and each expiry doubled the next lifetime. A limit is now provisional until one server accepts the last
+allowed connection and fails the next. No slot changes hands during that probe, or it could succeed in the gap between two
+connections. If the firewall drops packets silently, the probe costs 3 s once for each process.
+
 ## Filling a lossy link
 
 With CUBIC and one stream for each worker, a client reached 24% of one bare BBR socket at 0.1% loss, and 7% at 1%.

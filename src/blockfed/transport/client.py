@@ -3,13 +3,14 @@
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import asynccontextmanager, nullcontext, suppress
-from typing import Self
+from typing import NamedTuple, Self
 
 import h11
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE
+from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import (
     Address,
     Call,
@@ -24,6 +25,7 @@ from blockfed.protocol.rpc import (
 )
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, Head, read_head
+from blockfed.transport.connection_limit import Priority
 from blockfed.transport.connector import open_stream, read_environment_proxy
 from blockfed.transport.pool import ConnectionPool, PollEvictedError
 from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
@@ -36,6 +38,14 @@ MIN_POLL_DELAY_SECONDS = 0.25  # after an eviction; it doubles with each further
 MAX_POLL_DELAY_SECONDS = 4
 # The interim reply exposes a dead pooled connection before any frame is consumed.
 UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
+
+
+class _SlotPolicy(NamedTuple):
+    """How a request competes for a connection under a limit."""
+
+    priority: Priority
+    is_evictable: bool = False
+    reserved_seconds: float = 0
 
 
 class HttpNetwork:
@@ -78,13 +88,15 @@ class HttpNetwork:
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
-        delay_seconds = MIN_POLL_DELAY_SECONDS
+        """An evicted poll pauses, and then reserves its connection for as long, so it advances."""
+        delay_seconds = 0.0
         while True:
             with suppress(PollEvictedError):
-                async with self._post_request(address, endpoint, request, None, timeout) as body:
+                post = self._post_request(address, endpoint, request, None, timeout, delay_seconds)
+                async with post as body:
                     return await _read_reply(body, endpoint.reply_type)
+            delay_seconds = min(2 * delay_seconds or MIN_POLL_DELAY_SECONDS, MAX_POLL_DELAY_SECONDS)
             await asyncio.sleep(delay_seconds)
-            delay_seconds = min(2 * delay_seconds, MAX_POLL_DELAY_SECONDS)
 
     async def upload(
         self,
@@ -112,14 +124,15 @@ class HttpNetwork:
         request: Request,
         frames: AsyncIterable[Frame] | None,
         timeout: float,
+        reserved_seconds: float = 0,
     ) -> AsyncIterator[BodyReader]:
         """Yield the body of a successful reply. If it is read to its end, the stream is pooled."""
         message = request.encode()
         description = f"the message for {endpoint.path}"
         framing.check_size(description, len(message), endpoint.max_request_bytes)
-        is_poll = hasattr(request, "poll_seconds")
+        policy = _select_slot_policy(endpoint, request, reserved_seconds)
         stream, parser, head = await self._start_request(
-            address, endpoint, message, timeout, is_poll
+            address, endpoint, message, timeout, policy
         )
         body = None
         try:
@@ -152,7 +165,7 @@ class HttpNetwork:
         endpoint: Endpoint[Request],
         message: bytes,
         timeout: float,
-        is_poll: bool,
+        policy: _SlotPolicy,
     ) -> tuple[TlsStream, h11.Connection, Head]:
         """Send all but an upload's body, and read the first head of the reply.
 
@@ -162,12 +175,12 @@ class HttpNetwork:
         if stream := self.pool.take_idle_stream(address, self.credentials.context):
             stream.timeout, stream.is_low_priority = timeout, False
             try:
-                return await self._send_head(stream, address, endpoint, message, is_poll)
+                return await self._send_head(stream, address, endpoint, message, policy)
             except ConnectionLostError:
                 if self.pool.close_count != close_count:  # `close` ended it
                     raise
-        stream = await self.pool.open_stream(address, timeout)
-        return await self._send_head(stream, address, endpoint, message, is_poll)
+        stream = await self.pool.open_stream(address, timeout, policy.priority)
+        return await self._send_head(stream, address, endpoint, message, policy)
 
     async def _open_stream(self, address: Address, timeout: float) -> TlsStream:
         return await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)
@@ -178,7 +191,7 @@ class HttpNetwork:
         address: Address,
         endpoint: Endpoint[Request],
         message: bytes,
-        is_poll: bool,
+        policy: _SlotPolicy,
     ) -> tuple[TlsStream, h11.Connection, Head]:
         is_upload = isinstance(endpoint, Upload)
         headers = [("Host", get_server_name(address))]
@@ -188,11 +201,22 @@ class HttpNetwork:
             head = parser.send(h11.Request(method="POST", target=target, headers=headers))
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 await stream.write(head, b"" if is_upload else message)
-            with self.pool.allow_poll_eviction(stream) if is_poll else nullcontext():
+            eviction = self.pool.allow_poll_eviction(stream, policy.reserved_seconds)
+            with eviction if policy.is_evictable else nullcontext():
                 return stream, parser, await read_head(stream, parser)
         except BaseException:
             self.pool.release_stream(address, stream, is_reusable=False)
             raise
+
+
+def _select_slot_policy(
+    endpoint: Endpoint[Request], request: Request, reserved_seconds: float
+) -> _SlotPolicy:
+    if not isinstance(endpoint, Call):
+        return _SlotPolicy(Priority.TRANSFER)
+    if isinstance(request, RoundRequest) and request.after is not None:  # it runs all the time
+        return _SlotPolicy(Priority.BACKGROUND, is_evictable=True)
+    return _SlotPolicy(Priority.CALL, hasattr(request, "poll_seconds"), reserved_seconds)
 
 
 async def _send_upload(stream: TlsStream, message: bytes, frames: AsyncIterable[Frame]) -> bool:

@@ -2,32 +2,37 @@
 
 import asyncio
 import contextlib
-import logging
 import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from enum import IntEnum
 
 from blockfed.protocol.rpc import Address
+from blockfed.transport.limit_estimate import LimitEstimate
 
-# A limit expires, because it may have been temporary. Each rediscovery doubles its lifetime.
-MIN_LIFETIME_SECONDS = 30
-MAX_LIFETIME_SECONDS = 3600
 PROOF_SECONDS = 10  # for which a successful connection rules out a lower limit
 
-logger = logging.getLogger(__name__)
+
+class Priority(IntEnum):
+    """Decides which connections a waiting request may evict."""
+
+    BACKGROUND = 0
+    CALL = 1
+    TRANSFER = 2
 
 
 class Slot:
     """The permission for one connection, which belongs to the event loop that requested it."""
 
-    def __init__(self) -> None:
+    def __init__(self, priority: Priority) -> None:
+        self.priority = priority
         self.loop = asyncio.get_running_loop()
         self.granted = asyncio.Event()
         self.is_failing = False  # its connection attempt has failed or stalled
         self.is_open = False
-        self.is_idle = False
+        self.eviction_priority = Priority.BACKGROUND  # the lowest that may call `evict`
         self.is_evicting = False
         self.evict: Callable[[], None] | None = None  # set while the connection may be closed
 
@@ -47,33 +52,67 @@ class ConnectionLimiter:
         self.released_at = -math.inf
         self._lock = threading.RLock()
         self._limit = math.inf
-        self._expires_at = math.inf
-        self._lifetime_seconds = MIN_LIFETIME_SECONDS
+        self._estimate = LimitEstimate()
+        self._is_verifying = False  # no slot is granted or evicted meanwhile
         self._slots: dict[Slot, None] = {}  # the least recently used is first
         self._waiters: deque[Slot] = deque()
         self._proven_count, self._proven_at = 0, -math.inf
         self._responsive_addresses: deque[Address] = deque(maxlen=2)  # the latest is first
 
+    @property
+    def has_known_limit(self) -> bool:
+        """Whether a limit applies, or a confirmed one has expired but was never exceeded."""
+        return math.isfinite(min(self._limit, self._estimate.confirmed_limit))
+
     def get_limit(self) -> float:
         with self._lock:
-            if time.monotonic() > self._expires_at:
-                self._expires_at = math.inf
-                self._lifetime_seconds = min(2 * self._lifetime_seconds, MAX_LIFETIME_SECONDS)
-                self.set_limit(math.inf)
+            self._apply_estimate()
             return self._limit
 
     def set_limit(self, limit: float) -> None:
         with self._lock:
-            self._limit = limit
-            self.generation += 1
-            self._grant_slots()
+            self._estimate.confirm_limit(limit)
+            self._apply_estimate()
 
     def lower_limit(self) -> None:
-        """Set the limit to the number of connections that are not failing."""
+        """Set a provisional limit: the number of connections that are not failing."""
         with self._lock:
-            self._expires_at = time.monotonic() + self._lifetime_seconds
-            self.set_limit(max(1, min(self._count_working_slots(), self._limit - 1)))
-            logger.info("the network appears to allow %d concurrent connections", self._limit)
+            self._estimate.propose_limit(max(1, min(self._count_working_slots(), self._limit - 1)))
+            self._apply_estimate()
+
+    def discard_provisional_limit(self) -> None:
+        with self._lock:
+            self._estimate.discard_provisional_limit()
+            self._apply_estimate()
+
+    async def verify_limit(self, can_connect: Callable[[], Awaitable[bool]]) -> None:
+        """If the open connections fill a provisional limit, confirm or discard it.
+
+        `can_connect` tries a further connection to the server that has just accepted one.
+        """
+        with self._lock:
+            limit = self.get_limit()
+            if self._is_verifying or math.isinf(self._estimate.provisional_limit):
+                return
+            if self._count_open_slots() < limit:
+                return
+            self._is_verifying = True
+        try:
+            if await can_connect():
+                self.record_probe_success()
+            else:
+                self.set_limit(limit)
+        finally:
+            with self._lock:
+                self._is_verifying = False
+                self._grant_slots()
+
+    def record_connection(self, slot: Slot) -> None:
+        with self._lock:
+            slot.is_open, slot.is_failing = True, False
+            if self.has_known_limit:
+                self._estimate.record_open_count(self._count_open_slots())
+                self._apply_estimate()
 
     def record_reply(self, address: Address) -> None:
         with self._lock:
@@ -83,8 +122,10 @@ class ConnectionLimiter:
 
     def record_probe_success(self) -> None:
         with self._lock:
-            self._proven_count = 1 + sum(slot.is_open for slot in self._slots)
-            self._proven_at = time.monotonic()
+            self._proven_count = 1 + self._count_open_slots()
+            self._proven_at = self.released_at = time.monotonic()
+            self._estimate.record_open_count(self._proven_count)
+            self._apply_estimate()
 
     def select_probe_address(self, failed_address: Address) -> Address | None:
         """Return a server that answered recently, or None if no limit can explain the failure."""
@@ -95,10 +136,10 @@ class ConnectionLimiter:
                 return None
             return min(self._responsive_addresses, key=failed_address.__eq__, default=None)
 
-    async def acquire_slot(self) -> Slot:
-        slot = Slot()
+    async def acquire_slot(self, priority: Priority) -> Slot:
+        slot = Slot(priority)
         with self._lock:
-            if len(self._slots) < self.get_limit() and not self._waiters:
+            if len(self._slots) < self.get_limit() and not (self._waiters or self._is_verifying):
                 self._slots[slot] = None
                 return slot
             self._waiters.append(slot)
@@ -118,10 +159,10 @@ class ConnectionLimiter:
             slot.evict, self.released_at = None, time.monotonic()
             self._grant_slots()
 
-    def allow_eviction(self, slot: Slot, evict: Callable[[], None], is_idle: bool) -> None:
+    def allow_eviction(self, slot: Slot, evict: Callable[[], None], priority: Priority) -> None:
         """Until `forbid_eviction`, `evict` may be called on the slot's loop to release `slot`."""
         with self._lock:
-            slot.evict, slot.is_idle = evict, is_idle
+            slot.evict, slot.eviction_priority = evict, priority
             self._slots[slot] = self._slots.pop(slot)
             self._grant_slots()
 
@@ -132,17 +173,30 @@ class ConnectionLimiter:
     def _count_working_slots(self) -> int:
         return sum(not slot.is_failing for slot in self._slots)
 
+    def _count_open_slots(self) -> int:
+        return sum(slot.is_open and not slot.is_evicting for slot in self._slots)
+
+    def _apply_estimate(self) -> None:
+        if (limit := self._estimate.get_limit()) != self._limit:
+            self._limit = limit
+            self.generation += 1
+            self._grant_slots()
+
     def _grant_slots(self) -> None:
+        if self._is_verifying:
+            return
         while self._waiters and len(self._slots) < self._limit:
             slot = self._waiters.popleft()
             self._slots[slot] = None
             slot.call_soon(slot.granted.set)
         if self._waiters:
             slots = [slot for slot in self._slots if not (slot.is_evicting or slot.is_failing)]
-            excess_count = len(slots) + len(self._waiters) - int(self._limit)
-            candidates = sorted((slot for slot in slots if slot.evict), key=lambda s: not s.is_idle)
-            for slot in candidates[: max(0, excess_count)]:
+            free_count = self._limit - len(slots)
+            for slot in sorted((s for s in slots if s.evict), key=lambda s: s.eviction_priority):
+                if sum(w.priority >= slot.eviction_priority for w in self._waiters) <= free_count:
+                    break
                 self._start_eviction(slot)
+                free_count += 1
 
     def _start_eviction(self, slot: Slot) -> None:
         def evict_if_allowed() -> None:

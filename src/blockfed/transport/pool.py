@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address
-from blockfed.transport.connection_limit import ConnectionLimiter, Slot
+from blockfed.transport.connection_limit import ConnectionLimiter, Priority, Slot
 from blockfed.transport.path import PathEstimate
 from blockfed.transport.sockets import TcpStatistics
 from blockfed.transport.stream import TlsStream
@@ -20,6 +20,9 @@ STALL_SECONDS = 3.0  # after which a connection attempt may have been dropped
 CLOSE_SECONDS = 0.01  # for a firewall to notice that a connection is closed
 MIN_POLL_SECONDS = 0.25  # before a long poll may be evicted
 CLOSE_RETRY_SECONDS = (0.05, 0.2, 0.8)  # if a firewall takes longer
+# An idle connection counts against a limit that the site's other processes share.
+IDLE_TIMEOUT_SECONDS = 30
+LIMITED_IDLE_TIMEOUT_SECONDS = 2  # once a limit is known
 
 OpenStream = Callable[[Address, float], Awaitable[TlsStream]]
 
@@ -33,7 +36,7 @@ class _LimitReachedError(Exception):
 
 
 class ConnectionPool:
-    """Without `discovers_limit`, a failed connection attempt is always the server's failure."""
+    """Without `discovers_limit`, each failure is the server's, and idle connections stay open."""
 
     def __init__(self, open_stream: OpenStream, discovers_limit: bool) -> None:
         self.limiter = ConnectionLimiter()
@@ -43,6 +46,7 @@ class ConnectionPool:
         self._discovers_limit = discovers_limit
         self._slots: dict[TlsStream, Slot] = {}
         self._idle_streams: defaultdict[Address, list[TlsStream]] = defaultdict(list)
+        self._idle_timers: dict[TlsStream, asyncio.TimerHandle] = {}
         self._active_streams: set[TlsStream] = set()
 
     def close(self) -> None:
@@ -62,8 +66,10 @@ class ConnectionPool:
         """Return a pooled connection with the TLS `context`, which a renewal replaces."""
         idle_streams = self._idle_streams.get(address)
         while idle_streams:
-            if (stream := idle_streams.pop()).context is context:
+            stream = idle_streams.pop()
+            if stream.context is context and not self._slots[stream].is_evicting:
                 stream.stop_watching()
+                self._cancel_idle_timer(stream)
                 self.limiter.forbid_eviction(self._slots[stream])
                 self._active_streams.add(stream)
                 return stream
@@ -81,14 +87,20 @@ class ConnectionPool:
 
             stream.start_watching(close_idle_stream)
             self.limiter.record_reply(address)
-            self.limiter.allow_eviction(self._slots[stream], close_idle_stream, is_idle=True)
+            slot = self._slots[stream]
+            self.limiter.allow_eviction(slot, close_idle_stream, Priority.BACKGROUND)
+            if self._discovers_limit:
+                self._start_idle_timer(stream, close_idle_stream)
         else:
             self._close_stream(stream)
         self._active_streams.discard(stream)
 
     @contextmanager
-    def allow_poll_eviction(self, stream: TlsStream) -> Iterator[None]:
-        """Raise `PollEvictedError` from a wait on `stream` if another request needs its slot."""
+    def allow_poll_eviction(self, stream: TlsStream, reserved_seconds: float) -> Iterator[None]:
+        """Raise `PollEvictedError` from a wait on `stream` if another request needs its slot.
+
+        A call waits `reserved_seconds` longer than a transfer does.
+        """
         slot, is_evicted = self._slots[stream], False
 
         def evict_poll() -> None:
@@ -98,7 +110,13 @@ class ConnectionPool:
             stream.shut_down()
 
         seconds = MIN_POLL_SECONDS + self.path.scale_handshake_seconds(2)
-        timer = slot.loop.call_later(seconds, self.limiter.allow_eviction, slot, evict_poll, False)
+        timers = [
+            slot.loop.call_later(delay, self.limiter.allow_eviction, slot, evict_poll, priority)
+            for delay, priority in {
+                seconds: Priority.TRANSFER,
+                seconds + reserved_seconds: Priority.CALL,  # replaces an equal delay
+            }.items()
+        ]
         try:
             yield
         except RequestError:
@@ -106,16 +124,27 @@ class ConnectionPool:
                 raise PollEvictedError from None
             raise
         finally:
-            timer.cancel()
+            for timer in timers:
+                timer.cancel()
             self.limiter.forbid_eviction(slot)
 
-    async def open_stream(self, address: Address, timeout: float) -> TlsStream:
+    async def open_stream(self, address: Address, timeout: float, priority: Priority) -> TlsStream:
         """Return a new connection. `timeout` does not cover the wait for a slot."""
-        limiter, remaining_seconds = self.limiter, timeout
-        previous_limit, lowered_generation = limiter.get_limit(), None
+        stream = await self._open_within_limit(address, timeout, priority)
+        try:
+            await self.limiter.verify_limit(lambda: self._can_connect(address))
+        except BaseException:
+            self.release_stream(address, stream, is_reusable=False)
+            raise
+        return stream
+
+    async def _open_within_limit(
+        self, address: Address, timeout: float, priority: Priority
+    ) -> TlsStream:
+        limiter, remaining_seconds, lowered_generation = self.limiter, timeout, None
         retry_delays = iter(CLOSE_RETRY_SECONDS)
         while True:
-            slot = await limiter.acquire_slot()
+            slot = await limiter.acquire_slot(priority)
             generation, started_at = limiter.generation, time.monotonic()
             is_limited = math.isfinite(limiter.get_limit())
             is_last = remaining_seconds <= timeout / 2
@@ -135,13 +164,14 @@ class ConnectionPool:
                     lowered_generation = limiter.generation
                 limiter.release_slot(slot)
                 remaining_seconds -= time.monotonic() - started_at
-            except BaseException as error:
+            except BaseException:
                 limiter.release_slot(slot)
-                if isinstance(error, RequestError) and limiter.generation == lowered_generation:
-                    limiter.set_limit(previous_limit)  # it was an outage, and not a limit
+                if limiter.generation == lowered_generation:  # the lower limit did not help
+                    limiter.discard_provisional_limit()
                 raise
             else:
-                slot.is_open, slot.is_failing, stream.timeout = True, False, timeout
+                limiter.record_connection(slot)
+                stream.timeout = timeout
                 self._slots[stream] = slot
                 self.path.meter.add_stream(stream)
                 self._active_streams.add(stream)
@@ -175,12 +205,17 @@ class ConnectionPool:
         """Return False if a further connection fails even to a server that answered recently."""
         if not (address := self.limiter.select_probe_address(failed_address)):
             return True
+        if is_connected := await self._can_connect(address):
+            self.limiter.record_probe_success()
+        return is_connected
+
+    async def _can_connect(self, address: Address) -> bool:
+        """Open and close one connection, without a slot."""
         try:
             async with asyncio.timeout(seconds := self._get_stall_seconds()):
                 (await self._open_stream(address, seconds)).close()
         except (RequestError, TimeoutError):
             return False
-        self.limiter.record_probe_success()
         return True
 
     async def _connect(
@@ -202,7 +237,24 @@ class ConnectionPool:
     def _get_stall_seconds(self) -> float:
         return STALL_SECONDS + self.path.scale_handshake_seconds(2)
 
+    def _start_idle_timer(self, stream: TlsStream, close: Callable[[], None]) -> None:
+        loop = self._slots[stream].loop
+        deadline = loop.time() + IDLE_TIMEOUT_SECONDS
+
+        def close_if_limited() -> None:
+            if self.limiter.has_known_limit:
+                close()
+            else:
+                self._idle_timers[stream] = loop.call_at(deadline, close)
+
+        self._idle_timers[stream] = loop.call_later(LIMITED_IDLE_TIMEOUT_SECONDS, close_if_limited)
+
+    def _cancel_idle_timer(self, stream: TlsStream) -> None:
+        if timer := self._idle_timers.pop(stream, None):
+            timer.cancel()
+
     def _close_stream(self, stream: TlsStream) -> None:
+        self._cancel_idle_timer(stream)
         self.path.meter.remove_stream(stream)
         stream.close()
         self.limiter.release_slot(self._slots.pop(stream))
