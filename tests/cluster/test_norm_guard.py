@@ -79,16 +79,30 @@ def test_resubmitted_early_outlier_is_refused_before_its_fold(tmp_path, fault, r
             assert_is_mean(version, name, trained)
 
 
-def test_doubtful_count_is_refused_when_the_round_closes(tmp_path):
+@pytest.mark.parametrize("offline_count", [0, 1], ids=["before_its_fold", "at_the_close"])
+def test_large_site_is_limited_only_in_the_block_that_it_dwarfs(tmp_path, offline_count):
     with Federation(tmp_path, replica_count=1) as federation:
-        inflated_client, *clients, _ = federation.add_clients(5)
-        trained = [submit_noise(client, seed)[0] for seed, client in enumerate(clients)]
-        _, submission = submit_noise(inflated_client, 10, count=10**5)
+        large_client, *clients = federation.add_clients(4 + offline_count)[:4]
+        base = large_client.fetch_version(timeout=TIMEOUT)
+
+        def submit_delta(client, delta, xray_count):
+            trained = {name: values + delta for name, values in base.tensors.items()}
+            trained[VARIANCE] = np.ones(8, np.float32)
+            counts = {"encoder.xray": xray_count, "fusion": 10**6}
+            return client.submit_update(base, trained, counts, timeout=TIMEOUT)
+
+        for client in clients:
+            submit_delta(client, 0.01, 100)
+        submission = submit_delta(large_client, 0.02, 10**6)
         federation.close_round()
 
-        with pytest.raises(UpdateRefusedError, match=r"invalid_example_count.*max_count_ratio"):
-            submission.wait(TIMEOUT)
-        assert_is_mean(clients[0].fetch_version(timeout=TIMEOUT), "xray.weight", trained)
+        assert set(submission.wait(TIMEOUT).counted_blocks) == {"encoder.xray", "fusion"}
+        tensors = large_client.fetch_version(timeout=TIMEOUT).tensors
+        for name, share in [("xray.weight", 0.8), ("fusion.weight", 0.25)]:
+            expected = base.tensors[name] + 0.01 * (1 + share)
+            np.testing.assert_allclose(tensors[name], expected, rtol=0, atol=1e-6)
+        updates = federation.cluster.operator.get_record(1).ledger.updates
+        assert [u.limited_counts for u in updates if u.limited_counts] == [{"encoder.xray": 1200}]
 
 
 def test_reported_steps_admit_a_delta_that_is_refused_without_them(tmp_path):

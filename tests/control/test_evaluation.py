@@ -127,23 +127,25 @@ def test_late_and_repeated_reports_by_task_count_once_across_restarts(tmp_path):
         assert list_counts(cluster, 1) == {"auc": (3, 1)}
 
 
-def test_only_the_metric_names_beyond_the_limit_of_a_version_are_refused(tmp_path):
+def test_names_of_other_sites_neither_refuse_a_report_nor_displace_a_shared_metric(tmp_path):
     with create_cluster(tmp_path, replica_count=1) as cluster:
 
-        def report_own_metrics(name):
+        def report_own_metrics(name, *shared_names):
             with Client(cluster.enroll_site(name)) as client:
-                metrics = {f"{name}-{index}": 1 for index in range(100)} | {"common": 1}
+                metrics = {f"{name}-{index}": 1 for index in range(100)}
+                metrics |= dict.fromkeys(["common", *shared_names], 1)
                 client.report_evaluation(version, metrics, 1)
 
         version = cluster.operator.get_record(0).id
         report_own_metrics("first")
         cluster.close_round()
         report_own_metrics("second")
-        with pytest.raises(UpdateRefusedError, match="recorded all but 'third-55'"):
-            report_own_metrics("third")
+        report_own_metrics("third", "late")
+        report_own_metrics("fourth", "late")
 
         counts = list_counts(cluster, 0)
-    assert (len(counts), counts["common"]) == (MAX_METRICS_PER_VERSION, (3, 3))
+    assert (len(counts), counts["common"]) == (MAX_METRICS_PER_VERSION, (4, 4))
+    assert counts["late"] == (2, 2)
 
 
 def test_report_command_takes_a_count_for_each_metric(tmp_path):
@@ -187,13 +189,11 @@ def test_inflated_example_count_decides_neither_a_mean_nor_the_best_version(tmp_
         for name, example_count in [("a", 100), ("b", 200), ("c", 700)]:
             report(name, 1, {"auc": 0.5}, example_count)
             report(name, 2, {"auc": 0.75}, example_count)
-        with pytest.raises(UpdateRefusedError, match=r"invalid_example_count.*'auc'.*limit of"):
-            report("faulty", 2, {"auc": 0, "dice": 1}, {"auc": 10**12, "dice": 5})
-        report("faulty", 2, {"auc": 0.75}, 1000)
+        report("faulty", 2, {"auc": 0, "dice": 1}, {"auc": 10**12, "dice": 5})
 
         for _ in range(2):  # before and after the commit
             expected = {"mean": pytest.approx(0.5), "example_count": 1000, "site_count": 3}
             assert show_evaluation(cluster, 1) == {"auc": expected}
-            assert list_counts(cluster, 2) == {"auc": (2000, 4), "dice": (5, 1)}
+            assert list_counts(cluster, 2) == {"auc": (1000, 3), "dice": (5, 1)}
             cluster.close_round()
         assert cluster.operator.get_status(60).best_versions == (2,)

@@ -38,27 +38,35 @@ def create_updates(site_count, prefix="site", **fields):
     return [create_update(f"{prefix}-{index}", **fields) for index in range(site_count)]
 
 
-def run_round(updates, sites=None, parent=None, **round_config):
-    """Return the refusal reasons by site, and the round's ledger."""
+def run_round(updates, sites=None, parent=None, feature_level=2, **round_config):
+    """Return the refusal reason or limited count of each affected site, and the round's ledger."""
     settings = Settings(rounds=RoundConfig(**round_config))
     guard, accepted, refusals = Guard(LAYOUT, parent or Ledger()), {}, {}
     guard.set_sites(sites or create_sites(update.site for update in updates))
 
+    def judge_update(update):
+        verdicts = guard.judge_updates({update.site: update}, settings, feature_level)
+        refusals.update(verdicts.refusals)
+        if not verdicts.refusals:
+            accepted[update.site] = verdicts.limited_updates.get(update.site, update)
+
     def review_updates(is_closing):
-        refusals.update(guard.find_early_outliers(accepted, settings, is_closing=is_closing))
-        for site in refusals:
-            accepted.pop(site, None)
+        verdicts = guard.review_updates(accepted, settings, feature_level, is_closing=is_closing)
+        refusals.update(verdicts.refusals)
+        guard.round_resetting_sites |= verdicts.sites
+        for update in map(accepted.pop, verdicts.sites):
+            if update.site not in refusals:
+                judge_update(update)
 
     for update in updates:
         guard.add_update(update)
         review_updates(False)
-        refusals.update(guard.find_outliers({update.site: update}, settings))
-        if update.site not in refusals:
-            accepted[update.site] = update
+        judge_update(update)
     review_updates(True)
     samples = {quantity: guard.get_samples(quantity) for quantity in Quantity}
     ledger = Ledger(latest_norms=samples.pop(Quantity.NORM), latest_samples=samples)
     reasons = {site: refusal.reason for site, refusal in refusals.items()}
+    reasons |= {s: count for s, u in accepted.items() for count in u.limited_counts.values()}
     return reasons, Ledger.decode(ledger.encode())
 
 
@@ -68,7 +76,7 @@ def run_round(updates, sites=None, parent=None, **round_config):
 @pytest.mark.parametrize(
     ("fields", "reason"),
     [
-        ({"count": 10**6}, COUNT),
+        ({"count": 2 * 10**6}, COUNT),
         ({"count": 10**12}, COUNT),
         ({"norm": 1000}, NORM),
         ({"buffer_norm": 1000}, NORM),
@@ -98,7 +106,60 @@ def test_two_sites_judge_each_other_if_their_block_can_advance(fields, is_first)
 def test_two_inflated_counts_do_not_excuse_each_other(other_count):
     updates = create_updates(2, "inflated", count=10**9) + create_updates(other_count)
 
-    assert run_round(updates)[0] == {"inflated-0": COUNT, "inflated-1": COUNT}
+    assert run_round(updates)[0].keys() == {"inflated-0", "inflated-1"}
+    assert sum(run_round(updates)[0].values()) <= 4 * 1000 * other_count
+
+
+@pytest.mark.parametrize("index", [0, 1, 3])
+@pytest.mark.parametrize("offline_count", [0, 100])
+def test_large_site_is_limited_to_80_percent_in_any_order_and_round(index, offline_count):
+    updates = create_updates(3, count=150)
+    updates.insert(index, create_update("large", 60_000))
+    sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
+
+    first_limits, ledger = run_round(updates, sites)
+
+    assert first_limits == run_round(updates, sites, ledger)[0] == {"large": 4 * 450}
+    assert run_round(updates, sites, feature_level=1)[0] == {"large": COUNT}
+
+
+@pytest.mark.parametrize("step_count", [300, 100_000])
+def test_sites_that_exit_after_one_step_get_no_site_refused(step_count):
+    updates = create_updates(2, count=16, step_count=1)
+    updates.append(create_update("third", 16 * step_count, norm=3000, step_count=step_count))
+
+    assert run_round(updates)[0] == run_round(updates[::-1])[0] == {"third": 4 * 32}
+
+
+@pytest.mark.parametrize(("small_norm", "large_norm"), [(1, 0), (0, 1), (0, 0)])
+def test_count_below_90_percent_has_its_full_weight_beside_zero_deltas(small_norm, large_norm):
+    updates = create_updates(3, count=10) + create_updates(27, "other", count=10, norm=small_norm)
+    large_update = create_update("large", 2100, large_norm)
+    sites = create_sites(update.site for update in [*updates, large_update])
+
+    first_limits, ledger = run_round([*updates, large_update])
+
+    assert first_limits == run_round([large_update], sites, ledger)[0] == {}
+
+
+@pytest.mark.parametrize("fields", [{"count": 10**9}, {"norm": 10**6}, {"buffer_norm": 10**6}])
+@pytest.mark.parametrize("feature_level", [1, 2])
+def test_refusal_does_not_depend_on_the_values_of_other_sites(fields, feature_level):
+    def get_refusal(value):
+        updates = create_updates(3, count=value, norm=value, buffer_norm=value)
+        updates.append(create_update("faulty", **fields))
+        guard = Guard(LAYOUT, Ledger())
+        guard.set_sites(create_sites(update.site for update in updates))
+        for update in updates:
+            guard.add_update(update)
+        verdicts = guard.judge_updates({"faulty": updates[-1]}, Settings(), feature_level)
+        return verdicts.refusals["faulty"]
+
+    assert get_refusal(137) == get_refusal(211)
+
+
+def test_update_without_a_limit_has_the_encoding_of_feature_level_1():
+    assert b"limited_counts" not in create_update("site").encode()
 
 
 @pytest.mark.parametrize("site_count", [3, 14, 400])
@@ -132,7 +193,7 @@ def test_norm_limit_follows_credible_counts_only(count, step_count, norm, is_ref
     updates = create_updates(5, count=16, step_count=1)
     large_update = create_update("large", count, norm, step_count=step_count)
 
-    expected = {"large": NORM} if is_refused else {}
+    expected = {"large": COUNT if count == 10**9 else NORM} if is_refused else {}
     assert run_round([*updates, large_update])[0] == expected
     assert run_round([large_update, *updates])[0] == expected
 
@@ -161,7 +222,7 @@ def test_sites_that_send_only_buffers_do_not_excuse_an_inflated_count():
     frozen_updates = [update.replace(norms={}) for update in create_updates(300, "frozen")]
     updates = [*frozen_updates, *create_updates(2), create_update("inflated", 10**6)]
 
-    assert run_round(updates)[0] == {"inflated": COUNT}
+    assert run_round(updates)[0] == {"inflated": 4 * 2000}
 
 
 def test_infinite_ratios_turn_the_guard_off():

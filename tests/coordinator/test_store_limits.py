@@ -65,7 +65,7 @@ def build_batch(state_store, uploads):
             SiteRecord(name=upload.site, credential_id="", modalities=()),
             upload.declaration,
             *[dict.fromkeys(upload.declaration.example_counts, LONGEST_FLOAT)] * 2,
-        )
+        ).replace(limited_counts=upload.declaration.example_counts)
         for upload in uploads
     ]
     return BatchRecord(batch_id=SequenceId(1, 1), updates=tuple(updates))

@@ -71,6 +71,17 @@ tests:
             exp_annotations: {summary: "The disk of full is 90% full, or will be full within a day."}
           - exp_labels: {node: filling, severity: warning}
             exp_annotations: {summary: "The disk of filling is 90% full, or will be full within a day."}
+  - name: a delayed round names what it waits for
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_round_overdue_seconds{waiting_for="a worker"}', values: 10+60x5}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: BlockfedRoundDelayed}
+      - eval_time: 1m
+        alertname: BlockfedRoundDelayed
+        exp_alerts:
+          - exp_labels: {waiting_for: a worker, severity: warning}
+            exp_annotations: {summary: "The open round is overdue, and waits for a worker."}
   - name: an overdue round, unless it is paused; an expiring certificate
     interval: 1m
     input_series:

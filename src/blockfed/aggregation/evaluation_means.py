@@ -1,10 +1,17 @@
 """The means of the sites' evaluations, without the reports whose example count is inflated."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
-from blockfed.aggregation.norm_guard import MIN_SAMPLE_COUNT, CountLimit, compute_median
-from blockfed.model.evaluation import EvaluationReport, Evaluations, MetricSummary, Summaries
+from blockfed.aggregation.norm_guard import CountLimit, compute_median
+from blockfed.model.evaluation import (
+    MAX_METRICS_PER_VERSION,
+    EvaluationReport,
+    Evaluations,
+    MetricSummary,
+    Summaries,
+)
 
 
 def group_by_metric(reports: Iterable[EvaluationReport]) -> dict[str, list[EvaluationReport]]:
@@ -15,26 +22,19 @@ def group_by_metric(reports: Iterable[EvaluationReport]) -> dict[str, list[Evalu
     return groups
 
 
-def compute_count_limits(
-    counts: Collection[int], max_count_ratio: float, unreported_site_count: int = 0
-) -> dict[int, float]:
-    """Return the limit of each of `counts` that exceeds it, by the rule for updates."""
-    median = compute_median(counts, MIN_SAMPLE_COUNT if unreported_site_count else 2)
-    if median is None:
-        return {}
-    rule = CountLimit.from_counts(counts, median, max_count_ratio)
-    limits = {count: rule.compute_limit(count, unreported_site_count) for count in counts}
-    return {count: limit for count, limit in limits.items() if count > limit}
+def _compute_count_limit(counts: Collection[int], max_count_ratio: float) -> float:
+    median = compute_median(counts, min_sample_count=2)
+    return CountLimit(counts, median, max_count_ratio).compute_limit() if median else math.inf
 
 
 def summarize_reports(reports: Iterable[EvaluationReport], max_count_ratio: float) -> Summaries:
-    """Return the means of all `reports` on one version. Their order decides no exclusion."""
-    summaries = {}
-    for name, group in group_by_metric(reports).items():
-        inflated_counts = compute_count_limits([r.example_count for r in group], max_count_ratio)
+    """Return the means of all `reports` on one version, for the metrics with the most sites."""
+    groups, summaries = group_by_metric(reports), {}
+    for name in sorted(groups, key=lambda name: -len(groups[name]))[:MAX_METRICS_PER_VERSION]:
+        limit = _compute_count_limit([r.example_count for r in groups[name]], max_count_ratio)
         summary = MetricSummary()
-        for report in group:
-            if report.example_count not in inflated_counts:
+        for report in groups[name]:
+            if report.example_count <= limit:
                 summary = summary.add_value(report.metrics[name], report.example_count)
         summaries[name] = summary
     return summaries

@@ -1,8 +1,9 @@
 """The limits on a site's norms and example counts. journal/norm-guard.md has the measurements."""
 
+import math
 import statistics
 from collections.abc import Collection
-from typing import NamedTuple, Self
+from functools import cached_property
 
 MIN_SAMPLE_COUNT = 3
 ORDINARY_STEP_RATIO = 2
@@ -10,7 +11,9 @@ ORDINARY_SIZE_RATIO = 5
 # With momentum 0.9, 100 steps go up to 910 times as far as one. With the default ratio, this
 # admits them without a step count, and stays below a 1,000-fold fault.
 MAX_SIZE_ALLOWANCE = 9.5
-MAX_TOTAL_RATIO = 9  # a site with up to 90% of a block's examples is never refused
+MAX_TOTAL_RATIO = 9  # a site with up to 90% of a block's examples is never limited
+LIMITED_TOTAL_RATIO = 4  # the limited sites of a block together have 80% of its examples
+IMPLAUSIBLE_COUNT_FACTOR = 5  # on `max_count_ratio`: by default, 1,000 times the largest other site
 MIN_MEDIAN_COUNT = 10  # a ratio to a smaller count means little
 
 
@@ -33,23 +36,42 @@ def compute_allowance(count_ratio: float, step_ratio: float | None, max_ratio: f
     return max(1, step_ratio / ORDINARY_STEP_RATIO)
 
 
-class CountLimit(NamedTuple):
-    """An example count is inflated if it dwarfs both the median and the other sites' total."""
+def is_count_implausible(
+    count: float, largest_other_count: float, step_ratio: float, max_ratio: float
+) -> bool:
+    """Return whether `count` exceeds every other site's so far that it must count something else.
 
-    ordinary_limit: float
-    clipped_total: float  # of the counts up to `ordinary_limit`, so two inflated ones do not add up
+    `step_ratio` is to the largest step count of another site, and explains a larger count.
+    The reference is rounded up to a power of two, so that probing cannot find its exact value.
+    """
+    exponent = math.ceil(math.log2(max(largest_other_count, MIN_MEDIAN_COUNT)))
+    factor = IMPLAUSIBLE_COUNT_FACTOR * max_ratio
+    return count > math.ldexp(factor * min(max(1, step_ratio), factor), exponent)
 
-    @classmethod
-    def from_counts(cls, counts: Collection[float], median: float, max_ratio: float) -> Self:
-        ordinary_limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
-        return cls(ordinary_limit, sum(min(count, ordinary_limit) for count in counts))
 
-    def compute_limit(self, count: float, unreported_site_count: int) -> float:
-        """Return the limit for the site with `count`, which is one of the counts.
+class CountLimit:
+    """An example count is limited if it dwarfs both the median and the other sites' total."""
+
+    def __init__(self, counts: Collection[float], median: float, max_ratio: float) -> None:
+        self.ordinary_limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
+        self._counts = counts
+        # Clipped, so that two inflated counts do not raise each other's limit without bound.
+        self._clipped_total = sum(min(count, self.ordinary_limit) for count in counts)
+
+    def compute_limit(self, unreported_site_count: int = 0) -> float:
+        """Return the largest count that keeps its full weight.
 
         Each site that has not reported yet is assumed to be as large as `ordinary_limit`.
         """
-        other_total = self.clipped_total - min(count, self.ordinary_limit)
-        if unreported_site_count:
-            other_total += unreported_site_count * self.ordinary_limit
+        if math.isinf(self.ordinary_limit):
+            return math.inf
+        other_total = self._clipped_total + (unreported_site_count - 1) * self.ordinary_limit
         return max(self.ordinary_limit, MAX_TOTAL_RATIO * other_total)
+
+    @cached_property
+    def limited_count(self) -> int:
+        """The weight of each count above the limit."""
+        limit = self.compute_limit()
+        other_counts = [count for count in self._counts if count <= limit]
+        limited_site_count = max(1, len(self._counts) - len(other_counts))
+        return int(min(LIMITED_TOTAL_RATIO * sum(other_counts) / limited_site_count, limit))

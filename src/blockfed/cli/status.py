@@ -63,6 +63,8 @@ def check_health(
 def _print_status(status: ClusterStatus) -> None:
     seconds = max(status.seconds_to_deadline, 0)
     schedule = "is paused" if status.is_paused else f"closes in {seconds:.0f} s"
+    if status.waiting_for:
+        schedule = f"is closing, and waits for {status.waiting_for}"
     updates = ", ".join(f"{count} {state}" for state, count in status.update_counts.items())
     console.print(f"{status.federation}: version {status.latest.number} is the latest.")
     console.print(f"Round {status.latest.number + 1} {schedule}.")

@@ -9,7 +9,7 @@ from blockfed.model.record import Record
 EVALUATION_WINDOW = 32  # only this many of the latest versions accept reports
 # A report can arrive after the next ledger was built, and then waits for the one after it.
 MAX_REPORT_DELAY_ROUNDS = EVALUATION_WINDOW + 1
-MAX_METRICS_PER_VERSION = 256
+MAX_METRICS_PER_VERSION = 256  # that have a mean; the reports on any others are only recorded
 MAX_METRICS_PER_SITE = 120  # of one version; each may take one of an etcd transaction's 128 puts
 
 

@@ -32,6 +32,8 @@ class AcceptedUpdate(Record):
     step_count: int | None = None
     trained_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # as in `Declaration`
     unchanged_mask: Annotated[str, OMIT_IF_EMPTY] = ""  # as in `Declaration`
+    # By block: the lower count with which the guard weights the update. Needs feature level 2.
+    limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
 
     def get_samples(self, block: str) -> dict[Quantity, float]:
         """Return each quantity of `block`, or 0 if the update has none."""
@@ -43,8 +45,12 @@ class AcceptedUpdate(Record):
         }
 
     @property
+    def effective_counts(self) -> dict[str, int]:
+        return self.example_counts | self.limited_counts
+
+    @property
     def weights(self) -> dict[str, float]:
-        return {block: count * self.weight_factor for block, count in self.example_counts.items()}
+        return {block: count * self.weight_factor for block, count in self.effective_counts.items()}
 
 
 class HoldReason(StrEnum):

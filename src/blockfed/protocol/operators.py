@@ -36,6 +36,7 @@ class ClusterStatus(Record):
     pinned_versions: tuple[int, ...] = ()
     best_versions: tuple[int, ...] = ()
     seconds_to_deadline: float
+    waiting_for: str | None = None  # what the commit waits for; None until the round is due
     is_paused: bool
     settings: Settings
     site_count: int

@@ -32,7 +32,9 @@ async def run_batch(
     updates, faults = _measure_uploads(context, staged_uploads)
     if await refuse_early_outliers(context):
         return  # these uploads stay staged for the next batch, so their sites need not resend
-    faults = state_store.round.guard.find_outliers(updates, state_store.state.settings) | faults
+    state = state_store.state
+    verdicts = state_store.round.guard.judge_updates(updates, state.settings, state.feature_level)
+    updates, faults = updates | verdicts.limited_updates, verdicts.refusals | faults
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = [

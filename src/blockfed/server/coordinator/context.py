@@ -16,6 +16,7 @@ from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
+from blockfed.server.coordinator.lease_writer import LeaseWriter
 from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.schedule import Schedule
@@ -79,6 +80,7 @@ class LeaderContext:
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
         )
         self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
+        self.lease_writer = LeaseWriter(state_store)
         self.contact_times: dict[str, float] = {}  # by site: its last request
         self.site_releases: dict[str, str] = {}  # by site: as of that request
         self.schedule = self.build_schedule()

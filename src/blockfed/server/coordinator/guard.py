@@ -2,7 +2,9 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import cache
 from typing import NamedTuple
 
 from blockfed.aggregation import norm_guard
@@ -17,6 +19,19 @@ from blockfed.protocol.sites import Refusal, build_refusal
 Samples = dict[str, dict[str, float]]  # by block, then by site
 
 NORM_SUBJECTS = {Quantity.NORM: "delta", Quantity.BUFFER_NORM: "buffer section"}
+LIMITED_COUNTS_FEATURE_LEVEL = 2  # below it, a ledger cannot record a limit, so the guard refuses
+
+
+@dataclass
+class Verdicts:
+    """The updates that cannot count as they are, by site. No site is in both fields."""
+
+    refusals: dict[str, Refusal] = field(default_factory=dict)
+    limited_updates: dict[str, AcceptedUpdate] = field(default_factory=dict)
+
+    @property
+    def sites(self) -> set[str]:
+        return {*self.refusals, *self.limited_updates}
 
 
 class _Reference(NamedTuple):
@@ -46,6 +61,10 @@ class Guard:
         stored = parent.latest_samples | {Quantity.NORM: parent.latest_norms}
         self._parent_samples = {q: _copy_samples(stored.get(q, {})) for q in Quantity}
         self._samples = {q: _copy_samples(stored.get(q, {})) for q in Quantity}
+        # By block. A zero delta is no sample of the norm, but it has weight in the parameters.
+        self._zero_delta_sites: defaultdict[str, set[str]] = defaultdict(set)
+        for block, norms in parent.latest_norms.items():
+            self._zero_delta_sites[block] = {site for site, norm in norms.items() if norm == 0}
         self._sites: dict[str, SiteRecord] | None = None
         self._site_counts: dict[str, int] = {}  # by block: the sites that may train it
         self._reviewed_inputs: tuple[Settings, bool] | None = None
@@ -62,6 +81,7 @@ class Guard:
             groups = (g for key, g in names_by_modalities.items() if block.is_permitted(key))
             permitted_sites = set[str]().union(*groups)
             self._site_counts[name] = len(permitted_sites)
+            self._zero_delta_sites[name] &= permitted_sites
             for samples in (*self._parent_samples.values(), *self._samples.values()):
                 for site_name in samples[name].keys() - permitted_sites:
                     del samples[name][site_name]
@@ -72,37 +92,54 @@ class Guard:
         for block in update.example_counts:
             for quantity, value in update.get_samples(block).items():
                 self._set_sample(quantity, block, update.site, value)
+            if update.norms.get(block) == 0:
+                self._zero_delta_sites[block].add(update.site)
+            else:
+                self._zero_delta_sites[block].discard(update.site)
 
     def add_norms(self, site: str, norms: Mapping[str, float]) -> None:
         for block, norm in norms.items():
             self._set_sample(Quantity.NORM, block, site, norm)
 
     def get_samples(self, quantity: Quantity) -> Samples:
-        return {block: dict(values) for block, values in self._samples[quantity].items() if values}
+        samples = {
+            block: dict(values) for block, values in self._samples[quantity].items() if values
+        }
+        for block, sites in self._zero_delta_sites.items():
+            if sites and quantity is Quantity.NORM:
+                samples[block] = dict.fromkeys(sorted(sites), 0.0) | samples.get(block, {})
+        return samples
 
-    def find_outliers(
-        self, updates: Mapping[str, AcceptedUpdate], settings: Settings
-    ) -> dict[str, Refusal]:
-        """Return the refusals among `updates`, which were added but are not folded, by site."""
-        return dict(self._check_updates(updates, settings, is_closing=False, is_review=False))
+    def judge_updates(
+        self, updates: Mapping[str, AcceptedUpdate], settings: Settings, feature_level: int
+    ) -> Verdicts:
+        """Judge `updates`, which were added but are not folded."""
+        return self._check_updates(
+            updates, settings, feature_level, is_closing=False, is_review=False
+        )
 
-    def find_early_outliers(
-        self, updates: Mapping[str, AcceptedUpdate], settings: Settings, *, is_closing: bool
-    ) -> dict[str, Refusal]:
-        """Return the refusals among the accepted `updates` that too few samples let pass.
+    def review_updates(
+        self,
+        updates: Mapping[str, AcceptedUpdate],
+        settings: Settings,
+        feature_level: int,
+        *,
+        is_closing: bool,
+    ) -> Verdicts:
+        """Judge the folded `updates` that too few samples let pass. Any verdict voids the round.
 
         A site that has voided the round is judged before the fold only, so it cannot do so again.
         """
         if self._reviewed_inputs == (settings, is_closing):
-            return {}
+            return Verdicts()
         updates = {
             s: update for s, update in updates.items() if s not in self.round_resetting_sites
         }
-        refusals = dict(
-            self._check_updates(updates, settings, is_closing=is_closing, is_review=True)
+        verdicts = self._check_updates(
+            updates, settings, feature_level, is_closing=is_closing, is_review=True
         )
-        self._reviewed_inputs = None if refusals else (settings, is_closing)
-        return refusals
+        self._reviewed_inputs = None if verdicts.sites else (settings, is_closing)
+        return verdicts
 
     def _set_sample(self, quantity: Quantity, block: str, site: str, value: float) -> None:
         if value > 0:
@@ -114,14 +151,17 @@ class Guard:
         self,
         updates: Mapping[str, AcceptedUpdate],
         settings: Settings,
+        feature_level: int,
         *,
         is_closing: bool,
         is_review: bool,
-    ) -> Iterator[tuple[str, Refusal]]:
+    ) -> Verdicts:
         references: dict[tuple[str, bool, bool], _Reference] = {}
+        verdicts, get_maxima = Verdicts(), cache(self._compute_site_maxima)
         for site, update in updates.items():
             is_final = is_closing or site in self.round_resetting_sites
-            for block in update.example_counts:
+            limited_counts, refusal = {}, None
+            for block, count in update.example_counts.items():
                 key = (block, is_final, block in update.norms)
                 if key in references and references[key].is_within_base_limits(update, block):
                     continue  # a full check of a large round would outlast the leader timeout
@@ -130,11 +170,34 @@ class Guard:
                     continue
                 if key not in references:
                     references[key] = self._build_reference(settings, *key)
-                if refusal := self._check_block(
-                    update, block, quantities, references[key], settings
-                ):
-                    yield site, refusal
-                    break
+                reference, max_count = references[key], math.inf
+                if rule := reference.count_limit:
+                    # Only a new site's limit is provisional, or one site could void every round.
+                    is_new = self._is_new(site, block)
+                    max_count = rule.compute_limit(reference.unreported_site_count * is_new)
+                    if Quantity.EXAMPLE_COUNT in quantities and count > max_count:
+                        limited_counts[block] = rule.limited_count
+                refusal = refusal or _check_norms(
+                    update, block, quantities, reference, max_count, settings
+                )
+            is_limited = not limited_counts.keys() <= update.limited_counts.keys()
+            if is_limited and (
+                feature_level < LIMITED_COUNTS_FEATURE_LEVEL
+                or _has_implausible_count(update, get_maxima, settings)
+            ):
+                refusal = refusal or _build_count_refusal(update, min(limited_counts), settings)
+            if refusal:
+                verdicts.refusals[site] = refusal
+            elif is_limited:
+                verdicts.limited_updates[site] = update.replace(limited_counts=limited_counts)
+        return verdicts
+
+    def _compute_site_maxima(self, quantity: Quantity) -> dict[str, float]:
+        """Return each site's largest sample in any block."""
+        maxima: dict[str, float] = {}
+        for values in self._samples[quantity].values():
+            maxima.update({s: value for s, value in values.items() if value > maxima.get(s, 0)})
+        return maxima
 
     def _list_unsettled(self, site: str, block: str) -> list[Quantity]:
         """Return the quantities that earlier rounds gave too few samples of."""
@@ -160,7 +223,8 @@ class Guard:
             self._layout.blocks[block].config
         )
         min_sample_count = 2 if is_eligible and not unreported_count else MIN_SAMPLE_COUNT
-        delta_counts = {site: counts[site] for site in samples[Quantity.NORM] if site in counts}
+        delta_sites = samples[Quantity.NORM].keys() | self._zero_delta_sites[block]
+        delta_counts = {site: count for site, count in counts.items() if site in delta_sites}
         if has_delta and len(delta_counts) >= min_sample_count:
             # A site that sends only buffers has no weight in the parameters.
             counts = samples[Quantity.EXAMPLE_COUNT] = delta_counts
@@ -172,9 +236,7 @@ class Guard:
         count_limit = None
         if median_count := medians.get(Quantity.EXAMPLE_COUNT):
             max_ratio = settings.rounds.max_count_ratio
-            count_limit = norm_guard.CountLimit.from_counts(
-                counts.values(), median_count, max_ratio
-            )
+            count_limit = norm_guard.CountLimit(counts.values(), median_count, max_ratio)
         min_limits = (
             settings.rounds.max_norm_ratio * medians.get(Quantity.NORM, math.inf),
             settings.rounds.max_norm_ratio * medians.get(Quantity.BUFFER_NORM, math.inf),
@@ -182,47 +244,60 @@ class Guard:
         )
         return _Reference(medians, count_limit, unreported_count, min_limits)
 
-    def _check_block(
-        self,
-        update: AcceptedUpdate,
-        block: str,
-        quantities: list[Quantity],
-        reference: _Reference,
-        settings: Settings,
-    ) -> Refusal | None:
-        rounds, samples = settings.rounds, update.get_samples(block)
-        count, count_limit = samples[Quantity.EXAMPLE_COUNT], math.inf
-        if reference.count_limit:
-            # Only a new site's limit is provisional, or one site could void every round.
-            unreported_count = reference.unreported_site_count * self._is_new(update.site, block)
-            count_limit = reference.count_limit.compute_limit(count, unreported_count)
-        ratios = {q: samples[q] / median for q, median in reference.medians.items()}
-        allowance = 1.0
-        if count <= count_limit:
-            allowance = norm_guard.compute_allowance(
-                ratios.get(Quantity.EXAMPLE_COUNT, 1),
-                ratios.get(Quantity.STEP_COUNT) or None,
-                rounds.max_count_ratio,
-            )
-        max_ratio = rounds.max_norm_ratio * allowance
-        for quantity, subject in NORM_SUBJECTS.items():
-            if quantity in quantities and ratios.get(quantity, 0) > max_ratio:
-                detail = (
-                    f"the {subject} of block {block!r} has norm {samples[quantity]:.4g}, above the "
-                    f"limit of {max_ratio * reference.medians[quantity]:.4g} from the sites' "
-                    f"median and max_norm_ratio={rounds.max_norm_ratio:g}"
-                )
-                if Quantity.STEP_COUNT not in ratios or not update.step_count:
-                    detail += "; if this site takes more steps, have every site report step_count"
-                return build_refusal(RefusalReason.NORM_OUTLIER, detail)
-        if Quantity.EXAMPLE_COUNT in quantities and count > count_limit:
+
+def _check_norms(
+    update: AcceptedUpdate,
+    block: str,
+    quantities: list[Quantity],
+    reference: _Reference,
+    max_count: float,
+    settings: Settings,
+) -> Refusal | None:
+    """Return a refusal without the limit, which is a known multiple of another site's norm."""
+    rounds, samples = settings.rounds, update.get_samples(block)
+    ratios = {q: samples[q] / median for q, median in reference.medians.items()}
+    # A site above `max_count` gets the allowance of the share of its work that is within it.
+    share = min(1, max_count / samples[Quantity.EXAMPLE_COUNT])
+    allowance = norm_guard.compute_allowance(
+        share * ratios.get(Quantity.EXAMPLE_COUNT, 1),
+        share * ratios.get(Quantity.STEP_COUNT, 0) or None,
+        rounds.max_count_ratio,
+    )
+    for quantity, subject in NORM_SUBJECTS.items():
+        if quantity in quantities and ratios.get(quantity, 0) > rounds.max_norm_ratio * allowance:
             detail = (
-                f"block {block!r} has example count {count:.0f}, above the limit of "
-                f"{count_limit:.0f} from the other sites' counts and "
-                f"max_count_ratio={rounds.max_count_ratio:g}; it would decide the block alone"
+                f"the {subject} of block {block!r} has norm {samples[quantity]:.4g}, above the "
+                f"limit from the sites' median and max_norm_ratio={rounds.max_norm_ratio:g}"
             )
-            return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
-        return None
+            if Quantity.STEP_COUNT not in ratios or not update.step_count:
+                detail += "; if this site takes more steps, have every site report step_count"
+            return build_refusal(RefusalReason.NORM_OUTLIER, detail)
+    return None
+
+
+def _has_implausible_count(
+    update: AcceptedUpdate, get_maxima: Callable[[Quantity], dict[str, float]], settings: Settings
+) -> bool:
+    """Compare with the other sites of all blocks, after allowing for a larger number of steps."""
+    other_count, other_step_count = (
+        max((value for site, value in get_maxima(q).items() if site != update.site), default=0)
+        for q in (Quantity.EXAMPLE_COUNT, Quantity.STEP_COUNT)
+    )
+    step_ratio = (update.step_count or 0) / other_step_count if other_step_count else 1
+    count = max(update.example_counts.values())
+    return norm_guard.is_count_implausible(
+        count, other_count, step_ratio, settings.rounds.max_count_ratio
+    )
+
+
+def _build_count_refusal(update: AcceptedUpdate, block: str, settings: Settings) -> Refusal:
+    """Return a refusal with no number that depends on another site's count."""
+    detail = (
+        f"block {block!r} has example count {update.example_counts[block]}, too far above the "
+        f"other sites' counts for max_count_ratio={settings.rounds.max_count_ratio:g}; "
+        "count examples, not tokens or pixels"
+    )
+    return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
 
 
 def _copy_samples(samples: Samples) -> Samples:

@@ -20,10 +20,10 @@ def _weight_metrics(
     if not update.metrics:
         return
     modality_counts: dict[str, int] = {}
-    for block, count in update.example_counts.items():
+    for block, count in update.effective_counts.items():
         for modality in layout.blocks[block].config.modalities:
             modality_counts[modality] = max(count, modality_counts.get(modality, 0))
-    largest_count = max(update.example_counts.values())
+    largest_count = max(update.effective_counts.values())
     for name, value in update.metrics.items():
         counts = (n for modality, n in modality_counts.items() if _contains_word(name, modality))
         yield {name: value}, min(counts, default=largest_count)

@@ -18,7 +18,7 @@ class Schedule:
             max(duration_seconds / 5, MIN_EXTENSION_SECONDS), MAX_EXTENSION_SECONDS
         )
         self._awaited_until: dict[str, float] = {}  # by site
-        self._due_at: float | None = None
+        self.due_at: float | None = None
         self._cutoff: float | None = None
         self._has_early_vote = False
 
@@ -46,10 +46,10 @@ class Schedule:
             not is_paused and (is_complete or now >= self.deadline)
         )
         if not is_due:
-            self._due_at = self._cutoff = None
+            self.due_at = self._cutoff = None
         elif self._cutoff is None:
-            self._due_at = now if self._due_at is None else self._due_at
-            is_extended = now < self._due_at + self._extension_seconds and any(
+            self.due_at = now if self.due_at is None else self.due_at
+            is_extended = now < self.due_at + self._extension_seconds and any(
                 now < until and site not in accepted_sites
                 for site, until in self._awaited_until.items()
             )

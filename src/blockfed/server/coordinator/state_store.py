@@ -52,6 +52,24 @@ def serialize_calls(
     return run_serialized
 
 
+def serialize_requests(
+    method: Callable[Concatenate["StateStore", Parameters], Awaitable[Result]],
+) -> Callable[Concatenate["StateStore", Parameters], Coroutine[Any, Any, Result]]:
+    """Like `serialize_calls`, for a method that request handlers call any number of times."""
+
+    @functools.wraps(method)
+    async def run_serialized(
+        state_store: "StateStore", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        async def run_locked() -> Result:
+            async with state_store.request_lock, state_store.lock:
+                return await method(state_store, *args, **kwargs)
+
+        return await run_to_completion(run_locked())
+
+    return run_serialized
+
+
 class StateStore:
     """Memory changes only after etcd has, and each decision is rechecked under the lock."""
 
@@ -63,6 +81,8 @@ class StateStore:
         open_round: OpenRound,
     ) -> None:
         self.lock = asyncio.Lock()
+        # Requests queue here first, so that at most one is ahead of the driver at `lock`.
+        self.request_lock = asyncio.Lock()
         self.history = history
         self.evaluation_history = EvaluationHistory(history)
         self.state = state
@@ -130,7 +150,7 @@ class StateStore:
         base_digest = self.history.get_digest(declaration.base.number)
         return self.round.check_declaration(self.state, site, declaration, base_digest)
 
-    @serialize_calls
+    @serialize_requests
     async def refuse_declaration(
         self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
     ) -> None:
@@ -227,7 +247,7 @@ class StateStore:
         )
         self.placement = placement
 
-    @serialize_calls
+    @serialize_requests
     async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:
         """Store the records from `build`, which may raise. A retry is not logged again."""
         if not (sites := [site for site in build() if self.registry.get(site.name) != site]):
@@ -240,7 +260,7 @@ class StateStore:
         self.state = state
         self._index_sites(sites)
 
-    @serialize_calls
+    @serialize_requests
     async def change_state(
         self, change: Callable[[ClusterState], ClusterState], action: Action | None
     ) -> None:
@@ -253,7 +273,7 @@ class StateStore:
                 await self._leadership.write_transaction(transaction)
             self.state = state
 
-    @serialize_calls
+    @serialize_requests
     async def log_request(self, action: Action) -> None:
         """Log `action` before the driver performs it, unless that was done in this round."""
         if not any(

@@ -31,13 +31,15 @@ async def refuse_early_outliers(context: LeaderContext, *, is_closing: bool = Fa
     """Judge the updates that were accepted with too few samples. Returns True after a voiding."""
     state_store, guard = context.state_store, context.state_store.round.guard
     guard.set_sites(state_store.sites)
-    refusals = guard.find_early_outliers(
-        state_store.round.updates, state_store.state.settings, is_closing=is_closing
+    state = state_store.state
+    verdicts = guard.review_updates(
+        state_store.round.updates, state.settings, state.feature_level, is_closing=is_closing
     )
-    if refusals:
-        await reset_round(context, refusals, f"the guard refuses {format_names(refusals)}")
-        guard.round_resetting_sites.update(refusals)
-    return bool(refusals)
+    if sites := verdicts.sites:  # a limited site resends too, and is then folded with its limit
+        cause = f"the guard refuses or limits {format_names(sites)}"
+        await reset_round(context, verdicts.refusals, cause)
+        guard.round_resetting_sites.update(sites)
+    return bool(sites)
 
 
 async def refuse_revoked_sites(context: LeaderContext) -> None:

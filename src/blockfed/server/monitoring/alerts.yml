@@ -14,6 +14,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} lacks data that was committed, and waits for an operator."
+      - alert: BlockfedRoundDelayed
+        expr: blockfed_round_overdue_seconds > 30
+        labels: {severity: warning}
+        annotations:
+          summary: The open round is overdue, and waits for {{ $labels.waiting_for }}.
       - alert: BlockfedRoundOverdue
         expr: blockfed_round_remaining_seconds < -300 and blockfed_round_paused == 0
         for: 1m

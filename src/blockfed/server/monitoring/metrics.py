@@ -10,7 +10,11 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS
 from blockfed.protocol.rpc import Router
-from blockfed.server.coordinator.api.status import count_updates, describe_blocks
+from blockfed.server.coordinator.api.status import (
+    count_updates,
+    describe_blocks,
+    get_overdue_seconds,
+)
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.monitoring.usage import add_usage_route
 from blockfed.server.replica.service import Replica
@@ -92,6 +96,8 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     state_store, blocks = context.state_store, describe_blocks(context)
     remaining_seconds = context.schedule.deadline - get_monotonic_time()
     yield _build_gauge("round_remaining_seconds", "Negative once it is overdue.", remaining_seconds)
+    overdue = {context.activity: seconds} if (seconds := get_overdue_seconds(context)) else {}
+    yield _build_gauges("round_overdue_seconds", "Absent unless overdue.", "waiting_for", overdue)
     yield _build_gauge("round_paused", "1 while rounds are paused.", state_store.state.is_paused)
     yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
     worker_count = len(context.assignment.placement.workers) if context.assignment else 0

@@ -130,9 +130,10 @@ class Replica:
                 pass
             else:
                 state = ClusterState.decode(value) if value else None
-                if state != self.state or not self._is_registered:
-                    self.state, self._is_registered = state, True
+                old_numbers, numbers = (s and s.retained_versions for s in (self.state, state))
+                if numbers != old_numbers or not self._is_registered:  # not for each lease
                     self._request_maintenance()
+                self.state, self._is_registered = state, True
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _register_incarnation(self) -> None:

@@ -132,7 +132,7 @@ async def get_recent_actions(context: LeaderContext, _peer: Peer, _request: Empt
 async def get_snapshot(
     store: MetadataStore, context: LeaderContext, _peer: Peer, _request: Empty
 ) -> Snapshot:
-    async with context.state_store.lock:
+    async with context.state_store.request_lock, context.state_store.lock:
         try:
             values = await store.get_prefix("")
         except StoreUnavailableError as error:

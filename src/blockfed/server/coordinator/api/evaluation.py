@@ -2,26 +2,23 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
-from blockfed.aggregation.evaluation_means import compute_count_limits, group_by_metric
 from blockfed.model.capacity import MAX_EVALUATION_BYTES
 from blockfed.model.evaluation import (
     EVALUATION_WINDOW,
     MAX_METRICS_PER_SITE,
-    MAX_METRICS_PER_VERSION,
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
 )
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, EvaluationSummary
-from blockfed.protocol.membership import SiteState
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state_store import StateStore, serialize_calls
+from blockfed.server.coordinator.state_store import StateStore, serialize_requests
 
 MAX_VALUES_PER_ROUND = 256  # for each site
 REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
@@ -54,11 +51,14 @@ async def get_evaluation(
     return EvaluationSummary(metrics=evaluations.summaries.get(number, {}))
 
 
-@serialize_calls
+@serialize_requests
 async def _record_report(
     state_store: StateStore, site: str, request: EvaluationRequest
 ) -> Refusal | None:
-    """Record the metrics that `site` has not yet reported, and refuse other values of the rest."""
+    """Record the metrics that `site` has not yet reported, and refuse other values of the rest.
+
+    No refusal depends on another site's reports.
+    """
     number, latest = request.version.number, state_store.state.latest.number
     if number > latest or state_store.history.get_digest(number) != request.version.digest:
         detail = f"no version {number} with digest {request.version.digest} was committed"
@@ -66,69 +66,27 @@ async def _record_report(
     if latest - number >= EVALUATION_WINDOW:
         detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
-    all_reports = await state_store.evaluation_history.list_reports(
+    committed_reports = await state_store.evaluation_history.list_reports(
         number, state_store.round.parent
     )
-    all_reports += [report for report in state_store.evaluations if report.version_number == number]
-    reports = [report for report in all_reports if report.site == site]
+    reports = [
+        report
+        for report in (*committed_reports, *state_store.evaluations)
+        if report.site == site and report.version_number == number
+    ]
     reported_names = {name for report in reports for name in report.metrics}
     new_names = [name for name in request.metrics if name not in reported_names]
-    new_counts = {name: request.example_counts[name] for name in new_names}
-    if count_limits := _find_inflated_counts(state_store, new_counts, all_reports):
-        new_names = [name for name in new_names if name not in count_limits]
-    names = _limit_names(state_store, number, new_names)[
-        : MAX_METRICS_PER_SITE - len(reported_names)
-    ]
-    if names:
+    free_count = MAX_METRICS_PER_SITE - len(reported_names)
+    if names := new_names[:free_count]:
         _check_rate(state_store, site, len(names))
         await state_store.write_evaluations(_build_reports(site, request, names))
-    if count_limits:
-        name, limit = min(count_limits.items())
+    if excess_names := new_names[free_count:]:
         detail = (
-            f"metric {name!r} has example count {new_counts[name]}, above the limit of {limit:.0f} "
-            "from the other sites' counts and "
-            f"max_count_ratio={state_store.state.settings.rounds.max_count_ratio:g}; "
-            "it would decide "
-            f"the mean alone. Version {number} did not record {format_names(count_limits)}"
-        )
-        return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
-    if excess_names := set(new_names).difference(names):
-        detail = (
-            f"a version has at most {MAX_METRICS_PER_VERSION} metric names, and "
-            f"{MAX_METRICS_PER_SITE} from one site; version {number} recorded all but "
-            f"{format_names(excess_names)}"
+            f"a site can report at most {MAX_METRICS_PER_SITE} metric names on a version; "
+            f"version {number} recorded all but {format_names(excess_names)}"
         )
         return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
     return _find_conflict(request, reports)
-
-
-def _find_inflated_counts(
-    state_store: StateStore, counts: Mapping[str, int], reports: Sequence[EvaluationReport]
-) -> dict[str, float]:
-    """Return the limit of each metric whose count is inflated, whichever sites report later.
-
-    A count that only later reports expose is recorded, and then left out of the mean.
-    """
-    max_ratio = state_store.state.settings.rounds.max_count_ratio
-    site_count = sum(site.state is not SiteState.REVOKED for site in state_store.registry.values())
-    groups, limits = group_by_metric(reports), {}
-    for name in counts.keys() & groups.keys():
-        samples = [counts[name], *(report.example_count for report in groups[name])]
-        unreported_count = max(0, site_count - len(samples))
-        if limit := compute_count_limits(samples, max_ratio, unreported_count).get(counts[name]):
-            limits[name] = limit
-    return limits
-
-
-def _limit_names(state_store: StateStore, number: int, names: Sequence[str]) -> list[str]:
-    """Return the `names` that version `number` has, and then as many others as its limit allows."""
-    known_names = set[str]().union(
-        state_store.round.parent.ledger.evaluations.summaries.get(number, ()),
-        *(report.metrics for report in state_store.evaluations if report.version_number == number),
-    )
-    free_count = max(0, MAX_METRICS_PER_VERSION - len(known_names))
-    unknown_names = [name for name in names if name not in known_names]
-    return [name for name in names if name in known_names] + unknown_names[:free_count]
 
 
 def _check_rate(state_store: StateStore, site: str, new_value_count: int) -> None:

@@ -27,12 +27,15 @@ async def set_lease(context: LeaderContext, peer: Peer, request: LeaseRequest) -
         # An explicit `recent_versions` is a disk budget, which sites cannot extend.
         elif numbers and state.settings.retention.recent_versions is None:
             leases = add_site_lease(leases, key, lease)
-        # The limit bounds the writes to etcd. A release needs a grant, and the rest write nothing.
-        if site and key in leases:
-            context.lease_limiter.acquire_units(site)
         return state.replace(leases=leases)
 
-    await context.state_store.change_state(replace_lease, None)
+    state = context.state_store.state
+    is_granted = key in replace_lease(state).leases
+    # A release needs an earlier grant, and the other requests write nothing.
+    if site and is_granted:
+        context.lease_limiter.acquire_units(site)
+    if is_granted or key in state.leases:
+        await context.lease_writer.apply_change(replace_lease)
     lease = context.state_store.state.leases.get(key)
     return LeasedVersions(numbers=lease.numbers if lease else ())
 

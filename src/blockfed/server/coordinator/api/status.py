@@ -2,10 +2,12 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from blockfed.concurrency import get_monotonic_time
-from blockfed.model.ledger import BlockHealth, HoldReason
+from blockfed.model.evaluation import MAX_METRICS_PER_VERSION
+from blockfed.model.ledger import BlockHealth, HoldReason, Ledger
+from blockfed.model.schema import format_names
 from blockfed.model.table_readers import compute_min_examples
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
@@ -17,6 +19,10 @@ from blockfed.server.coordinator.example_threshold import count_examples_without
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 ALERT_HOLD_COUNT = 3
+# A round is overdue once its commit has taken this share of its duration, within the bounds.
+OVERDUE_FRACTION = 0.05
+MIN_OVERDUE_SECONDS = 5
+MAX_OVERDUE_SECONDS = 30
 
 
 async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> ClusterStatus:
@@ -32,6 +38,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         pinned_versions=state.pinned_versions,
         best_versions=state.best_versions,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
+        waiting_for=None if _get_due_time(context) is None else context.activity,
         is_paused=state.is_paused,
         settings=state.settings,
         site_count=len(state_store.sites),
@@ -59,6 +66,25 @@ async def _get_replica_status(network: Network, address: Address) -> ReplicaStat
         )
     except RequestError:
         return None
+
+
+def _get_due_time(context: LeaderContext) -> float | None:
+    """Return when the round became due, even if the driver is blocked and has not noticed."""
+    schedule, is_paused = context.schedule, context.state_store.state.is_paused
+    if is_paused and not schedule.is_close_requested:
+        return None
+    if schedule.due_at is None and not is_paused and schedule.deadline <= get_monotonic_time():
+        return schedule.deadline
+    return schedule.due_at
+
+
+def get_overdue_seconds(context: LeaderContext) -> float | None:
+    """Return the time since the round became due, once that is longer than a commit should take."""
+    if (due_at := _get_due_time(context)) is None:
+        return None
+    limit = OVERDUE_FRACTION * context.state_store.state.settings.rounds.duration_seconds
+    seconds = get_monotonic_time() - due_at
+    return seconds if seconds > min(max(limit, MIN_OVERDUE_SECONDS), MAX_OVERDUE_SECONDS) else None
 
 
 def count_updates(context: LeaderContext) -> dict[str, int]:
@@ -125,6 +151,9 @@ def _list_alerts(
     replicas: dict[str, ReplicaStatus | None],
 ) -> list[str]:
     alerts = [] if context.assignment else ["no worker is available"]
+    if seconds := get_overdue_seconds(context):
+        number = context.state_store.round.number
+        alerts.append(f"round {number} is {seconds:.0f} s overdue: it waits for {context.activity}")
     if context.last_error:
         alerts.append(f"a step of the open round failed and was retried: {context.last_error}")
     alerts += dict.fromkeys(  # the processes of a node share its disk
@@ -150,4 +179,20 @@ def _list_alerts(
                 f"block {name} was held in the last {health.consecutive_holds} rounds: "
                 f"{health.hold_reason}"
             )
-    return alerts
+    return [*alerts, *_list_limit_alerts(context.state_store.round.parent.ledger)]
+
+
+def _list_limit_alerts(ledger: Ledger) -> Iterator[str]:
+    """Describe what the last round limited without telling any site."""
+    if updates := [update for update in ledger.updates if update.limited_counts]:
+        blocks = {block for update in updates for block in update.limited_counts}
+        yield (
+            f"the last round limited the weight of {format_names([u.site for u in updates])} in "
+            f"{format_names(blocks)}; raise max_count_ratio to count their examples in full"
+        )
+    summaries = ledger.evaluations.summaries
+    if summaries and len(summaries[max(summaries)]) >= MAX_METRICS_PER_VERSION:
+        yield (
+            f"version {max(summaries)} has means of only the {MAX_METRICS_PER_VERSION} metrics "
+            "that most sites reported; have the sites use the same metric names"
+        )

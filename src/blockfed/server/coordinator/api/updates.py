@@ -59,11 +59,19 @@ async def advance_update(
         state_store.refusals.check_limit(site.name)
         if not (request.fault or state_store.check_declaration(site, declaration)):
             return _advance_upload(context, site.name, request)
+        if upload := _find_upload(context, site.name, declaration.update_id):
+            if upload.completion:  # its batch decides: a refusal now would discard the whole fold
+                return UpdateStatus(state=UpdateState.COMPLETE)
+            context.uploads.remove_upload(upload)
         await state_store.refuse_declaration(site, declaration, request.fault)
-    upload = context.uploads.by_site.get(site.name)
-    if upload and upload.declaration.update_id == declaration.update_id:
+    if upload := _find_upload(context, site.name, declaration.update_id):
         context.uploads.remove_upload(upload)
     return status
+
+
+def _find_upload(context: LeaderContext, site: str, update_id: str) -> PendingUpload | None:
+    upload = context.uploads.by_site.get(site)
+    return upload if upload and upload.declaration.update_id == update_id else None
 
 
 def _advance_upload(context: LeaderContext, site: str, request: SubmitRequest) -> UpdateStatus:
