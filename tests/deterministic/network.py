@@ -235,6 +235,7 @@ class _Connection:
         router, peer = self.callee.service.router, self.caller.peer
         endpoint, handler = router.routes[self._endpoint.path]
         content = await self.requests.receive(loop, 0)
+        await router.throttle_request(peer, endpoint)
         router.authorize_peer(peer, endpoint)
         router.admit_message(peer, content)
         request = endpoint.request_type.decode(content)

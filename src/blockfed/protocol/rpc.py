@@ -22,6 +22,7 @@ from blockfed.protocol.limits import (
     REQUESTS_PER_SECOND,
     RateLimiter,
 )
+from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 Request = TypeVar("Request", bound=Record)
@@ -156,6 +157,7 @@ class Router:
 
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
         self.check_peer = check_peer
+        self.throttle = ReaderThrottle()
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
         self.pages: dict[str, tuple[GetEndpoint, Callable[[], bytes]]] = {}
         self.routes: dict[str, tuple[Endpoint[Any], Callable[..., Any]]] = {}
@@ -195,6 +197,11 @@ class Router:
                 raise
         if peer.is_external:
             self._limiter.acquire_units(peer)
+
+    async def throttle_request(self, peer: Peer, endpoint: Endpoint[Any]) -> None:
+        """Wait before a site's request, or a frame for a site or an operator, if a round closes."""
+        if peer.is_external or (peer.role is Role.OPERATOR and isinstance(endpoint, Download)):
+            await self.throttle.acquire_unit((peer, endpoint.path))
 
     def admit_message(self, peer: Peer, content: bytes) -> None:
         """Raise unless `content` is within the size and rate limits of `peer`."""

@@ -1,10 +1,10 @@
 """What workers exchange with the coordinator and with each other."""
 
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import Digest, PositiveNumber, Record
+from blockfed.model.record import OMIT_IF_EMPTY, Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
@@ -42,6 +42,7 @@ class Reconcile(Command):
     revoked_credentials: tuple[str, ...]
     is_needed: bool  # False: a draining worker may exit
     attestation: Attestation
+    is_closing: Annotated[bool, OMIT_IF_EMPTY] = False  # throttle readers; needs feature level 2
 
 
 class WorkerReport(Record):

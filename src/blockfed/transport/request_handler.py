@@ -3,6 +3,7 @@
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from http import HTTPStatus
+from typing import Any
 
 import h11
 
@@ -89,6 +90,7 @@ class RequestHandler:
             detail = f"no endpoint {head.method.decode()} {self._path}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
         endpoint, handler = self._router.routes[self._path]
+        await self._router.throttle_request(self._peer, endpoint)
         self._router.authorize_peer(self._peer, endpoint)
         is_site = self._peer.role == Role.SITE
         is_site_call = is_site and isinstance(endpoint, Call)
@@ -109,7 +111,7 @@ class RequestHandler:
         request = framing.decode_message(endpoint.request_type, content)
         self._stream.is_low_priority = is_site and not is_site_call
         if isinstance(endpoint, Download):
-            await self._send_frames(handler(self._peer, request))
+            await self._send_frames(endpoint, handler(self._peer, request))
             return None
         reader = framing.BodyFrameReader(body, is_download=False)
         reply = await handler(self._peer, request, *([reader] if is_upload else []))
@@ -119,11 +121,12 @@ class RequestHandler:
             await CALL_QUEUE.acquire_slot()
         return bytes(reply.encode())
 
-    async def _send_frames(self, frames: AsyncIterator[Frame]) -> None:
+    async def _send_frames(self, endpoint: Download[Any], frames: AsyncIterator[Frame]) -> None:
         writer = BodyWriter(self._stream, DOWNLOAD_HEAD)
         try:
             async for frame in frames:
                 await writer.write_chunk(*framing.encode_frame(frame))
+                await self._router.throttle_request(self._peer, endpoint)
         except Exception as exception:
             if not writer.has_started:
                 raise

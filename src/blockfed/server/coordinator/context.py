@@ -13,6 +13,7 @@ from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
 from blockfed.protocol.sites import Routing, SequenceId
+from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
@@ -59,6 +60,7 @@ class LeaderContext:
         state_store: StateStore,
         persisted: PersistedTable,
         witnesses: WitnessTable,
+        throttle: ReaderThrottle,
     ) -> None:
         self.federation = federation
         self.layout = federation.layout
@@ -68,6 +70,7 @@ class LeaderContext:
         self.state_store = state_store
         self.persisted = persisted
         self.witnesses = witnesses
+        self._throttle = throttle
         self._sequence = itertools.count(1)
 
         self.driver_signal = Signal()  # the driver may have something to do
@@ -115,8 +118,15 @@ class LeaderContext:
     def start_round(self) -> None:
         """Schedule the round that a commit has opened, and wake everyone who waits for that."""
         self.schedule, self.last_error = self.build_schedule(), None
+        self.set_closing(False)
         self.version_signal.notify()
         self.publish_changes(list(self.site_signals))
+
+    def set_closing(self, is_closing: bool) -> None:
+        """Have this replica and the workers throttle readers, or stop that."""
+        if is_closing != self._throttle.is_enabled:
+            self._throttle.set_enabled(is_closing)
+            self.pool.request_reconcile()
 
     def set_activity(self, description: str) -> None:
         self.activity = description
@@ -203,6 +213,7 @@ class LeaderContext:
             and worker.worker_id in placement.worker_ids
             and self.pool.has_eligible_worker(),
             attestation=self.witnesses.issue_attestation(self.state_store.state),
+            is_closing=self._throttle.is_enabled and self.state_store.state.feature_level >= 2,
         )
 
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:

@@ -92,10 +92,12 @@ class Driver:
 
         now = get_monotonic_time()
         cutoff = self._get_cutoff(now)
+        context.set_closing(cutoff is not None)
         uploads = context.uploads.list_complete_uploads()
         if cutoff is not None:
             uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
         elif not uploads and self._is_early_vote_due(now):
+            context.set_closing(True)
             await store_candidate(
                 context, await self._finalize_round(assignment, self._seal_round())
             )

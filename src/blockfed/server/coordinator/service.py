@@ -14,6 +14,7 @@ from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_version
 from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
@@ -50,6 +51,7 @@ class Coordinator:
         store: MetadataStore,
         history: VersionHistory,
         witnesses: WitnessTable,
+        throttle: ReaderThrottle,
     ) -> None:
         self.context: LeaderContext | None = None
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
@@ -60,6 +62,7 @@ class Coordinator:
         self._store = store
         self._history = history
         self._witnesses = witnesses
+        self._throttle = throttle
         self._loss_guard: LossGuard | None = None  # while this replica leads
         self._term_started = Signal()
 
@@ -132,6 +135,7 @@ class Coordinator:
                 self.election.leader = self._loss_guard = None
                 if context := self.context:
                     self.context = None
+                    context.set_closing(False)
                     context.version_signal.notify()
                     context.publish_changes(list(context.site_signals))
 
@@ -157,6 +161,7 @@ class Coordinator:
             state_store,
             persisted,
             self._witnesses,
+            self._throttle,
         )
         self._term_started.notify()
         await run_until_first(

@@ -94,11 +94,11 @@ class Replica:
         self._witnesses = witnesses = WitnessTable(
             attestation_key, supervisor.disk_evidence if supervisor else None
         )
+        self.router = router = Router(self._check_peer)
         self.coordinator = Coordinator(
-            name, federation, replicas, network, store, self.history, witnesses
+            name, federation, replicas, network, store, self.history, witnesses, router.throttle
         )
 
-        self.router = router = Router(self._check_peer)
         router.add_call(endpoints.VOTE, self._handle_vote_request)
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
@@ -209,6 +209,8 @@ class Replica:
             task = asyncio.create_task(self._store_candidate(request, previous_task))
             self._vote_job = _VoteJob(request.stamp, request.record.manifest.number, task)
             task.add_done_callback(lambda _: self._request_maintenance())
+            task.add_done_callback(lambda _: self._update_throttle())
+            self._update_throttle()
         task = self._vote_job.task
         await asyncio.wait([task], timeout=VOTE_POLL_SECONDS)
         if not task.done() or task.cancelled():
@@ -216,6 +218,11 @@ class Replica:
         if error := task.result():
             raise error
         return Vote(incarnation_id=self._incarnation_id)
+
+    def _update_throttle(self) -> None:
+        """Throttle readers while this replica votes. A leader does so until the commit."""
+        if self._vote_job and not self.coordinator.context:
+            self.router.throttle.set_enabled(not self._vote_job.task.done())
 
     async def _store_candidate(
         self, request: VoteRequest, previous_task: asyncio.Task[RequestError | None] | None

@@ -17,7 +17,8 @@ class ChunkCache:
 
     def __init__(self, downloader: ChunkDownloader) -> None:
         self._downloader = downloader
-        self._download_lock = asyncio.Lock()  # many sites miss the same chunk at once
+        # Many sites miss the same chunk at once. The shard never waits for readers of old versions.
+        self._pinned_lock, self._unpinned_lock = asyncio.Lock(), asyncio.Lock()
         self._pinned: dict[Digest, memoryview | None] = {}
         self._unpinned: dict[Digest, memoryview] = {}
         self._unpinned_bytes = 0
@@ -48,8 +49,9 @@ class ChunkCache:
             payloads[digest] = payload
             self._store_payload(digest, payload)
 
-        if find_missing():
-            async with self._download_lock:
+        if missing := find_missing():
+            is_pinned = self._pinned.keys() >= set(missing)
+            async with self._pinned_lock if is_pinned else self._unpinned_lock:
                 try:
                     if missing := find_missing():
                         await self._downloader.download_chunks(dict.fromkeys(missing), store_chunk)

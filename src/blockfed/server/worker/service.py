@@ -330,6 +330,7 @@ class Worker:
             if command.attestation.supersedes(self._attestation):
                 self._attestation = command.attestation
             self._accumulators.remove_obsolete(command)
+            self.router.throttle.set_enabled(command.is_closing)
             if command.live_upload_ids is not None:
                 self._live_stamp = command.stamp
                 self._live_upload_ids = frozenset(command.live_upload_ids)
