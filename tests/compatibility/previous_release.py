@@ -1,0 +1,29 @@
+"""Builds the previous release from this repository's history."""
+
+import shutil
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import pytest
+
+PREVIOUS_RELEASE = "0.2.0"
+PREVIOUS_PROTOCOL_VERSION = 1
+PREVIOUS_COMMIT = "2a565c7"
+
+
+def write_previous_release(directory):
+    """Return a directory for PYTHONPATH. Skips the test if `PREVIOUS_COMMIT` is absent."""
+    git, archive_path = ["git", "-C", Path(__file__).parents[2]], directory / "source.zip"
+    lookup = [*git, "cat-file", "-e", f"{PREVIOUS_COMMIT}^{{commit}}"]
+    if not shutil.which("git") or subprocess.run(lookup, capture_output=True).returncode:
+        pytest.skip(f"needs commit {PREVIOUS_COMMIT} of the git history")
+    subprocess.run([*git, "archive", "--output", archive_path, PREVIOUS_COMMIT, "src"], check=True)
+    shutil.unpack_archive(archive_path, directory)
+    if compiler := shutil.which("cc"):  # without one, that release uses NumPy
+        options = ["-shared", "-fPIC", "-O1", "-fwrapv", "-ffp-contract=off"]
+        options.append(f"-I{sysconfig.get_path('include')}")
+        for path in directory.rglob("*.c"):
+            output_path = path.with_suffix(".abi3.so")
+            subprocess.run([compiler, *options, path, "-o", output_path], check=True)
+    return directory / "src"

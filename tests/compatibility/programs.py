@@ -1,0 +1,89 @@
+"""Programs that use only documented interfaces, so that either release can run them.
+
+Usage: `python programs.py FUNCTION ARGUMENT...`. Each runs until it is killed.
+"""
+
+import sys
+from pathlib import Path
+
+import numpy as np
+
+from blockfed import Client
+
+TIMEOUT = 120
+ELEMENT_COUNT = 500_000
+SCALES = {"old": 1, "old-batch": 2, "new": 4, "new-batch": 9}  # of each site's delta
+
+
+def create_federation(config_path, model_path, directory):
+    """Enroll the sites, stop the nodes, and keep their ports reserved until the input ends."""
+    from blockfed.testing import LocalCluster
+
+    with LocalCluster(config_path, model_path, directory, 3, 2, partitionable=False) as cluster:
+        for name in SCALES:
+            cluster.enroll_site(name)
+        for node in cluster.nodes:
+            node.kill()
+        print("ready", flush=True)
+        sys.stdin.read()
+
+
+def generate_delta(base_number):
+    return np.random.default_rng(base_number).uniform(-1e-4, 1e-4, ELEMENT_COUNT).astype("f4")
+
+
+def train_in_rounds(directory, tolerance):
+    """Verify and print each version. A batch site closes its client after each update."""
+    name, client = Path(directory).name, Client(directory)
+    version = client.fetch_version(timeout=TIMEOUT)
+    while True:
+        base_number, delta = version.number, generate_delta(version.number)
+        expected = version.tensors["weight"] + np.mean(list(SCALES.values())) * delta
+        trained = {"weight": version.tensors["weight"] + SCALES[name] * delta}
+        client.report_evaluation(version, {"loss": 0.5}, 10, timeout=TIMEOUT)
+        submission = client.submit_update(version, trained, {"shared": 10}, timeout=TIMEOUT)
+        if name.endswith("batch"):
+            client.close()
+            client = Client(directory)
+        else:
+            assert submission.wait(TIMEOUT).counted_blocks == ["shared"]
+        version = client.wait_for_version(base_number, timeout=TIMEOUT)
+        assert version.number == base_number + 1
+        np.testing.assert_allclose(version.tensors["weight"], expected, 0, float(tolerance))
+        print(version.number, flush=True)
+
+
+def build_text_model():
+    import torch
+
+    torch.manual_seed(0)
+    table = torch.nn.Embedding(50, 256).requires_grad_(False)
+    return torch.nn.Sequential(table, torch.nn.Linear(256, 256), torch.nn.BatchNorm1d(256))
+
+
+def train_continuously(directory):
+    """Print the loss of each version."""
+    import torch
+
+    from blockfed.torch import join_continuously
+
+    model = build_text_model()
+    optimizer = torch.optim.SGD(model[1:].parameters(), lr=0.1)
+
+    def compute_loss():
+        return (model(torch.arange(200) % 50) - 1).square().mean()
+
+    def print_loss(site):
+        with torch.no_grad():
+            print(compute_loss().item(), flush=True)
+
+    with join_continuously(model, directory, {"shared": 5000}, on_version=print_loss) as site:
+        while True:
+            optimizer.zero_grad()
+            compute_loss().backward()
+            optimizer.step()
+            site.finish_step(example_count=200)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](*sys.argv[2:])

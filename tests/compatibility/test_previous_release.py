@@ -1,0 +1,148 @@
+"""The previous release's own sites and servers, together with those of this one."""
+
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from blockfed import Operator
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.server.cluster.process import NodeProcess
+from blockfed.testing import LocalCluster
+from tests.compatibility import programs
+from tests.compatibility.previous_release import (
+    PREVIOUS_PROTOCOL_VERSION,
+    PREVIOUS_RELEASE,
+    write_previous_release,
+)
+from tests.compatibility.programs import TIMEOUT
+from tests.support import run_blockfed, wait_until, write_init_inputs
+
+CONFIG = """
+name = "upgrade"
+rounds = { duration_seconds = 3600, min_contributors = 2, close_when_complete = true }
+cluster = { chunk_bytes = 65536, batch_delay_seconds = 0.1 }
+blocks = [{ name = "shared", tensors = ["*"] }]
+"""
+
+
+@pytest.fixture(scope="module")
+def previous_source(tmp_path_factory):
+    return str(write_previous_release(tmp_path_factory.mktemp("previous")))
+
+
+@pytest.fixture
+def resources():
+    with ExitStack() as stack:
+        yield stack
+
+
+class Program:
+    """Runs a function of programs.py, with the package in `source` or else the current one."""
+
+    def __init__(self, resources, directory, source, function, *arguments):
+        self._output_path, self._log_path = directory / "output.txt", directory / "log.txt"
+        self.process = subprocess.Popen(
+            [sys.executable, "-P", programs.__file__, function.__name__, *map(str, arguments)],
+            stdin=subprocess.PIPE,
+            stdout=resources.enter_context(self._output_path.open("w")),
+            stderr=resources.enter_context(self._log_path.open("w")),
+            env=os.environ | ({"PYTHONPATH": source} if source else {}),
+        )
+        resources.enter_context(self.process)
+        resources.callback(self.process.kill)
+
+    def read_log(self):
+        return self._log_path.read_text()
+
+    def read_lines(self):
+        assert self.process.poll() is None, self.read_log()
+        return self._output_path.read_text().splitlines()
+
+
+@pytest.mark.parametrize(
+    ("settings", "tolerance"),
+    [("", 1e-7), ('encodings = { upload = "int8", download = "int8" }', 1e-5)],
+    ids=["lossless", "int8"],
+)
+def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
+    tmp_path, monkeypatch, previous_source, resources, settings, tolerance
+):
+    weight = np.random.default_rng(0).normal(0, 0.02, programs.ELEMENT_COUNT).astype(np.float32)
+    inputs = write_init_inputs(tmp_path, CONFIG + settings, {"weight": weight})
+    setup = Program(
+        resources, tmp_path, previous_source, programs.create_federation, *inputs, tmp_path
+    )
+    wait_until(setup.read_lines, TIMEOUT)
+    directory, nodes, sites = tmp_path / "federation", {}, {}
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", previous_source)
+        for path in (directory / "nodes").iterdir():
+            role = path.name.partition("-")[0]
+            node = nodes[path.name] = NodeProcess([role, str(path)], path / "log.txt")
+            resources.callback(node.kill)
+            node.start()
+    for name in programs.SCALES:
+        path, source = tmp_path / "sites" / name, previous_source if "old" in name else None
+        sites[name] = Program(resources, path, source, programs.train_in_rounds, path, tolerance)
+    operator = resources.enter_context(Operator(directory))
+
+    def count_rounds():
+        return min(len(site.read_lines()) for site in sites.values())
+
+    def wait_for_rounds(round_count):
+        target_count = count_rounds() + round_count
+        wait_until(lambda: count_rounds() >= target_count, TIMEOUT)
+
+    def get_releases():
+        status = operator.get_status(TIMEOUT)
+        releases = {name: r.release for name, r in status.replicas.items() if r and r.is_caught_up}
+        return releases | {w.address.node: w.release for w in status.workers if w.is_assigned}
+
+    expected_releases = dict.fromkeys(nodes, PREVIOUS_RELEASE)
+    wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
+    wait_for_rounds(2)
+    assert PREVIOUS_RELEASE in run_blockfed("status", "--directory", directory, check=True).stdout
+    # An old leader commands a new worker, and then a new leader commands an old one.
+    status = operator.get_status(TIMEOUT)
+    for name in ["worker-0", *sorted(status.replicas, key=status.leader.__eq__), "worker-1"]:
+        assert operator.get_status(TIMEOUT).feature_level == PREVIOUS_PROTOCOL_VERSION
+        nodes[name].stop()
+        nodes[name].start()
+        expected_releases[name] = RELEASE
+        wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
+        wait_for_rounds(3)
+    wait_until(lambda: operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSION, TIMEOUT)
+    wait_for_rounds(5)
+
+    assert operator.get_status(TIMEOUT).sites_by_release == {
+        PREVIOUS_RELEASE: ["old", "old-batch"],
+        RELEASE: ["new", "new-batch"],
+    }
+    run_blockfed("backup", tmp_path / "backup", "--directory", directory, check=True)
+    for node in nodes.values():
+        assert "Traceback" not in node.log_path.read_text()
+    for site in sites.values():
+        assert "not persisted" not in site.read_log()
+
+
+def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, resources):
+    tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
+    config = CONFIG + 'model = { lookup_tables = ["0.weight"] }'
+    inputs = write_init_inputs(tmp_path, config, tensors)
+    cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 2, partitionable=False))
+    sites = [
+        Program(resources, path, previous_source, programs.train_continuously, path)
+        for path in [cluster.enroll_site(name) for name in "ab"]
+    ]
+
+    wait_until(lambda: min(len(site.read_lines()) for site in sites) > 4, TIMEOUT)
+
+    losses, other_losses = ([float(line) for line in site.read_lines()[:4]] for site in sites)
+    assert losses == pytest.approx(other_losses)
+    assert all(loss > next_loss for loss, next_loss in pairwise(losses))
+    assert cluster.operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}
