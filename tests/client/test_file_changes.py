@@ -4,7 +4,7 @@ from ml_dtypes import bfloat16
 
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
-from blockfed.site.file_changes import BlockChange, classify_blocks
+from blockfed.site.block_changes import BlockChange, BlockClassifier
 
 GENERATOR = np.random.default_rng(0)
 BASE = {
@@ -17,6 +17,11 @@ SCHEMA = build_schema(
     {name: TensorHeader(dtype="F32", shape=array.shape) for name, array in BASE.items()},
 )
 STEP = GENERATOR.normal(0, 1e-5, BASE["weight"].shape).astype(np.float32)
+
+
+def classify_block(trained, is_explicit=False):
+    classifier = BlockClassifier(SCHEMA, BASE.__getitem__, trained.__getitem__)
+    return classifier.classify_block("model", is_explicit)
 
 
 def decay_parameters(rate, step_count, dtype=np.float32):
@@ -53,10 +58,10 @@ def decay_parameters(rate, step_count, dtype=np.float32):
     ],
 )
 def test_change_is_classified(changes, expected):
-    assert classify_blocks(SCHEMA, BASE | changes, BASE, ()) == {"model": expected}
+    assert classify_block(BASE | changes) is expected
 
 
 def test_explicit_count_declares_a_decayed_block():
     trained = BASE | decay_parameters(0.01, 1)
 
-    assert classify_blocks(SCHEMA, trained, BASE, ["model"]) == {"model": BlockChange.TRAINED}
+    assert classify_block(trained, is_explicit=True) is BlockChange.TRAINED

@@ -31,9 +31,12 @@ def is_trained(model, run_training, **options):
     return bool(selection.example_counts) and not selection.buffer_only_blocks
 
 
-def is_trained_by(model, optimizer, shape=SHAPE, selector=None, **options):
+def is_trained_by(model, optimizer, shape=SHAPE, selector=None, are_steps_visible=False, **options):
     return is_trained(
-        model, lambda _: run_steps(model, optimizer, shape, **options), selector=selector
+        model,
+        lambda _: run_steps(model, optimizer, shape, **options),
+        selector=selector,
+        are_steps_visible=are_steps_visible,
     )
 
 
@@ -54,7 +57,9 @@ def test_only_a_gradient_from_data_declares_parameters(encoder_name, optimizer_n
     assert decide(torch.bfloat16, step_count=1)
     assert not decide(loss_scale=0)
     assert not decide(torch.bfloat16, loss_scale=0)
-    assert not decide(input_scale=0)
+    assert not decide(input_scale=0, are_steps_visible=True)
+    with pytest.raises(AmbiguousTrainingError, match="'encoder'"):
+        decide(input_scale=0)
 
 
 @pytest.mark.parametrize("optimizer_name", ["adamw", "adam_l2", "nesterov_l2"])
@@ -82,9 +87,12 @@ def test_statistics_of_zero_input_are_not_declared_despite_old_momentum():
     optimizer = torch.optim.AdamW(model.parameters())
     run_steps(model, optimizer, SHAPE)
 
-    selection = select_encoder(model, lambda _: run_steps(model, optimizer, SHAPE, input_scale=0))
+    def train_on_zeros(model):
+        run_steps(model, optimizer, SHAPE, input_scale=0)
 
-    assert not selection.example_counts
+    with pytest.raises(AmbiguousTrainingError, match="'encoder' measured no variance"):
+        select_encoder(model, train_on_zeros)
+    assert not select_encoder(model, train_on_zeros, are_steps_visible=True).example_counts
 
 
 @pytest.mark.parametrize("optimizer_name", OPTIMIZERS)
@@ -166,7 +174,7 @@ def test_training_of_biases_only_is_declared(is_frozen):
 def test_block_with_data_in_its_second_stem_is_declared(first_width, output_width):
     model = TwoStems(first_width, output_width)
 
-    assert is_trained_by(model, torch.optim.AdamW(model.parameters()))
+    assert is_trained_by(model, torch.optim.AdamW(model.parameters()), are_steps_visible=True)
 
 
 def test_explicit_count_declares_any_change_but_no_unchanged_block():
@@ -179,13 +187,10 @@ def test_explicit_count_declares_any_change_but_no_unchanged_block():
     assert not is_trained(Perceptron(), lambda _: None, explicit_blocks=["encoder"])
 
 
-def test_change_that_fits_decay_and_training_raises_unless_a_gradient_remains():
+def test_change_that_fits_decay_and_training_is_declared():
     def run_adam_step(model):
         sum(parameter.abs().sum() for parameter in model.parameters()).backward()
         torch.optim.Adam(model.parameters()).step()
 
-    with pytest.raises(AmbiguousTrainingError, match="'encoder' changed as weight decay") as error:
-        select_encoder(nn.Linear(4, 2), lambda model: (run_adam_step(model), model.zero_grad()))
-
-    assert error.value.blocks == ["encoder"]
+    assert is_trained(nn.Linear(4, 2), lambda model: (run_adam_step(model), model.zero_grad()))
     assert is_trained(nn.Linear(4, 2), run_adam_step)

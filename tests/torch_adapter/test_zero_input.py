@@ -10,10 +10,11 @@ import torch
 from torch import nn
 from torch.nn.modules.module import _has_any_global_hook, register_module_forward_hook
 
+from blockfed.torch.binding import ModelBinding
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.inputs import InputLog
 from tests.torch_adapter.architectures import OPTIMIZERS
-from tests.torch_adapter.models import observe_round
+from tests.torch_adapter.models import ONE_BLOCK_CONFIG, make_version, observe_round
 
 CONFIG = """name = "test"
 model = { constants = [CONSTANTS] }
@@ -237,6 +238,7 @@ def test_module_is_serializable_and_transformable_after_a_call_on_zeros():
 def test_forward_pass_survives_the_end_of_another_loop():
     """The first hook stands for another thread, which closes its log during the call."""
     model, log = nn.Linear(4, 4), InputLog()
+    schema, _ = make_version(model.state_dict(), ONE_BLOCK_CONFIG)
     with register_module_forward_hook(lambda *_: log.close()):
-        log.start_round(model)
+        log.start_round(ModelBinding(model, schema, ()))
         assert model(torch.ones(2, 4)).shape == (2, 4)

@@ -17,11 +17,10 @@ from blockfed.cli.output import (
     show_transfer,
 )
 from blockfed.errors import BlockfedError
-from blockfed.model.config import list_modalities
+from blockfed.site.block_changes import BlockChange, BlockClassifier
 from blockfed.site.client import Client
-from blockfed.site.counts import compute_block_counts
+from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
-from blockfed.site.file_changes import BlockChange, classify_blocks
 
 Number = TypeVar("Number", int, float)
 
@@ -63,7 +62,7 @@ def submit_update(
     trained_file: Annotated[Path, typer.Argument(help=f"The trained values. {CHECKPOINT_HELP}")],
     count: Annotated[
         list[str],
-        typer.Option(metavar="NAME=N", help="The examples of a modality or a block. Repeatable."),
+        typer.Option(metavar="NAME=N", help="Examples of a modality, label or block. Repeatable."),
     ],
     base: Annotated[
         Path | None, typer.Option(help="The fetched file, if the trainer dropped its metadata.")
@@ -89,15 +88,20 @@ def submit_update(
         tensors = TrainedFile(trained_file, schema)
         block_counts = compute_block_counts(schema, example_counts)
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
-        explicit_blocks = example_counts.keys() - set(list_modalities(schema.blocks))
-        changes = classify_blocks(schema, tensors, version.tensors, explicit_blocks)
-        declared_counts = {
-            block: example_count
+        explicit_blocks = list_explicit_blocks(schema, example_counts)
+        classifier = BlockClassifier(schema, version.tensors.__getitem__, tensors.__getitem__)
+        changes = {
+            block: classifier.classify_block(block, block in explicit_blocks)
             for block, example_count in block_counts.items()
-            if example_count > 0 and changes[block] in (BlockChange.TRAINED, BlockChange.BUFFERS)
+            if example_count > 0
         }
-        for block in sorted(version.block_revisions.keys() - declared_counts.keys()):
-            if changes[block] is BlockChange.DECAY and block_counts[block]:
+        declared_counts = {
+            block: block_counts[block]
+            for block, change in changes.items()
+            if change in (BlockChange.TRAINED, BlockChange.BUFFERS)
+        }
+        for block, change in changes.items():
+            if change is BlockChange.DECAY:
                 typer.echo(
                     f"Block {block!r} is not sent: only weight decay changed it. "
                     f"--count {block}=N would send it.",
@@ -114,6 +118,7 @@ def submit_update(
             declared_counts,
             metrics=metrics,
             step_count=step_count,
+            trained_counts=example_counts,
             buffer_only_blocks=[b for b in declared_counts if changes[b] is BlockChange.BUFFERS],
             timeout=timeout,
             on_progress=on_progress,

@@ -10,6 +10,7 @@ from pydantic import Field, ValidationError, field_validator, model_validator
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.record import (
+    OMIT_IF_EMPTY,
     Count,
     Name,
     PositiveCount,
@@ -65,6 +66,7 @@ class BlockConfig(Record):
     name: Name
     tensors: Annotated[tuple[str, ...], Field(min_length=1)]
     modalities: tuple[Name, ...] = ()
+    labels: Annotated[tuple[Name, ...], OMIT_IF_EMPTY] = ()  # sites count them, like modalities
     private: bool = False
     learning_rate: PositiveNumber = 1
     optimizer: Literal["none", "nesterov", "adam"] = "none"

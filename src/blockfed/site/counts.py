@@ -1,4 +1,4 @@
-"""Example counts per block, from the counts per modality that a site knows."""
+"""Example counts per block, from the counts per modality and label that a site knows."""
 
 import operator
 from collections.abc import Mapping
@@ -14,53 +14,65 @@ class ExampleCountError(BlockfedError, ValueError):
 
 
 def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> dict[str, int]:
-    """Return each shared block's example count, from counts by modality or by block name."""
-    counts = {
-        key: validate_count(f"example_counts[{key!r}]", count)
-        for key, count in example_counts.items()
-    }
+    """Return each shared block's example count, from counts by modality, label or block name."""
+    counts = validate_counts(schema, "example_counts", example_counts)
     if not counts:
         raise ExampleCountError(
             "example_counts is empty; give the number of examples of each modality"
         )
     if max(counts.values()) > MAX_EXAMPLE_COUNT:
         raise ExampleCountError(f"example_counts={counts} has a count above {MAX_EXAMPLE_COUNT}")
-    block_names = {block.name for block in schema.blocks}
-    modalities = set(list_modalities(schema.blocks))
-    # A federation without modalities has no names to check against.
-    modalities = modalities or counts.keys() - block_names
-    if unknown_keys := counts.keys() - modalities - block_names:
-        raise ExampleCountError(
-            f"example_counts has the unknown keys {format_names(unknown_keys)}; the modalities are "
-            f"{format_names(modalities)} and the blocks are {format_names(block_names)}"
-        )
-    largest_count = max([counts[key] for key in modalities & counts.keys()] or counts.values())
+    explicit_blocks = list_explicit_blocks(schema, counts)
+    modalities = counts.keys() - explicit_blocks - _list_labels(schema)
+    largest_count = max([counts[key] for key in modalities] or counts.values())
 
     def compute_count(block: BlockConfig) -> int:
-        if any(counts.get(modality) == 0 for modality in block.modalities):
+        keys = (*block.modalities, *block.labels)
+        if any(counts.get(key) == 0 for key in keys):
             return 0
-        default = min((counts.get(name, 0) for name in block.modalities), default=largest_count)
-        return default if block.name in modalities else counts.get(block.name, default)
+        if block.name in explicit_blocks:
+            return counts[block.name]
+        return min((counts.get(key, 0) for key in keys), default=largest_count)
 
     return {block.name: compute_count(block) for block in schema.blocks if not block.private}
 
 
+def list_explicit_blocks(schema: Schema, counts: Mapping[str, int]) -> set[str]:
+    """Return the keys of `counts` that name a block, and neither a modality nor a label."""
+    block_names = counts.keys() & {block.name for block in schema.blocks}
+    return block_names.difference(list_modalities(schema.blocks), _list_labels(schema))
+
+
+def validate_counts(schema: Schema, argument: str, counts: Mapping[str, int]) -> dict[str, int]:
+    """A federation without modalities accepts any key as the name of its examples."""
+    modalities, labels = list_modalities(schema.blocks), _list_labels(schema)
+    block_names = {block.name for block in schema.blocks}
+    if modalities and (unknown_keys := counts.keys() - {*modalities, *labels, *block_names}):
+        raise ExampleCountError(
+            f"{argument} has the unknown keys {format_names(unknown_keys)}; the modalities and "
+            f"labels are {format_names(labels.union(modalities))} and the blocks are "
+            f"{format_names(block_names)}"
+        )
+    return {key: validate_count(f"{argument}[{key!r}]", count) for key, count in counts.items()}
+
+
+def add_modality_counts(schema: Schema, counts: Mapping[str, int]) -> dict[str, int]:
+    """Return `counts` without labels, and with the modalities that only a block's count implies."""
+    implied: dict[str, int] = {}
+    for block in schema.blocks:
+        for modality in block.modalities if block.name in counts else ():
+            implied[modality] = max(implied.get(modality, 0), counts[block.name])
+    labels = _list_labels(schema)
+    return implied | {key: count for key, count in counts.items() if key not in labels}
+
+
 def validate_trained_counts(schema: Schema, trained_counts: Mapping[str, int]) -> dict[str, int]:
     """Return the counts to declare. Without modalities, the model has the smallest of them."""
-    modalities = list_modalities(schema.blocks)
-    known_keys = {*modalities, *(block.name for block in schema.blocks)}
-    counts = {
-        key: min(validate_count(f"trained_counts[{key!r}]", count), MAX_EXAMPLE_COUNT)
-        for key, count in trained_counts.items()
-    }
-    if unknown_keys := counts.keys() - known_keys:
-        if modalities:
-            raise ExampleCountError(
-                f"trained_counts has the unknown keys {format_names(unknown_keys)}; the modalities "
-                f"and blocks are {format_names(known_keys)}"
-            )
-        counts[WHOLE_MODEL] = min(counts.pop(key) for key in unknown_keys)
-    return counts
+    counts = add_modality_counts(schema, validate_counts(schema, "trained_counts", trained_counts))
+    known_keys = {*list_modalities(schema.blocks), *(block.name for block in schema.blocks)}
+    if other_keys := counts.keys() - known_keys:
+        counts[WHOLE_MODEL] = min(counts.pop(key) for key in other_keys)
+    return {key: min(count, MAX_EXAMPLE_COUNT) for key, count in counts.items()}
 
 
 def validate_step_count(step_count: int | None) -> int | None:
@@ -78,3 +90,8 @@ def validate_count(label: str, count: int) -> int:
     except TypeError:
         pass
     raise ExampleCountError(f"{label} must be a non-negative integer, not {count!r}")
+
+
+def _list_labels(schema: Schema) -> set[str]:
+    labels = {label for block in schema.blocks for label in block.labels}
+    return labels.difference(list_modalities(schema.blocks))

@@ -13,6 +13,7 @@ from blockfed.client.version_cache import Version
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
+from blockfed.site.tensor_names import match_names
 from blockfed.storage.checkpoint import Checkpoint
 from blockfed.storage.model_file import write_safetensors
 
@@ -57,18 +58,18 @@ def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
 
 
 class TrainedFile(Mapping[str, NDArray[Any]]):
-    """A trainer's output, without the second names of tied tensors."""
+    """A trainer's output, without wrapper prefixes and the second names of tied tensors."""
 
     def __init__(self, path: Path, schema: Schema) -> None:
         self._file = Checkpoint(path)
-        self._names = [
-            name
-            for name in self._file
-            if name in schema.tensors or schema.file_metadata.get(name) not in schema.tensors
-        ]
+        aliases = {key for key, name in schema.file_metadata.items() if name in schema.tensors}
+        matches = match_names(aliases.union(schema.tensors), set(self._file))
+        # The encoder reports the names that the schema lacks.
+        self._names = {name: name for name in sorted(set(self._file) - set(matches.values()))}
+        self._names |= {key: name for key, name in matches.items() if key in schema.tensors}
 
     def __getitem__(self, name: str) -> NDArray[Any]:
-        return self._file[name]
+        return self._file[self._names[name]]
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._names)

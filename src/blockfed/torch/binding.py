@@ -11,14 +11,9 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.model.dtypes import TRAINABLE_DTYPES
 from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
+from blockfed.site.tensor_names import match_names, normalize_name
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
-from blockfed.torch.naming import (
-    find_block_name,
-    find_ties,
-    get_state_tensors,
-    match_names,
-    normalize_name,
-)
+from blockfed.torch.naming import find_block_name, find_ties, get_state_tensors
 
 Arrays = Mapping[str, NDArray[Any]]
 

@@ -10,6 +10,7 @@ from torch import nn
 
 from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
 from blockfed.torch.continuous import ContinuousSite, join_continuously
+from blockfed.torch.examples import BatchCounter
 
 
 class ContinuousCallback:
@@ -38,9 +39,10 @@ class ContinuousCallback:
         self._is_in_site_call = False  # which may run `on_version`
         self._block = contextlib.ExitStack()
 
-    def start_training(self, model: nn.Module) -> None:
+    def start_training(self, model: nn.Module, data_loader: object = None) -> None:
         """Call it after the trainer has restored its checkpoint, which the version replaces."""
         self.end_training(InterruptedError("the previous training run did not end"))
+        self.batch_counter = BatchCounter(data_loader)
         module = self._select_module(model) if self._select_module else model
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
@@ -62,8 +64,9 @@ class ContinuousCallback:
 
     def finish_step(self) -> None:
         assert self.site is not None, "start_training was not called"
+        example_count = self.batch_counter.finish_step(self.site.example_counts)
         with self._enter_site_call():
-            self.site.finish_step()
+            self.site.finish_step(example_count=example_count)
 
     def end_training(self, error: BaseException | None = None) -> None:
         """Leave the block. After `error`, the remaining progress is not submitted."""

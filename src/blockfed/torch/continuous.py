@@ -13,6 +13,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
+from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SiteSession
@@ -86,13 +87,13 @@ class ContinuousSite:
         self,
         metrics: Mapping[str, SupportsFloat] | None = None,
         *,
-        example_count: int | None = None,
+        example_count: StepExamples = None,
     ) -> None:
         """Call this after each optimizer step. It may take a snapshot, or merge a new version.
 
         It never waits for the network. The next update reports the last value of each metric.
-        `example_count` replaces the inferred number of this step's examples, on all ranks together,
-        for the blocks that read a lookup table.
+        `example_count` gives this step's examples on all ranks, for the example threshold: one
+        number for every modality, or a mapping by modality or block. It is not the update's weight.
         After `AmbiguousTrainingError`, training can continue with other `example_counts`.
         """
         if not self._is_ready:
@@ -100,12 +101,11 @@ class ContinuousSite:
                 "finish_step cannot be called in on_version, after the join_continuously block, "
                 "or after it has raised an error; enter a new block"
             )
-        if example_count is not None:
-            example_count = validate_count("example_count", example_count)
+        step_counts = convert_step_examples(example_count, self.example_counts)
         started_at, self._is_ready = time.monotonic(), False
         self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
-        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, example_count))
+        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
         if action is not None:
             self._ranks.gather_state()
         if action == _Action.SNAPSHOT:
@@ -168,8 +168,8 @@ class ContinuousSite:
             self._ranks.run_on_owner(submit_progress)
             self._ranks.wait_on_owner(close_client)
 
-    def _select_action(self, step_seconds: float, example_count: int | None) -> _Action | None:
-        self._merger.count_step(example_count)
+    def _select_action(self, step_seconds: float, step_counts: dict[str, int]) -> _Action | None:
+        self._merger.count_step(step_counts)
         if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
             return _Action.SNAPSHOT
         return _Action.MERGE if self._merger.is_merge_due else None

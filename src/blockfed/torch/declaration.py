@@ -1,7 +1,7 @@
-"""The decision of which blocks a site declares, from their values before and after training.
+"""The decision of which blocks a site declares.
 
-Nothing is attached to the module, and a change counts whatever caused it, unless it is shown to be
-rounding, weight decay, old momentum or the effect of zero input.
+Enrollment and a positive count select a block, and its change counts whatever caused it. It is
+excluded only on direct evidence that no example trained it. Indirect evidence raises an error.
 """
 
 import logging
@@ -9,18 +9,18 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from blockfed.errors import BlockfedError
-from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.schema import format_names
+from blockfed.site.block_changes import BlockChange
 from blockfed.torch.binding import ModelBinding
-from blockfed.torch.comparison import Comparison, ReferenceReader
+from blockfed.torch.evidence import ReferenceReader, RoundEvidence
 from blockfed.torch.gradients import GradientLog
 from blockfed.torch.inputs import InputLog
-from blockfed.torch.zero_input import InputAnalysis
 
 logger = logging.getLogger(__name__)
 
 
 class AmbiguousTrainingError(BlockfedError):
-    """The values do not show whether `blocks` trained. Their values are unmodified and unsent."""
+    """`blocks` may have trained without data. Their values are unmodified and unsent."""
 
     def __init__(self, reasons: Mapping[str, str]) -> None:
         super().__init__(reasons)
@@ -30,8 +30,9 @@ class AmbiguousTrainingError(BlockfedError):
     def __str__(self) -> str:
         details = "; ".join(f"{block!r} {self._reasons[block]}" for block in self.blocks)
         return (
-            f"cannot tell whether blocks trained: {details}. Call submit again, with the example "
-            f"count of {format_names(self.blocks)} in example_counts, or with 0 if none was used"
+            f"cannot tell whether blocks trained on data: {details}. In example_counts, give a "
+            f"missing modality the count 0, or give {format_names(self.blocks)} a count by name; "
+            "then submit again"
         )
 
 
@@ -45,17 +46,18 @@ class BlockSelector:
 
     def __init__(self) -> None:
         self._gradient_log = GradientLog()
-        self.input_log = InputLog()
+        self._input_log = InputLog()
         self._decaying_blocks: set[str] = set()
+        self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
 
     def start_round(self, binding: ModelBinding) -> None:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
-        self.input_log.start_round(binding.model)
+        self._input_log.start_round(binding)
 
     def close(self) -> None:
-        """Remove the global forward hook, which otherwise lasts until garbage collection."""
-        self.input_log.close()
+        """Remove the global forward hooks, which otherwise last until garbage collection."""
+        self._input_log.close()
 
     def select_blocks(
         self,
@@ -69,40 +71,39 @@ class BlockSelector:
         `read_reference` returns the values that a tensor would have without the site's training.
         Any change declares one of `explicit_blocks`.
         """
-        comparison = Comparison(binding, read_reference, self._gradient_log, self._decaying_blocks)
-        candidates = [block for block in block_counts if _is_eligible(binding, block, block_counts)]
-        inferred_blocks = [block for block in candidates if block not in explicit_blocks]
-        analysis = InputAnalysis(comparison, self.input_log)
-        zero_inputs = analysis.find_zero_input_blocks(inferred_blocks)
-        modalities = {block.name: block.modalities for block in binding.schema.blocks}
-        counts, buffer_only_blocks, decaying_blocks, ambiguities = {}, [], set(), {}
-        for block in candidates:
-            parameters = comparison.list_tensors(block, TensorKind.PARAMETER)
-            has_trained: bool | None = comparison.has_changed(parameters)
-            if has_trained and block not in explicit_blocks:
-                has_trained = comparison.has_trained(parameters)
-                if has_trained is False or zero_inputs[block]:
-                    decaying_blocks.add(block)
-            has_zero_input = zero_inputs.get(block, False)
-            if has_zero_input:
-                logger.warning("block %s is not declared: its input was zero", block)
-            elif has_zero_input is None and len(modalities[block]) == 1:
-                ambiguities[block] = "has a layer whose input was zero, and may have no other input"
-            elif has_trained is None:
-                ambiguities[block] = "changed as weight decay would, but has too few values to tell"
-            elif has_trained:
-                counts[block] = block_counts[block]
-            elif comparison.has_changed(comparison.list_tensors(block, TensorKind.BUFFER)):
-                counts[block] = block_counts[block]
-                if parameters:
-                    logger.info("block %s is declared with its buffers only", block)
-                    buffer_only_blocks.append(block)
-            elif block in decaying_blocks:
-                logger.warning("block %s is not declared: it changed without a gradient", block)
-            else:
+        evidence = RoundEvidence(
+            binding, read_reference, self._gradient_log, self._input_log, self._decaying_blocks
+        )
+        for config in binding.schema.blocks:
+            has_gradient = self._input_log.blocks[config.name].has_gradient
+            if config.labels and has_gradient and block_counts.get(config.name) == 0:
+                message = "block %s had a gradient, but its count is 0; it needs the labels %s"
+                logger.warning(message, config.name, format_names(config.labels))
+        counts, buffer_only_blocks, decaying_blocks = {}, [], set()
+        for block in (name for name in block_counts if _is_eligible(binding, name, block_counts)):
+            is_explicit = block in explicit_blocks
+            change = evidence.classifier.classify_block(block, is_explicit)
+            if change is BlockChange.NONE:
                 logger.info("block %s is not declared: its values did not change", block)
-        if ambiguities:
-            raise AmbiguousTrainingError(ambiguities)
+                continue
+            reason = None if is_explicit else evidence.find_exclusion(block)
+            if reason or change is BlockChange.DECAY:
+                decaying_blocks.add(block)
+                logger.warning(
+                    "block %s is not declared: %s; its name in example_counts would declare it",
+                    block,
+                    reason or "it changed without a gradient from examples",
+                )
+                continue
+            counts[block] = block_counts[block]
+            if change is BlockChange.BUFFERS:
+                logger.info("block %s is declared with its buffers only", block)
+                buffer_only_blocks.append(block)
+        # Once a block has trained on data, a round without any does not contradict its count.
+        new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
+        if reasons := {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}:
+            raise AmbiguousTrainingError(reasons)
+        self._confirmed_blocks |= new_blocks
         self._decaying_blocks = decaying_blocks
         return BlockSelection(counts, tuple(buffer_only_blocks))
 

@@ -1,82 +1,133 @@
-"""Counts the examples in the unsubmitted progress of each block that reads a lookup table.
+"""Adds up the examples that a site reports for its steps, for the example threshold.
 
-The example threshold relies on these counts, so an ambiguous call counts as the smaller batch.
+They never change an update's weight, which is the count that the site declared.
 """
 
-from collections import Counter
+import logging
+import sys
 from collections.abc import Collection, Mapping
-from typing import Any
-
-from torch import Tensor, nn
 
 from blockfed.model.lookup_tables import IndexSource
-from blockfed.model.table_readers import find_table_readers
+from blockfed.site.counts import (
+    add_modality_counts,
+    list_explicit_blocks,
+    validate_count,
+    validate_counts,
+)
 from blockfed.torch.binding import ModelBinding
+
+StepExamples = int | Mapping[str, int] | None
+Counts = dict[str, int]  # by the keys of `example_counts`
+
+logger = logging.getLogger(__name__)
+
+
+def convert_step_examples(example_count: StepExamples, declared_keys: Collection[str]) -> Counts:
+    """Return a step's counts by key. One number applies to each of `declared_keys`."""
+    if isinstance(example_count, Mapping):
+        return {k: validate_count(f"example_count[{k!r}]", n) for k, n in example_count.items()}
+    if example_count is None:
+        return {}
+    return dict.fromkeys(declared_keys, validate_count("example_count", example_count))
 
 
 class ExampleCounter:
-    """A step counts the largest call of a table, because two calls may have the same examples."""
+    """Each block has its own counts, because a merge may keep, carry or discard its progress."""
 
     def __init__(self, binding: ModelBinding) -> None:
-        schema, modules = binding.schema, list(binding.model.modules())
-        modalities = {block.name: set(block.modalities) for block in schema.blocks}
-        table_modalities = {
-            id(binding.tensors[name]): modalities[schema.tensors[name].block]
+        self.counts: dict[str, Counts] = {}  # by block, of the progress that the last merge left
+        self.snapshot_counts: dict[str, Counts] = {}  # by block
+        self.step_counts: Counts = {}  # since the last snapshot or merge
+        self._schema = schema = binding.schema
+        self._is_warning_due = any(
+            source is IndexSource.DATA and schema.tensors[name].block in binding.permitted_blocks
             for name, source in schema.lookup_tables.items()
-            if source is IndexSource.DATA and name in binding.tensors
-        }
-        self._table_ids = {  # by block: the IDs of the table modules that it may read
-            block: {
-                id(module)
-                for module in modules
-                for key in table_modalities.keys() & map(id, module.parameters(recurse=False))
-                if not modalities[block] or table_modalities[key] <= modalities[block]
-            }
-            for block in find_table_readers(schema)
-        }
-        self._all_table_ids = set().union(*self._table_ids.values())
-        self._is_batch_first = all(getattr(module, "batch_first", True) for module in modules)
-        self._row_counts: dict[int, int] = {}  # by table module, in the current step
-        self._visible_blocks: set[str] = set()  # a call of one of their tables was recorded
-        self._counts: Counter[str] = Counter()  # not in the snapshot
-        self._snapshot_counts: Counter[str] = Counter()
+        )
 
-    def record_call(self, module: nn.Module, output: Any) -> None:
-        if id(module) not in self._all_table_ids or not isinstance(output, Tensor):
-            return
-        # A vector of indexes may be the tokens of one example.
-        is_vector = output.ndim < (3 if isinstance(module, nn.Embedding) else 2)
-        if is_vector or output.is_nested:
-            row_count = 1
-        else:
-            row_count = len(output) if self._is_batch_first else min(output.shape[:-1][:2])
-        self._row_counts[id(module)] = max(row_count, self._row_counts.get(id(module), 0))
+    def count_step(self, counts: Counts) -> None:
+        counts = validate_counts(self._schema, "example_count", counts)
+        self.step_counts = _add_counts(self.step_counts, add_modality_counts(self._schema, counts))
+        if self._is_warning_due and not counts:
+            self._is_warning_due = False
+            logger.warning(
+                "finish_step has no example_count, so this site's steps add no examples toward "
+                "the example threshold, and blocks that read text may be held"
+            )
 
-    def discard_calls(self) -> None:
-        self._row_counts = {}
+    def get_block_counts(self, block: str) -> Counts:
+        """Return the examples in the progress of `block` that is in no snapshot."""
+        return _add_counts(self.counts.get(block, {}), self.step_counts)
 
-    def count_step(self, example_count: int | None) -> None:
-        """Add `example_count`, or else the recorded rows, or 1 if calls are not visible."""
-        for block, table_ids in self._table_ids.items():
-            row_counts = [self._row_counts[key] for key in table_ids if key in self._row_counts]
-            if row_counts:
-                self._visible_blocks.add(block)
-            inferred_count = min(row_counts, default=int(block not in self._visible_blocks))
-            self._counts[block] += inferred_count if example_count is None else example_count
-        self.discard_calls()
+    def compute_trained_counts(
+        self, example_counts: Mapping[str, int], blocks: Mapping[str, int]
+    ) -> Counts:
+        """Return the distinct examples in the progress of `blocks`, which maps them to weights.
 
-    def limit_counts(self, block_counts: Mapping[str, int]) -> dict[str, int]:
-        return {
-            block: min(count, max(1, self._counts[block])) if block in self._table_ids else count
-            for block, count in block_counts.items()
-        }
+        A modality has the count of the block with the most progress. A block with less progress,
+        or with counts by its name, gets an entry of its own.
+        """
+        schema, block_counts = self._schema, {name: self.get_block_counts(name) for name in blocks}
+        limits = add_modality_counts(schema, {key: int(n) for key, n in example_counts.items()})
+        totals: Counts = {}
+        for counts in block_counts.values():
+            for key, count in counts.items():
+                totals[key] = max(totals.get(key, 0), min(count, limits.get(key, count)))
+        block_names = list_explicit_blocks(schema, limits | totals)
+        modalities = (
+            (limits | totals).keys() - block_names if totals.keys() - block_names else set()
+        )
+        trained_counts = {key: totals.get(key, 0) for key in sorted(modalities)}
+        for block in (config for config in schema.blocks if config.name in blocks):
+            counts = block_counts[block.name]
+            seen = {key: counts.get(key, 0) for key in block.modalities or modalities}
+            own_counts = [count for key, count in seen.items() if count < totals.get(key, 0)]
+            if block.name in counts or not modalities:
+                count = counts.get(block.name, min(counts.values(), default=0))
+                own_counts.append(min(count, blocks[block.name]))
+            if own_counts:
+                trained_counts.setdefault(block.name, min(own_counts))
+        return trained_counts
 
     def record_snapshot(self) -> None:
-        self._snapshot_counts, self._counts = self._counts, Counter()
+        self.snapshot_counts = {b.name: self.get_block_counts(b.name) for b in self._schema.blocks}
+        self.counts, self.step_counts = {}, {}
 
     def record_merge(self, kept_blocks: Collection[str], carried_blocks: Collection[str]) -> None:
-        for block in self._table_ids:
-            if block in kept_blocks:
-                self._counts[block] += self._snapshot_counts[block]
-            elif block not in carried_blocks:
-                self._counts[block] = 0
+        counts = {block: self.get_block_counts(block) for block in (*kept_blocks, *carried_blocks)}
+        for block in kept_blocks:
+            counts[block] = _add_counts(counts[block], self.snapshot_counts.get(block, {}))
+        self.counts, self.step_counts = counts, {}
+
+
+class BatchCounter:
+    """Converts the batch sizes that a trainer knows into each step's counts by key.
+
+    Each key gets the share of the rows that its declared count has of the data set.
+    """
+
+    def __init__(self, data_loader: object) -> None:
+        try:
+            self._data_set_size = len(getattr(data_loader, "dataset", ()))
+        except (TypeError, NotImplementedError):  # an iterable data set
+            self._data_set_size = 0
+        self._row_count = self._reported_row_count = 0
+        self._max_row_count = sys.maxsize
+
+    def start_epoch(self) -> None:
+        """Limit the next batches to the data set, for a trainer that gives their nominal size."""
+        self._max_row_count = self._row_count + (self._data_set_size or sys.maxsize)
+
+    def add_batch(self, row_count: int) -> None:
+        """`row_count` is the total of all ranks."""
+        self._row_count = min(self._row_count + row_count, self._max_row_count)
+
+    def finish_step(self, example_counts: Mapping[str, int]) -> StepExamples:
+        start, stop = self._reported_row_count, self._row_count
+        self._reported_row_count = stop
+        size = max(1, self._data_set_size, *example_counts.values())
+        counts = {key: stop * n // size - start * n // size for key, n in example_counts.items()}
+        return counts if stop else None
+
+
+def _add_counts(first: Counts, second: Counts) -> Counts:
+    return {key: first.get(key, 0) + second.get(key, 0) for key in first | second}

@@ -14,6 +14,10 @@ from torch import Tensor, nn
 from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
+from blockfed.site.block_changes import Gradient
+
+INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # by item size
+
 
 class GradientLog:
     """A parameter's gradients are read until the first nonzero one, normally in the first step."""
@@ -21,43 +25,47 @@ class GradientLog:
     def __init__(self) -> None:
         self._parameters: dict[int, Tensor] = {}  # by ID, like the others
         self._flags: dict[int, Tensor | bool] = {}  # a tensor until it is read from its device
-        self._previously_stepped_ids: set[int] = set()
-        self._step_count = 0
+        self._checksums: dict[int, Tensor] = {}  # after the last step, until a nonzero gradient
+        self.step_count = 0
         self._has_seen_capture = False
         observe_steps(self)
 
     def start_round(self, model: nn.Module) -> None:
         with _lock:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
-            self._previously_stepped_ids.update(self._flags)
-            self._previously_stepped_ids.intersection_update(self._parameters)
-            self._flags, self._step_count = {}, 0
+            self._flags, self._checksums, self.step_count = {}, {}, 0
 
-    def has_gradient(self, parameter: Tensor) -> bool | None:
-        """Return whether a step had a finite, nonzero gradient, or None if none was seen."""
-        if (flag := self._flags.get(id(parameter))) is None:
-            return None
-        return True if flag else (None if self._has_seen_capture else False)
-
-    def has_only_old_state(self, parameter: Tensor) -> bool:
-        """Return whether this round's steps had nothing but the state of earlier rounds."""
-        was_stepped = id(parameter) in self._previously_stepped_ids
-        return was_stepped and self.has_gradient(parameter) is False
+    def get_gradient(self, parameter: Tensor) -> Gradient:
+        """A gradient is nonzero only if it is also finite."""
+        if flag := self._flags.get(id(parameter)):
+            return Gradient.NONZERO
+        if flag is None or self._has_seen_capture:
+            return Gradient.UNKNOWN
+        is_intact = int(_compute_checksum(parameter)) == int(self._checksums[id(parameter)])
+        return Gradient.ZERO if is_intact and parameter.isfinite().all() else Gradient.ZERO_IN_PART
 
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other gradients
             return
-        self._step_count += 1
+        self.step_count += 1
+        # Reading a flag blocks on its device, so only steps 1, 2, 4, 8 and so on do.
+        is_flag_read = self.step_count.bit_count() == 1
         for group in optimizer.param_groups:
             for parameter in group["params"]:
                 key, gradient = id(parameter), parameter.grad
                 flag = self._flags.get(key, False)
                 if key in self._parameters and flag is not True and type(gradient) is Tensor:
-                    self._flags[key] = is_nonzero(gradient) | flag
-        # Reading a flag blocks on its device, so only steps 1, 2, 4, 8 and so on do.
-        if self._step_count.bit_count() == 1:
-            self._flags = {key: bool(flag) for key, flag in self._flags.items()}
+                    flag = is_nonzero(gradient) | flag
+                    self._flags[key] = flag = bool(flag) if is_flag_read else flag
+                    if flag is not True:
+                        self._checksums[key] = _compute_checksum(parameter)
+
+
+def _compute_checksum(parameter: Tensor) -> Tensor:
+    """An integer sum is the same on every device."""
+    dtype = INTEGER_DTYPES.get(parameter.itemsize, torch.int64)
+    return parameter.detach().view(dtype).sum(dtype=dtype)
 
 
 def is_capturing_graph() -> bool:

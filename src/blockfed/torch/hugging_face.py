@@ -12,15 +12,29 @@ from blockfed.torch.callback import ContinuousCallback
 class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]
     """Takes the arguments of `join_continuously`, without the model."""
 
-    def on_train_begin(self, args: TrainingArguments, *_: Any, model: nn.Module, **__: Any) -> None:
+    def on_train_begin(
+        self,
+        args: TrainingArguments,
+        *_: Any,
+        model: nn.Module,
+        train_dataloader: object = None,
+        **__: Any,
+    ) -> None:
         if args.load_best_model_at_end:
             raise ConfigurationError(
                 "load_best_model_at_end=True would submit a checkpoint whose progress may have "
                 "counted already; set it to False, and load the checkpoint after training"
             )
-        self.start_training(model)
+        self.start_training(model, train_dataloader)
 
-    def on_step_end(self, *_: Any, **__: Any) -> None:
+    def on_substep_end(self, args: TrainingArguments, *_: Any, **__: Any) -> None:
+        self.batch_counter.add_batch(args.train_batch_size * args.world_size)
+
+    def on_epoch_begin(self, *_: Any, **__: Any) -> None:
+        self.batch_counter.start_epoch()
+
+    def on_step_end(self, args: TrainingArguments, *_: Any, **__: Any) -> None:
+        self.on_substep_end(args)  # the Trainer omits it for a step's last batch
         self.finish_step()
 
     def on_log(self, *_: Any, logs: dict[str, Any], **__: Any) -> None:

@@ -18,10 +18,11 @@ from blockfed.model.schema import (
     TensorHeader,
     build_schema,
 )
+from blockfed.site.tensor_names import normalize_name
 from blockfed.storage.files import write_file_durably
 from blockfed.torch.arrays import get_dtype_name
 from blockfed.torch.lookup_tables import classify_tables
-from blockfed.torch.naming import find_ties, get_unwrapped_tensors, normalize_name
+from blockfed.torch.naming import find_ties, get_unwrapped_tensors
 from blockfed.torch.storage import save_tensors
 
 DRAFT_HEADER = """\

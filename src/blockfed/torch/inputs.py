@@ -1,179 +1,185 @@
-"""Records which modules were called on zeros only, which a frozen first layer does not show.
+"""Records what entered each block in its eager calls, and whether the loss depended on them.
 
-PyTorch's global forward hook attaches nothing to the model. It does not see a call that is
-compiled, scripted, replayed from a CUDA graph or made by another rank, so its record counts only
-if a backward pass followed the calls that it saw, and each optimizer step had such a call. It never
-counts after a capture or with several ranks.
+A call that is compiled, scripted, replayed from a CUDA graph or made by another rank is not
+recorded. The record therefore shows that a block had no data only if `is_complete`.
 """
 
 import threading
-import warnings
-import weakref
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from enum import IntEnum
 from typing import Any
 
 import torch
 from torch import Tensor, distributed, nn
-from torch.nn.modules.module import _global_forward_hooks_with_kwargs, register_module_forward_hook
 from torch.optim import Optimizer
-from torch.utils.hooks import RemovableHandle, unserializable_hook
+from torch.utils.hooks import unserializable_hook
+from torch.utils.weak import WeakIdKeyDictionary
 
-from blockfed.torch.gradients import is_capturing_graph, observe_steps
+from blockfed.site.tensor_names import COMPILED_COMPONENT
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.calls import observe_calls
+from blockfed.torch.gradients import is_capturing_graph, is_nonzero, observe_steps
 
-# It says that a global hook also runs for the wrapper, which this hook relies on.
-COMPILE_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
+
+class InputKind(IntEnum):
+    """In increasing order of the evidence of data."""
+
+    ZERO = 0  # floating-point zeros, or the output of a call on them
+    PLACEHOLDER = 1  # the same for each example of each batch, or the output of a call on that
+    UNIFORM_ACTIVATION = 2  # computed from parameters, and the same for each example of a batch
+    ACTIVATION = 3  # computed from parameters
+    DATA = 4  # anything else
 
 
 @dataclass
-class _Calls:
-    """What holds for every call of `module`. A flag is a tensor until it is first read."""
+class BlockCalls:
+    """The outermost calls of the modules whose tensors are all in one block."""
 
-    module: nn.Module  # keeps its ID in use
-    count: int = 0
-    is_zero: Tensor | bool = True
-    is_constant: Tensor | bool = True  # the same for each example of the batch
-    is_activation: bool = False  # some argument depended on a trainable parameter
+    modules: dict[int, nn.Module] = field(default_factory=dict)  # by ID
+    input_kinds: set[InputKind] = field(default_factory=set)  # the highest of each call
+    adds_noise: bool = False  # an output differed between equal examples, as after dropout
+    has_zero_gradient: bool = False  # an output of any of its modules had one
+    has_gradient: bool = False  # likewise
+    is_called_after_step: bool = False
+    active_module: nn.Module | None = None
 
-
-class _PendingCall:
-    """Whether a call that was not recorded followed the last recorded backward pass."""
-
-    is_unrecorded = False
+    @unserializable_hook  # type: ignore[untyped-decorator]
+    def record_gradient(self, gradient: Tensor | None) -> None:
+        if gradient is not None and not self.has_gradient:
+            is_unknown = is_capturing_graph() or not _is_readable(gradient)
+            self.has_gradient = is_unknown or bool(is_nonzero(gradient))
+            self.has_zero_gradient |= not (self.has_gradient or gradient.any())
 
 
 class InputLog:
-    """A module's input is read until it differs between examples, normally in its first call."""
+    """A block's inputs and output gradients are read until they show data, normally in one step."""
 
     def __init__(self) -> None:
-        self.on_call: Callable[[nn.Module, Any], None] | None = None  # also gets the output
-        self._calls: dict[int, _Calls] = {}  # by the ID of the module
-        self._has_zero_call = self._has_backward_pass = self._has_seen_capture = False
-        self._remove_hook: weakref.finalize[[RemovableHandle], InputLog] | None = None
-        self._thread_id = 0
-        self._stepped_optimizer_ids: set[int] = set()  # stepped since a layer's last call
-        self._has_unexplained_step = False
-        self._pending_call = _PendingCall()
+        self.blocks: dict[str, BlockCalls] = defaultdict(BlockCalls)
+        self.has_compiled_calls = False
+        self._module_calls: dict[int, BlockCalls | None] = {}  # by ID; None for several blocks
+        self._modules: list[nn.Module] = []  # keeps their IDs in use
+        self._first_examples: dict[tuple[int, int], Tensor] = {}  # by module ID and argument index
+        self._output_kinds = WeakIdKeyDictionary()
+        self._remove_hooks: Callable[[], object] | None = None
+        self._thread_id = self._step_count = 0
+        self._stepped_ids: set[int] | None = None  # optimizers, since the last recorded call
+        self._has_unrecorded_step = self._has_seen_capture = False
         observe_steps(self)
 
-    def start_round(self, model: nn.Module) -> None:
-        self._has_zero_call = self._has_backward_pass = self._has_unexplained_step = False
-        self._thread_id, self._stepped_optimizer_ids = threading.get_ident(), set()
+    def is_complete(self, block: str) -> bool:
+        """Return whether there were optimizer steps, and each one followed recorded calls."""
+        calls = self.blocks[block]
+        # Calls before the first step may be a warm-up for code that is not recorded.
+        has_other_passes = self._step_count > 1 or self.has_compiled_calls
+        if calls.modules and has_other_passes and not calls.is_called_after_step:
+            return False
+        return self._step_count > 0 and not (self._has_unrecorded_step or self._has_seen_capture)
+
+    def start_round(self, binding: ModelBinding) -> None:
+        self.blocks, self._module_calls, self._first_examples = defaultdict(BlockCalls), {}, {}
+        self._modules = list(binding.model.modules())
+        tensors = binding.schema.tensors
+        owners = {id(tensor): tensors[name].block for name, tensor in binding.tensors.items()}
+        self._index_modules(binding.model, owners)
+        self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
-        if is_distributed and distributed.get_world_size() > 1:
-            self._calls = {}
-            return
-        self._calls = {
-            id(module): _Calls(module)
-            for module in model.modules()
-            if next(module.parameters(), None) is not None
-        }
-        warnings.filterwarnings("ignore", COMPILE_WARNING)
-        if self._remove_hook is None:  # a new hook in each round would force recompilations
-            self._register_hook()
+        self._has_unrecorded_step = is_distributed and distributed.get_world_size() > 1
+        # New hooks in each round could force recompilations.
+        self._remove_hooks = self._remove_hooks or observe_calls(self)
 
     def close(self) -> None:
-        if self._remove_hook is not None:
-            self._remove_hook()
+        if self._remove_hooks:
+            self._remove_hooks()
 
     def record_step(self, optimizer: Optimizer) -> None:
+        """Any optimizer counts, because one with master weights has no parameter of the model."""
         if threading.get_ident() == self._thread_id:
-            self._has_unexplained_step |= (
-                id(optimizer) in self._stepped_optimizer_ids or self._pending_call.is_unrecorded
-            )
-            self._stepped_optimizer_ids.add(id(optimizer))
-
-    def has_zero_input(self, module: nn.Module) -> bool:
-        calls = self._get_calls(module)
-        return calls is not None and bool(calls.is_zero)
-
-    def has_constant_input(self, module: nn.Module) -> bool:
-        calls = self._get_calls(module)
-        return calls is not None and bool(calls.is_constant)
-
-    def reads_activations(self, module: nn.Module) -> bool | None:
-        """Return whether a trainable layer precedes `module`, or None if that is not recorded."""
-        calls = self._get_calls(module)
-        return None if calls is None else calls.is_activation
-
-    def _get_calls(self, module: nn.Module) -> _Calls | None:
-        calls = self._calls.get(id(module))
-        has_unrecorded_calls = self._has_seen_capture or self._has_unexplained_step
-        is_reliable = self._has_backward_pass and not has_unrecorded_calls
-        return calls if is_reliable and calls and calls.count else None
-
-    def _register_hook(self) -> None:
-        reference, pending_call = weakref.ref(self), self._pending_call
-
-        @torch.compiler.disable  # type: ignore[untyped-decorator]
-        def record_eager_call(*arguments: Any) -> None:
-            if (log := reference()) is not None:
-                log._record_call(*arguments)
-
-        def record_call(*arguments: Any) -> None:
-            # A call that overlaps this hook's registration or removal omits the keyword arguments.
-            if len(arguments) < 4 or not torch.is_grad_enabled():
-                return
-            if torch.compiler.is_compiling():
-                pending_call.is_unrecorded = True  # compiled code repeats this assignment
+            self._step_count += 1
+            if self._stepped_ids is None or id(optimizer) in self._stepped_ids:
+                self._has_unrecorded_step = True
             else:
-                record_eager_call(*arguments)
+                self._stepped_ids.add(id(optimizer))
 
-        handle = register_module_forward_hook(record_call, with_kwargs=True)
-        self._remove_hook = weakref.finalize(self, _remove_forward_hook, handle)
+    def start_call(self, module: nn.Module) -> None:
+        if (calls := self._get_calls(module)) and calls.active_module is None:
+            calls.active_module = module
 
-    def _record_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
-        if (calls := self._calls.get(id(module))) is None:
-            if threading.get_ident() == self._thread_id:
-                self._pending_call.is_unrecorded = True
+    def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
+        calls = self._get_calls(module)
+        if module._parameters and threading.get_ident() == self._thread_id:
+            # A step after the call of another model, such as a copy, may have trained that one.
+            self._stepped_ids = set() if id(module) in self._module_calls else None
+        self.has_compiled_calls |= COMPILED_COMPONENT in module._modules
+        if calls is None:
             return
-        if self.on_call:
-            self.on_call(module, output)
-        if module._parameters:  # the wrapper of a compiled module has none
-            self._stepped_optimizer_ids.clear()
+        if is_outermost := calls.active_module is module:
+            calls.active_module, calls.modules[id(module)] = None, module
+            calls.is_called_after_step = self._step_count > 0
+        is_input_read = is_outermost and max(calls.input_kinds, default=0) < InputKind.ACTIVATION
+        if calls.has_gradient and not is_input_read:
+            return
         if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other inputs
-        if self._has_seen_capture or calls.is_constant is False:
             return
-        calls.count += 1
-        values = [x for x in _flatten_values([args, kwargs]) if not isinstance(x, bool | None)]
-        calls.is_activation |= any(isinstance(x, Tensor) and x.requires_grad for x in values)
-        is_zero, is_constant = _classify_arguments(values)
-        calls.is_zero = calls.is_zero is not False and is_zero & calls.is_zero
-        calls.is_constant = is_constant & calls.is_constant
-        # Reading a flag blocks on its device, so only calls 1, 2, 4, 8 and so on do.
-        if calls.count.bit_count() == 1:
-            calls.is_zero, calls.is_constant = bool(calls.is_zero), bool(calls.is_constant)
-            self._has_zero_call |= calls.is_zero
-        if self._has_zero_call:
-            for value in _flatten_values(output):
-                if _is_readable(value) and value.grad_fn is not None:
-                    value.register_hook(self._record_backward_pass)
+        outputs = list(_flatten_values(output))
+        for value in outputs:
+            calls.has_gradient |= not _is_readable(value)
+            if not calls.has_gradient and value.grad_fn is not None:
+                value.register_hook(calls.record_gradient)
+        if is_input_read:
+            self._record_input(calls, module, list(_flatten_values([args, kwargs])), outputs)
 
-    @unserializable_hook  # type: ignore[untyped-decorator]
-    def _record_backward_pass(self, _: Tensor) -> None:
-        self._has_backward_pass, self._pending_call.is_unrecorded = True, False
+    def _get_calls(self, module: nn.Module) -> BlockCalls | None:
+        is_wrapper = COMPILED_COMPONENT in module._modules
+        return self._module_calls.get(id(module._orig_mod if is_wrapper else module))
+
+    def _index_modules(self, module: nn.Module, owners: Mapping[int, str]) -> set[str]:
+        """Return the blocks of the tensors of `module` and its submodules."""
+        tensors = (*module.parameters(recurse=False), *module.buffers(recurse=False))
+        blocks = {owners[id(tensor)] for tensor in tensors if id(tensor) in owners}
+        blocks.update(*(self._index_modules(child, owners) for child in module.children()))
+        self._module_calls[id(module)] = self.blocks[min(blocks)] if len(blocks) == 1 else None
+        return blocks
+
+    def _record_input(
+        self, calls: BlockCalls, module: nn.Module, inputs: list[Any], outputs: list[Any]
+    ) -> None:
+        kinds = [self._classify_value(x, (id(module), index)) for index, x in enumerate(inputs)]
+        kind = max(kinds, default=InputKind.DATA)
+        if kind is InputKind.PLACEHOLDER and kinds[0] is InputKind.ZERO:
+            kind = InputKind.ZERO  # with a fixed mask
+        calls.input_kinds.add(kind)
+        if kind < InputKind.ACTIVATION:
+            for value in filter(_is_readable, outputs):
+                calls.adds_noise |= not _is_uniform(value)
+                self._output_kinds[_get_base(value)] = kind, value._version
+
+    def _classify_value(self, value: Any, key: tuple[int, int]) -> InputKind:
+        if not _is_readable(value):
+            return InputKind.DATA
+        kind, version = self._output_kinds.get(_get_base(value), (None, None))  # type: ignore[no-untyped-call]
+        if kind is not None and version == value._version:
+            return InputKind(kind)
+        if value.requires_grad:
+            return InputKind.UNIFORM_ACTIVATION if _is_uniform(value) else InputKind.ACTIVATION
+        if not value.any():
+            return InputKind.ZERO if value.is_floating_point() else InputKind.PLACEHOLDER
+        if not _is_uniform(value):
+            return InputKind.DATA
+        first_example = self._first_examples.setdefault(key, value[0].clone())
+        is_fixed = torch.equal(first_example.to(value), value[0])
+        return InputKind.PLACEHOLDER if is_fixed else InputKind.DATA
 
 
-def _remove_forward_hook(handle: RemovableHandle) -> None:
-    handle.remove()
-    _global_forward_hooks_with_kwargs.pop(handle.id, None)  # `remove` leaves this entry
+def _get_base(value: Tensor) -> Tensor:
+    return value if value._base is None else value._base
 
 
-def _classify_arguments(values: list[Any]) -> tuple[Tensor | bool, Tensor | bool]:
-    """Return whether `values` are zeros and masks, and whether all examples are equal."""
-    if not values or not all(_is_readable(value) for value in values):
-        return False, False
-    device = values[0].device
-    are_zero, are_constant = [], []
-    for index, value in enumerate(value.detach() for value in values):
-        is_zero = ~value.any()
-        if index > 0 and not value.is_floating_point() and value.numel() > 1:
-            is_zero = is_zero | (value == 1).all()  # an attention mask
-        has_examples = value.ndim > 1 and len(value) > 1
-        are_zero.append(is_zero.to(device))
-        are_constant.append(((value == value[:1]).all() if has_examples else is_zero).to(device))
-    return torch.stack(are_zero).all(), torch.stack(are_constant).all()
+def _is_uniform(value: Tensor) -> bool:
+    return value.ndim > 0 and len(value) > 1 and torch.equal(value, value[:1].expand_as(value))
 
 
 def _is_readable(value: Any) -> bool:
@@ -188,8 +194,9 @@ def _is_readable(value: Any) -> bool:
 
 
 def _flatten_values(value: Any) -> Iterator[Any]:
+    """Yield the leaves of `value`, except flags and omitted arguments."""
     if isinstance(value, Mapping | list | tuple):
         for item in value.values() if isinstance(value, Mapping) else value:
             yield from _flatten_values(item)
-    else:
+    elif not isinstance(value, bool | None):
         yield value

@@ -1,8 +1,11 @@
 """Continuous training under a Lightning `Trainer`."""
 
+import contextlib
 from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, Trainer
+from lightning.pytorch.utilities.data import extract_batch_size
+from lightning.pytorch.utilities.exceptions import MisconfigurationException
 
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
@@ -25,9 +28,12 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._step_counter, self._step_count = StepCounter(pl_module), trainer.global_step
-        self.start_training(pl_module)
+        self.start_training(pl_module, trainer.train_dataloader)
 
-    def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, *_: Any) -> None:
+    def on_train_batch_start(
+        self, trainer: Trainer, pl_module: LightningModule, batch: Any, *_: Any
+    ) -> None:
+        self.batch_counter.add_batch(_get_batch_size(trainer, batch) * trainer.world_size)
         if pl_module.trainer is not trainer:
             raise BlockfedError(NESTED_RUN_MESSAGE)
 
@@ -49,3 +55,11 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     ) -> None:
         if not self._is_in_site_call:  # else a nested run failed, and on_version has not returned
             self.end_training(exception)
+
+
+def _get_batch_size(trainer: Trainer, batch: Any) -> int:
+    """A last batch is smaller than the loader's size, and a first dimension may count tokens."""
+    sizes = [getattr(getattr(trainer.train_dataloader, "batch_sampler", None), "batch_size", 0)]
+    with contextlib.suppress(MisconfigurationException):  # the batch has no tensor
+        sizes.append(extract_batch_size(batch))
+    return int(min(filter(None, sizes), default=0))

@@ -13,7 +13,7 @@ from dataclasses import replace
 from typing import SupportsFloat
 
 from blockfed.model.schema import TensorKind
-from blockfed.site.counts import compute_block_counts
+from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
@@ -46,7 +46,6 @@ class Merger:
         self._session = session
         self._example_counts = dict(example_counts)  # as of the last snapshot
         self._example_counter = ExampleCounter(session.binding)
-        session.selector.input_log.on_call = self._example_counter.record_call
         self._snapshot = Snapshot()
         self._snapshot_counts: dict[str, int] = {}  # by block in the snapshot
         self._transfer: BackgroundTransfer | None = None
@@ -65,8 +64,8 @@ class Merger:
     def is_merge_due(self) -> bool:
         return self._transfer is not None and self._transfer.result.done()
 
-    def count_step(self, example_count: int | None) -> None:
-        self._example_counter.count_step(example_count)
+    def count_step(self, step_counts: dict[str, int]) -> None:
+        self._example_counter.count_step(step_counts)
         self._step_count += 1
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -90,8 +89,9 @@ class Merger:
         update = self._session.prepare_update(
             self.base, example_counts, metrics, step_count, self._progress_blocks
         )
-        counts = self._example_counter.limit_counts(update.selection.example_counts)
-        update = replace(update, selection=update.selection._replace(example_counts=counts))
+        weights = update.selection.example_counts
+        trained_counts = self._example_counter.compute_trained_counts(example_counts, weights)
+        update = replace(update, trained_counts=trained_counts)
         self._example_counts = dict(example_counts)
         self._take_snapshot()
         arrays = {name: convert_to_array(value) for name, value in self._snapshot.tensors.items()}
@@ -127,7 +127,6 @@ class Merger:
         session.binding.load_version({**self.base.tensors, **merged_arrays})
         if with_progress:
             self._merged_arrays = {}
-            self._example_counter.discard_calls()  # those of `on_version`
             session.selector.start_round(session.binding)
 
     def start_report(
@@ -186,7 +185,7 @@ class Merger:
     def _find_carried_blocks(self) -> set[str]:
         """Return the blocks whose parameters have trained since the snapshot."""
         session, counts = self._session, self._snapshot_counts
-        explicit_blocks = session.list_explicit_blocks(self._example_counts)
+        explicit_blocks = list_explicit_blocks(session.binding.schema, self._example_counts)
         # The snapshot omits constants, such as a lookup table, so those compare as unchanged.
         references = session.binding.tensors | self._snapshot.tensors
         while True:

@@ -12,12 +12,11 @@ from torch import Tensor, nn
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
-from blockfed.model.config import list_modalities
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
-from blockfed.site.counts import compute_block_counts
+from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.outbox import CorruptOutboxError
 from blockfed.site.policy import read_policy
 from blockfed.torch.arrays import convert_to_tensor
@@ -38,6 +37,7 @@ class Update:
     step_count: int
     metrics: dict[str, float]
     lookup_tables: set[str]
+    trained_counts: dict[str, int]  # for the example threshold
 
     def start_upload(self, client: Client, arrays: Arrays, timeout: float | None) -> Submission:
         return client.start_update(
@@ -46,6 +46,7 @@ class Update:
             self.selection.example_counts,
             metrics=self.metrics,
             step_count=self.step_count,
+            trained_counts=self.trained_counts,
             buffer_only_blocks=self.selection.buffer_only_blocks,
             lookup_tables=self.lookup_tables,
             timeout=timeout,
@@ -98,9 +99,6 @@ class SiteSession:
         del version  # the site lost a modality during the fetch
         return client.fetch_version(timeout=timeout)
 
-    def list_explicit_blocks(self, example_counts: Mapping[str, int]) -> set[str]:
-        return example_counts.keys() - list_modalities(self.binding.schema.blocks)
-
     def prepare_update(
         self,
         base: Version,
@@ -118,7 +116,7 @@ class SiteSession:
             self.binding,
             lambda name: convert_to_tensor(base.tensors[name]),
             compute_block_counts(self.binding.schema, example_counts),
-            explicit_blocks=self.list_explicit_blocks(example_counts).union(progress_blocks),
+            list_explicit_blocks(self.binding.schema, example_counts).union(progress_blocks),
         )
         if not selection.example_counts:
             logger.warning(
@@ -128,7 +126,9 @@ class SiteSession:
             )
         tables = find_shared_tables(self.binding) if selection.example_counts else set()
         base = replace(base, tensors={})
-        return Update(base, selection, step_count, convert_metrics(metrics), tables)
+        return Update(
+            base, selection, step_count, convert_metrics(metrics), tables, dict(example_counts)
+        )
 
     def report_evaluation(
         self, version: Version, metrics: dict[str, float], example_count: int | Mapping[str, int]

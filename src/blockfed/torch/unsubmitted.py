@@ -5,11 +5,11 @@ from pathlib import Path
 
 from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorHeader, TensorKind, format_names
+from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.site.exchange import BASE_VERSION_KEY
 from blockfed.storage.model_file import write_safetensors
-from blockfed.torch.arrays import convert_to_array, convert_to_tensor, get_dtype_name
+from blockfed.torch.arrays import convert_to_array, get_dtype_name
 from blockfed.torch.binding import ModelBinding
-from blockfed.torch.changes import ChangeKind, classify_change
 
 UNSUBMITTED_FILE_NAME = "unsubmitted.safetensors"
 
@@ -26,7 +26,7 @@ def save_unsubmitted_training(binding: ModelBinding, base: Version, site_directo
         schema.tensors[name].block
         for name, tensor in tensors.items()
         if schema.tensors[name].kind is TensorKind.PARAMETER
-        and classify_change(convert_to_tensor(base.tensors[name]), tensor).kind > ChangeKind.NONE
+        and classify_change(base.tensors[name], convert_to_array(tensor)).kind > ChangeKind.NONE
     }
     if not changed_blocks:
         return

@@ -2,26 +2,31 @@
 
 Weight decay is a function of each element's own value and never increases its magnitude. A
 gradient increases the magnitude of about half of the elements, so the first window of a trained
-tensor normally decides. The comparison runs on the tensor's device, one window at a time.
+tensor normally decides.
 """
 
 import math
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-import torch
-from torch import Tensor
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.codec.kernels import Values
+from blockfed.model.dtypes import is_bfloat16
+from blockfed.site.rounding import UNUSED_BITS, round_base
 
 FIRST_WINDOW_ELEMENTS = 1 << 12
-CPU_WINDOW_ELEMENTS = 1 << 16  # the temporaries stay in the cache
-ACCELERATOR_WINDOW_ELEMENTS = 1 << 22  # each window synchronizes several times
+WINDOW_ELEMENTS = 1 << 16  # the temporaries stay in the cache
 SAMPLE_ELEMENTS = 1024
 # From this size on, the directions of the steps alone tell decay from training.
 MIN_STATISTICAL_ELEMENTS = 64
 # The rounding error that the optimizer steps of one round can accumulate, in machine epsilons.
 MAX_ACCUMULATED_EPSILONS = 4096
-HALF_DTYPES = (torch.bfloat16, torch.float16)
+EPSILONS = {"BF16": 2.0**-7, "F16": 2.0**-10, "F32": 2.0**-23}
+
+Array = NDArray[Any]
 
 
 class ChangeKind(IntEnum):
@@ -39,8 +44,9 @@ class Change(NamedTuple):
     evidence_bits: float = 0  # -log2 of the probability that training matches the decay by chance
 
 
-def classify_change(reference: Tensor, current: Tensor) -> Change:
-    """Compare `current` with `reference`, which may have another device and dtype."""
+@np.errstate(all="ignore")
+def classify_change(reference: Array, current: Array) -> Change:
+    """Compare `current` with `reference`, which may have another dtype."""
     return combine_changes(
         _classify_window(old, new) for old, new in _split_windows(reference, current)
     )
@@ -56,36 +62,26 @@ def combine_changes(changes: Iterable[Change]) -> Change:
     return Change(kind, evidence_bits)
 
 
-def has_zero_variance(reference: Tensor, running_variance: Tensor, momentum: float | None) -> bool:
-    """Return whether a running variance moved as it does if every batch has variance 0."""
-    epsilon = torch.finfo(running_variance.dtype).eps
-    old, new = reference.to(running_variance).float(), running_variance.detach().float()
-    factor = float(new.sum() / old.sum())
-    if old.numel() < 2 or not factor < 1 - 8 * epsilon:
-        return False
-    # In 16 bits, real variances that are similar in all channels look proportional too.
-    if running_variance.dtype in HALF_DTYPES and factor > 0 and momentum and momentum < 1:
-        batch_count = round(math.log(factor, 1 - momentum))
-        if not math.isclose(factor, (1 - momentum) ** batch_count, rel_tol=epsilon * batch_count):
-            return False
-    tolerance = max(1e-5, 2 * epsilon) * factor * old + 1e-10
-    return bool(((new - factor * old).abs() <= tolerance).all())
-
-
-def _split_windows(reference: Tensor, current: Tensor) -> Iterator[tuple[Tensor, Tensor]]:
-    old, new = reference.reshape(-1), current.detach().reshape(-1)
+def _split_windows(reference: Array, current: Array) -> Iterator[tuple[Array, Array]]:
+    old, new = reference.reshape(-1), current.reshape(-1)
     start, size = 0, FIRST_WINDOW_ELEMENTS
     while start < len(new):
         # A short last window would have too few elements for the statistical tolerances.
         stop = start + size if start + size + FIRST_WINDOW_ELEMENTS < len(new) else len(new)
-        yield old[start:stop].to(new.device).to(new.dtype), new[start:stop]
-        start, size = stop, CPU_WINDOW_ELEMENTS if new.is_cpu else ACCELERATOR_WINDOW_ELEMENTS
+        yield old[start:stop], new[start:stop]
+        start, size = stop, WINDOW_ELEMENTS
 
 
-def _classify_window(old: Tensor, new: Tensor) -> Change:
-    if torch.equal(old, new):
+def _classify_window(reference: Array, current: Array) -> Change:
+    if reference.dtype == current.dtype and reference.tobytes() == current.tobytes():
         return Change(ChangeKind.NONE)
-    window = _Window(old, new)
+    fetched, new = reference.astype(np.float32, copy=False), current.astype(np.float32, copy=False)
+    old, precision = round_base(fetched, current), "F32"
+    if current.itemsize == 2:
+        precision = "BF16" if is_bfloat16(current.dtype) else "F16"
+    elif old is not fetched:  # `current` was trained in 16 bits, and then converted
+        precision = "F16" if (new.view(np.uint32) & UNUSED_BITS["BF16"]).any() else "BF16"
+    window = _Window(old, new, precision)
     if window.is_rounded():
         return Change(ChangeKind.NONE)
     if not window.is_shrinking():
@@ -98,34 +94,28 @@ def _classify_window(old: Tensor, new: Tensor) -> Change:
 
 
 class _Window:
-    """Corresponding elements before and after, of which at least one differs."""
+    """Corresponding elements before and after training in the dtype `precision`."""
 
-    def __init__(self, old: Tensor, new: Tensor) -> None:
-        self.is_half = new.dtype in HALF_DTYPES
+    def __init__(self, old: Values, new: Values, precision: str) -> None:
+        self.is_half, self.epsilon = precision != "F32", EPSILONS[precision]
         self.is_large = len(new) >= MIN_STATISTICAL_ELEMENTS
-        self.epsilon = torch.finfo(new.dtype if self.is_half else torch.float32).eps
-        self.old, self.new = old.float(), new.float()
-        self.magnitudes = self.old.abs()
+        self.old, self.new = old, new
+        self.magnitudes = np.abs(old)
         self.mean_magnitude = float(self.magnitudes.mean())
-        self.steps = (self.old - self.new) * self.old.sign()  # positive toward zero
+        self.steps = (old - new) * np.sign(old)  # positive toward zero
         self.is_changed = self.old != self.new
 
     def is_rounded(self) -> bool:
-        # A sample rejects most windows without a pass over them.
-        return self._is_rounded(slice(SAMPLE_ELEMENTS)) and self._is_rounded(slice(None))
-
-    def _is_rounded(self, index: slice) -> bool:
-        old, new = self.old[index], self.new[index]
-        if any(torch.equal(old.to(dtype).float(), new) for dtype in HALF_DTYPES):
-            return True
-        return not self.is_half and bool(((new - old).abs() <= 4 * self.epsilon * old.abs()).all())
+        tolerance = 0 if self.is_half else 4 * self.epsilon
+        is_close = np.abs(self.new - self.old) <= tolerance * self.magnitudes
+        return bool((is_close | ~self.is_changed).all())
 
     def is_shrinking(self) -> bool:
         """Return whether the values have the properties that every kind of weight decay has."""
         has_grown = (self.steps < 0) & (self.magnitudes > self.mean_magnitude / 2)
         has_left_zero = self.is_changed & (self.old == 0)
         is_pruned = 2 * (self.is_changed & (self.new == 0)).sum() > self.is_changed.sum()
-        return not ((has_grown | has_left_zero | ~self.new.isfinite()).any() | is_pruned)
+        return not ((has_grown | has_left_zero | ~np.isfinite(self.new)).any() | is_pruned)
 
     def match_proportional_decay(self) -> Change | None:
         rate = float(self.steps.sum() / self.magnitudes.sum())
@@ -134,19 +124,19 @@ class _Window:
         if not self.is_large:
             error = min(error, max(rate / 10, MAX_ACCUMULATED_EPSILONS / 8 * self.epsilon))
         tolerance = 4 * self.epsilon + rate / 100 + error
-        errors = (self.steps - rate * self.magnitudes).abs()
+        errors = np.abs(self.steps - rate * self.magnitudes)
         is_match = (errors <= tolerance * self.magnitudes) & (self.steps >= 0)
         if not (0 < rate < 1 and is_match.all()):
             return None
-        if self.is_half and not self._is_increasing(self.new.abs(), self.magnitudes > 0):
+        if self.is_half and not self._is_increasing(np.abs(self.new), self.magnitudes > 0):
             return None
         bits_per_value = 1 + max(0, math.log2(rate / tolerance))
         value_count = self._count_values(self.is_changed) - 1  # one value determines the rate
         return Change(ChangeKind.PROPORTIONAL_DECAY, bits_per_value * value_count)
 
     def match_normalized_decay(self) -> Change | None:
-        max_step = float(self.steps.abs().max())
-        if self.new.abs().max() < max_step / 20:  # enough steps take every element to zero
+        max_step = float(np.abs(self.steps).max())
+        if np.abs(self.new).max() < max_step / 20:  # enough steps take every element to zero
             return Change(ChangeKind.NORMALIZED_DECAY, self._count_values(self.is_changed))
         # An element within one step of zero overshoots it, and then oscillates around it.
         is_exact = not self.is_large and not self.is_half
@@ -154,24 +144,24 @@ class _Window:
         min_step = max_step * (0.7 if is_exact else 0.25)
         if self.is_half:  # rounding can absorb every step of a large element
             min_step = 0
-        is_bounded = self.new.abs() <= self.magnitudes.clamp(min=max_step)
-        if not torch.where(is_distant, self.steps >= min_step, is_bounded).all():
+        is_bounded = np.abs(self.new) <= np.maximum(self.magnitudes, max_step)
+        if not np.where(is_distant, self.steps >= min_step, is_bounded).all():
             return None
-        if not self._is_increasing(self.steps if is_exact else self.new.abs(), is_distant):
+        if not self._is_increasing(self.steps if is_exact else np.abs(self.new), is_distant):
             return None
         value_count = self._count_values(is_distant & self.is_changed)
         # The first step of Adam has one size, with or without a gradient. Later ones have an order.
         if is_exact and value_count > 1:
-            lowest, highest = self.steps[is_distant].aminmax()
-            if highest - lowest > self._compute_rounding_error():
+            step_range = np.ptp(self.steps[is_distant])
+            if step_range > self._compute_rounding_error():
                 return Change(ChangeKind.NORMALIZED_DECAY, 4 * value_count)
         return Change(ChangeKind.NORMALIZED_DECAY, value_count)
 
-    def _is_increasing(self, values: Tensor, mask: Tensor) -> bool:
+    def _is_increasing(self, values: Array, mask: Array) -> bool:
         """Return whether a sample of the selected `values` increases with the old magnitudes."""
         order = _select_sample(self.magnitudes, mask).argsort()
         inversion_count = int(
-            (_select_sample(values, mask)[order].diff() < -self._compute_rounding_error()).sum()
+            (np.diff(_select_sample(values, mask)[order]) < -self._compute_rounding_error()).sum()
         )
         # In 16 bits, the rounding of the optimizer's state decides whether a small step registers.
         return inversion_count <= (len(order) // 8 if self.is_half else 0)
@@ -179,10 +169,10 @@ class _Window:
     def _compute_rounding_error(self) -> float:
         return (1 if self.is_half else 16) * self.epsilon * float(self.magnitudes.max())
 
-    def _count_values(self, mask: Tensor) -> int:
+    def _count_values(self, mask: Array) -> int:
         """Return a lower bound of the number of distinct magnitudes that `mask` selects."""
         return len(set(_select_sample(self.magnitudes, mask).tolist()))
 
 
-def _select_sample(values: Tensor, mask: Tensor) -> Tensor:
-    return values[:SAMPLE_ELEMENTS][mask[:SAMPLE_ELEMENTS]]
+def _select_sample(values: Array, mask: Array) -> Array:
+    return np.compress(mask[:SAMPLE_ELEMENTS], values[:SAMPLE_ELEMENTS])

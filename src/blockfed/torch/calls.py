@@ -1,0 +1,70 @@
+"""Reports eager module calls through PyTorch's global hooks, which attach nothing to a model.
+
+In code that `torch.compile` traces, the hooks add no operation, side effect or graph break.
+"""
+
+import warnings
+import weakref
+from collections.abc import Callable
+from typing import Any, Protocol
+
+import torch
+from torch import nn
+from torch.nn.modules.module import (
+    _global_forward_hooks_with_kwargs,
+    register_module_forward_hook,
+    register_module_forward_pre_hook,
+)
+from torch.utils.hooks import RemovableHandle
+
+# It says that a global hook also runs for the wrapper, which an observer relies on.
+COMPILE_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
+
+
+class CallObserver(Protocol):
+    has_compiled_calls: bool
+
+    def start_call(self, module: nn.Module) -> None: ...
+
+    def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None: ...
+
+
+def observe_calls(observer: CallObserver) -> Callable[[], object]:
+    """Report calls with gradients enabled, until the result is called or `observer` is freed."""
+    reference = weakref.ref(observer)
+
+    @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+    def report_compilation() -> bool:
+        """The compiler runs this once while it traces, and the compiled code omits it."""
+        if (target := reference()) is not None:
+            target.has_compiled_calls = True
+        return True
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def report_eager_call(module: nn.Module, *arguments: Any) -> None:
+        if (target := reference()) is None or not torch.is_grad_enabled():
+            return
+        if len(arguments) == 1:
+            target.start_call(module)
+        elif len(arguments) == 3:  # a call that overlaps a hook's removal omits `kwargs`
+            target.finish_call(module, *arguments)
+
+    def report_call(*arguments: Any) -> None:
+        if torch.compiler.is_compiling():
+            report_compilation()
+        else:
+            report_eager_call(*arguments)
+
+    warnings.filterwarnings("ignore", COMPILE_WARNING)
+    return weakref.finalize(
+        observer,
+        _remove_hooks,
+        register_module_forward_pre_hook(report_call),
+        register_module_forward_hook(report_call, with_kwargs=True),
+    )
+
+
+def _remove_hooks(*handles: RemovableHandle) -> None:
+    for handle in handles:
+        handle.remove()
+        _global_forward_hooks_with_kwargs.pop(handle.id, None)  # `remove` leaves this entry
