@@ -16,11 +16,14 @@ from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.runner import draw_schedule, run_faults
 from blockfed.testing.history import Probe
-from blockfed.testing.history.events import OBSERVER, Fault, LatestRead
+from blockfed.testing.history.events import Fault, LatestRead
 from blockfed.testing.record import read_events
 
 INT8_ENCODINGS = EncodingConfig(upload=Encoding.INT8, download="int8")
 FAULT_NAMES = [*FAULT_TYPES, *EXTENDED_FAULT_TYPES]
+Mixed = Annotated[
+    bool, typer.Option(help="Add continuous sites, connection limits and a reader by number.")
+]
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__)
 
@@ -34,6 +37,7 @@ def run_locally(
     chunk_bytes: int = 65536,
     round_seconds: float = 1,
     int8: bool = False,
+    mixed: Mixed = False,
     extended: Annotated[
         bool, typer.Option(help="Add exits, evaluations, buffer-only updates, and their faults.")
     ] = False,
@@ -49,6 +53,7 @@ def run_locally(
     encodings = INT8_ENCODINGS if int8 else EncodingConfig()
     probe = Probe(replica_count=replicas, chunk_bytes=chunk_bytes, encodings=encodings)
     plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds, is_extended=extended)
+    plan = plan.add_mixed_sites() if mixed else plan
     names = only or (FAULT_NAMES if extended else ())
     run_faults(directory, plan, draw_schedule(seed, faults, names))
     check_record(directory)
@@ -64,6 +69,7 @@ def prepare_directory(
     chunks_per_block: int = 2,
     round_seconds: float = 1,
     int8: bool = False,
+    mixed: Mixed = False,
 ) -> None:
     """Write federation.toml and model.safetensors, the inputs of `blockfed init`."""
     probe = Probe(
@@ -73,7 +79,8 @@ def prepare_directory(
         chunk_count=chunks_per_block,
         encodings=INT8_ENCODINGS if int8 else EncodingConfig(),
     )
-    RunDirectory(directory).write_plan(Plan(seed=seed, probe=probe, round_seconds=round_seconds))
+    plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds)
+    RunDirectory(directory).write_plan(plan.add_mixed_sites() if mixed else plan)
 
 
 @app.command("enroll")
@@ -91,7 +98,7 @@ def run_load(
 ) -> None:
     """Run sites for SECONDS. Start `observer` first and let it end last."""
     run_directory = RunDirectory(directory)
-    sites = site or [*run_directory.read_plan().probe.site_names, OBSERVER]
+    sites = site or run_directory.read_plan().actor_names
     with Load(run_directory, sites) as load:
         time.sleep(seconds)
         load.finish()

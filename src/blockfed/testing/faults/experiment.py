@@ -17,11 +17,14 @@ from blockfed.testing.faults.disks import list_stored_digests
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.history.events import (
+    OBSERVER,
     OPERATOR,
     DiskAudit,
     Failure,
+    Fetch,
     LatestRead,
     Outcome,
+    Steps,
     Submit,
 )
 from blockfed.testing.record import Recorder, RecordReader
@@ -55,6 +58,8 @@ class Experiment:
         self.random = random.Random(self.plan.seed)
         self.required_version_count = 0  # to be committed while the current fault lasts
         self._reader = RecordReader(run_directory.record_directory, "site-*")
+        self._step_reader = RecordReader(run_directory.record_directory, "continuous-*")
+        self._observer_reader = RecordReader(run_directory.record_directory, OBSERVER)
         self._submit_times: dict[tuple[str, int], float] = {}
         self._newest_submit_times: dict[int, float] = {}  # of the updates counted in each version
 
@@ -75,6 +80,28 @@ class Experiment:
             return sum(t > started_at for t in self._newest_submit_times.values()) >= version_count
 
         wait_until(has_progressed, f"{version_count} versions with new updates")
+
+    def wait_for_continuous_sites(self) -> None:
+        """Wait until a version holds, of each continuous site, a step that it took from now on."""
+        started_at, names = time.monotonic(), self.plan.probe.continuous_site_names
+        first_indexes: dict[str, int] = {}
+        uncounted_names = set(names)
+
+        def are_counted() -> bool:
+            for event in self._step_reader.read_new_events():
+                if isinstance(event, Steps) and event.started_at > started_at:
+                    first_indexes.setdefault(event.actor, event.first_index)
+            for event in self._observer_reader.read_new_events():
+                if isinstance(event, Fetch) and event.steps:
+                    rows = dict(zip(names, self.plan.probe.decode_steps(event.steps), strict=True))
+                    uncounted_names.difference_update(
+                        name for name, index in first_indexes.items() if rows[name][index:].any()
+                    )
+            return not uncounted_names
+
+        if names and not poll_until(are_counted, RECOVERY_TIMEOUT_SECONDS):
+            detail = f"new steps of {sorted(uncounted_names)} within {RECOVERY_TIMEOUT_SECONDS} s"
+            raise TimeoutError(f"expected {detail}")
 
     def wait_for_step(self) -> None:
         """Return during a random step of a round: the steps are too short to hit by chance."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Self
 
 from safetensors.numpy import save_file
 
@@ -10,10 +11,12 @@ from blockfed.operator.operator import Operator
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.history import Probe, Violation, check_history
-from blockfed.testing.history.events import OBSERVER
+from blockfed.testing.history.events import OBSERVER, READER
 from blockfed.testing.record import read_events
 
 ENROLLMENT_TIMEOUT_SECONDS = 180
+CONTINUOUS_SITE_COUNT = 3
+CONNECTION_LIMITS = {"continuous-0": 1, "continuous-1": 4, "site-3": 1, "site-4": 2}
 
 
 class Plan(Record):
@@ -23,6 +26,19 @@ class Plan(Record):
     is_extended: bool = False  # sites also exit, evaluate, and send buffer-only contributions
     retained_version_count: int = 60  # the observer must never fall further behind
     call_timeout_seconds: float = 180  # a site reports a call that takes longer as a hang
+    connection_limits: dict[str, int] = {}  # by site
+    has_reader: bool = False
+
+    @property
+    def actor_names(self) -> list[str]:
+        """Every site that has a process."""
+        readers = [READER, OBSERVER] if self.has_reader else [OBSERVER]
+        return [*self.probe.site_names, *self.probe.continuous_site_names, *readers]
+
+    def add_mixed_sites(self) -> Self:
+        """Return this plan with continuous sites, connection limits and a reader by number."""
+        probe = self.probe.replace(continuous_site_count=CONTINUOUS_SITE_COUNT)
+        return self.replace(probe=probe, connection_limits=CONNECTION_LIMITS, has_reader=True)
 
 
 class RunDirectory:
@@ -51,8 +67,8 @@ class RunDirectory:
         return read_record(self.path / "plan.json", Plan)
 
     def enroll_sites(self, operator: Operator) -> None:
-        probe = self.read_plan().probe
-        sites = {name: probe.get_modalities(name) for name in (*probe.site_names, OBSERVER)}
+        plan = self.read_plan()
+        sites = {name: plan.probe.get_modalities(name) for name in plan.actor_names}
         operator.enroll_sites(sites, self.sites_directory, timeout=ENROLLMENT_TIMEOUT_SECONDS)
 
     def get_stop_path(self, site: str) -> Path:

@@ -28,7 +28,7 @@ from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
-from blockfed.testing.history.events import OBSERVER, OPERATOR, Fault, Report, Scan, Summary
+from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, Summary
 from blockfed.testing.record import read_events
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
@@ -60,10 +60,11 @@ def run_faults(
     paths = run_directory.config_path, run_directory.model_path, run_directory.path
     with LocalCluster(*paths, replica_count=probe.replica_count) as cluster:
         run_directory.enroll_sites(cluster.operator)
-        with Load(run_directory, [*probe.site_names, OBSERVER]) as load:
+        with Load(run_directory, plan.actor_names) as load:
             experiment = Experiment(run_directory, cluster, load)
             try:
                 experiment.wait_for_progress(1)
+                experiment.wait_for_continuous_sites()
                 for index, (name, mode) in enumerate(schedule):
                     experiment.random.seed(f"{plan.seed}/{index}")
                     _run_fault(experiment, name, mode)
@@ -84,6 +85,7 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
     with _inject_fault(experiment, name, mode):
         if is_progress_required:
             experiment.wait_for_progress(SUSTAINED_VERSION_COUNT)
+            experiment.wait_for_continuous_sites()
         elif mode == "nested":
             time.sleep(experiment.random.uniform(0, OUTAGE_SECONDS / 2))
             with _inject_fault(experiment, experiment.random.choice([*NESTED_FAULT_TYPES]), mode):
@@ -92,6 +94,7 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
             time.sleep(OUTAGE_SECONDS if mode == "sustained" else experiment.random.uniform(0, 2))
     undone_at = time.monotonic()
     experiment.wait_for_progress(1)
+    experiment.wait_for_continuous_sites()
     logger.info("recovered %.1f s after the fault ended", time.monotonic() - undone_at)
 
 

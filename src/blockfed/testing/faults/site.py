@@ -74,6 +74,7 @@ class RecordingSite:
             ),
             is_latest=number is None,
             site_blocks_only=site_blocks_only,
+            steps=self.plan.probe.encode_steps(version.tensors) if self._is_observer else None,
         )
         self.recorder.append(event, started_at)
         kept = self._kept_version

@@ -1,5 +1,6 @@
 """What one site process does: continuous, uneven and sometimes faulty training."""
 
+import logging
 import os
 import random
 import signal
@@ -7,6 +8,7 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 from blockfed.client.fetch import VersionUnavailableError
@@ -14,10 +16,21 @@ from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.faults.plan import RunDirectory
+from blockfed.testing.faults.proxy import limit_connections
 from blockfed.testing.faults.site import RecordingSite
-from blockfed.testing.history.events import OBSERVER, Failure, Fetch, LatestRead, Outcome, Submit
+from blockfed.testing.history.events import (
+    OBSERVER,
+    READER,
+    ConnectionLimit,
+    Failure,
+    Fetch,
+    LatestRead,
+    Outcome,
+    Submit,
+)
 from blockfed.testing.history.probe import PRIVATE_BLOCK
 from blockfed.testing.record import RecordReader
+from blockfed.transport import limit_estimate
 
 # Relative frequencies. With "offline" the site closes its client once it is accepted. With
 # "prefetch" it waits for the next version before its outcome.
@@ -34,6 +47,7 @@ BEHAVIOR_WEIGHTS = {
 }
 # With "exit" the site persists its update, and returns only when a resent one would be stale.
 EXTENDED_BEHAVIOR_WEIGHTS = BEHAVIOR_WEIGHTS | {"exit": 20, "buffer_only": 25, "evaluate": 25}
+READS_PER_ROUND = 8
 METRICS = ("auc", "dice")
 DEFECTS = (
     RefusalReason.NON_FINITE_VALUE,
@@ -157,6 +171,24 @@ def observe_versions(site: RecordingSite, is_stop_requested: Callable[[], bool])
             time.sleep(min(site.plan.round_seconds / 4, 1))
 
 
+def read_by_number(site: RecordingSite, is_stop_requested: Callable[[], bool]) -> None:
+    """Each fetch by number takes a lease, which must not delay a round."""
+    while not is_stop_requested():
+        number = site.fetch_version().number
+        for _ in range(READS_PER_ROUND):
+            site.fetch_version(number)
+            time.sleep(site.plan.round_seconds / READS_PER_ROUND)
+
+
+def _record_connection_limits(site: RecordingSite, actual_limit: int | None) -> None:
+    def record_limit(_: logging.LogRecord) -> bool:
+        site.recorder.append(ConnectionLimit(actor=site.name, actual_limit=actual_limit))
+        return True
+
+    limit_estimate.logger.setLevel(logging.INFO)
+    limit_estimate.logger.addFilter(record_limit)
+
+
 def run_site(run_directory: RunDirectory, name: str) -> None:
     """Run until the site's stop file exists or its parent exits. Any error is recorded."""
     stop_path, parent_pid = run_directory.get_stop_path(name), os.getppid()
@@ -166,10 +198,21 @@ def run_site(run_directory: RunDirectory, name: str) -> None:
             sys.exit(1)
         return stop_path.exists()
 
-    with RecordingSite(run_directory, name, name == OBSERVER) as site:
+    limit = run_directory.read_plan().connection_limits.get(name)
+    with (
+        limit_connections(limit) if limit else nullcontext(),
+        RecordingSite(run_directory, name, name == OBSERVER) as site,
+    ):
+        _record_connection_limits(site, limit)
         try:
             if name == OBSERVER:
                 observe_versions(site, is_stop_requested)
+            elif name == READER:
+                read_by_number(site, is_stop_requested)
+            elif name in site.plan.probe.continuous_site_names:  # only these need PyTorch
+                from blockfed.testing.faults.continuous_site import train_continuously
+
+                train_continuously(site, is_stop_requested)
             else:
                 Trainer(site).run(is_stop_requested)
         except Exception:

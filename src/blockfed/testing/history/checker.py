@@ -11,7 +11,9 @@ from blockfed.testing.history.contributions import (
 from blockfed.testing.history.events import (
     OBSERVER,
     OPERATOR,
+    READER,
     Accept,
+    ConnectionLimit,
     Event,
     Failure,
     Fetch,
@@ -21,6 +23,7 @@ from blockfed.testing.history.index import History, Violation
 from blockfed.testing.history.outcomes import check_outcomes
 from blockfed.testing.history.probe import Probe
 from blockfed.testing.history.site_work import check_exits, check_reports
+from blockfed.testing.history.steps import check_steps
 from blockfed.testing.history.versions import (
     check_durability,
     check_fetches,
@@ -30,14 +33,14 @@ from blockfed.testing.history.versions import (
 
 
 def check_history(probe: Probe, events: Sequence[Event]) -> list[Violation]:
-    """Return every violation of P1-P9 in `events`, where each actor's events are in order.
+    """Return every violation of P1-P10 in `events`, where each actor's events are in order.
 
     Every version from 0 on needs one `Fetch` with patterns. A `LatestRead` with `is_final` adds
     the checks that need a finished run: no version is lost, and every update has an outcome.
     """
     history = History(probe, events)
     violations = check_promises(history, decode_contributions(probe, history))
-    return [*violations, *_check_coverage(history)]
+    return [*violations, *check_steps(probe, history), *_check_coverage(history)]
 
 
 def check_promises(history: History, contributions: Contributions) -> list[Violation]:
@@ -54,13 +57,14 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *check_exits(history),
         *check_reports(history),
         *_check_privacy(history),
+        *_check_connection_limits(history),
         *(Violation("liveness", f"{e.actor}: {e.detail}") for e in history.get_events(Failure)),
     ]
     return list(dict.fromkeys(violations))
 
 
 def _check_privacy(history: History) -> Iterator[Violation]:
-    enrolled_actors = {*history.rules.site_names, OBSERVER, OPERATOR}
+    enrolled_actors = {*history.rules.site_names, OBSERVER, OPERATOR, READER}
     shared_blocks = set(history.rules.block_names)
     for event in history.events:
         if isinstance(event, Fetch | Accept) and event.actor not in enrolled_actors:
@@ -69,6 +73,12 @@ def _check_privacy(history: History) -> Iterator[Violation]:
             yield Violation("P8", f"version {event.number} contains the unshared {sorted(names)}")
         if isinstance(event, Scan) and event.has_private_marker:
             yield Violation("P8", f"{event.location} contains the values of a private block")
+
+
+def _check_connection_limits(history: History) -> Iterator[Violation]:
+    for event in history.get_events(ConnectionLimit):
+        if event.actual_limit is None:
+            yield Violation("liveness", f"{event.actor} adopted a connection limit, but has none")
 
 
 def _check_coverage(history: History) -> Iterator[Violation]:

@@ -14,6 +14,7 @@ from blockfed.protocol.errors import RefusalReason
 
 OPERATOR = "operator"  # the actor of exports, rollbacks and faults
 OBSERVER = "observer"  # an enrolled site that fetches every version and submits nothing
+READER = "reader"  # an enrolled site that fetches each version by number, again and again
 
 
 class BaseEvent(Record):
@@ -71,6 +72,20 @@ class Exit(BaseEvent):
     is_persisted: bool  # the client logged no warning to the contrary
 
 
+class Steps(BaseEvent):
+    """A continuous site is about to take one round's steps."""
+
+    kind: Literal["steps"] = "steps"
+    first_index: int
+
+
+class ConnectionLimit(BaseEvent):
+    """A site's client has confirmed a limit on its connections."""
+
+    kind: Literal["connection_limit"] = "connection_limit"
+    actual_limit: int | None  # that its proxy enforces
+
+
 class Report(BaseEvent):
     """A site is about to send an evaluation, or has received the acknowledgement."""
 
@@ -101,11 +116,14 @@ class BlockObservation(Record):
 
 
 class Fetch(BaseEvent):
+    model_config = BlockObservation.model_config
+
     kind: Literal["fetch"] = "fetch"
     number: int
     blocks: dict[str, BlockObservation]
     is_latest: bool = False  # the request was for the latest version
     site_blocks_only: bool = False
+    steps: bytes | None = None  # the continuous sites' tensor, from `Probe.encode_steps`
 
 
 class LatestRead(BaseEvent):
@@ -176,6 +194,8 @@ Event = Annotated[
     | Accept
     | Outcome
     | Exit
+    | Steps
+    | ConnectionLimit
     | Report
     | Summary
     | Fetch

@@ -20,7 +20,7 @@ EventType = TypeVar("EventType", bound=BaseEvent)
 
 
 class Violation(NamedTuple):
-    promise: str  # "P1" to "P9", "liveness", or "record" for a history that cannot be checked
+    promise: str  # "P1" to "P10", "liveness", or "record" for a history that cannot be checked
     detail: str
 
     def __str__(self) -> str:

@@ -7,6 +7,7 @@ weight. Each chunk rotates the pattern by its own offset, so that misplaced chun
 """
 
 import json
+import zlib
 from collections.abc import Mapping
 from typing import Any, NamedTuple, Self
 
@@ -32,6 +33,11 @@ BLOCK_MODALITIES = {
 }
 PRIVATE_BLOCK = "head.local"
 PRIVATE_MARKER = b"private-to-site!"  # four finite float32 values, the private tensor's content
+# Only continuous sites train this block. Its tensor has one element for each site and step.
+STEP_BLOCK = "encoder.steps"
+STEP_TENSOR = f"{STEP_BLOCK}.weight"
+STEP_MODALITY = "steps"
+MAX_STEP_COUNT = 1 << 15
 
 
 class SlotContent(NamedTuple):
@@ -44,6 +50,7 @@ class Probe(Record):
     """The federation under test. Each block has `chunk_count` parameter chunks and one buffer."""
 
     site_count: int = 8
+    continuous_site_count: int = 0
     replica_count: int = 3
     chunk_bytes: int = 512
     chunk_count: int = 2
@@ -70,11 +77,17 @@ class Probe(Record):
         return [f"site-{index}" for index in range(self.site_count)]
 
     @property
+    def continuous_site_names(self) -> list[str]:
+        return [f"continuous-{index}" for index in range(self.continuous_site_count)]
+
+    @property
     def block_names(self) -> list[str]:
         return list(BLOCK_MODALITIES)
 
     def get_modalities(self, site: str) -> list[str]:
-        """Return the modalities of `site`. A site without a slot only reads, and has them all."""
+        """Return the modalities of `site`. One that only reads has those of the first site."""
+        if site in self.continuous_site_names:
+            return [STEP_MODALITY]
         index = self.site_names.index(site) if site in self.site_names else 0
         presence = {"text": True, "image": index % 2 == 0, "rare": index < self.rare_site_count}
         return [modality for modality, is_present in presence.items() if is_present]
@@ -97,9 +110,10 @@ class Probe(Record):
         }
         for name, values in sections.items():
             tables.setdefault(name, {}).update(values)
+        step_modalities = {STEP_BLOCK: (STEP_MODALITY,)} if self.continuous_site_count else {}
         blocks = [
             BlockConfig(name=name, tensors=(f"{name}.*",), modalities=modalities)
-            for name, modalities in BLOCK_MODALITIES.items()
+            for name, modalities in (BLOCK_MODALITIES | step_modalities).items()
         ]
         blocks.append(BlockConfig(name=PRIVATE_BLOCK, tensors=("head.local.*",), private=True))
         entries = [(f"[{name}]", values) for name, values in tables.items()]
@@ -115,7 +129,16 @@ class Probe(Record):
         for block in BLOCK_MODALITIES:
             patterns = generator.integers(-8, 9, (self.chunk_count + 1, self.pattern_size)) / 8
             tensors |= self._expand_patterns(block, patterns)
+        if self.continuous_site_count:
+            tensors[STEP_TENSOR] = np.zeros((self.continuous_site_count, MAX_STEP_COUNT), "f4")
         return tensors
+
+    def encode_steps(self, tensors: Mapping[str, Any]) -> bytes | None:
+        return zlib.compress(tensors[STEP_TENSOR].tobytes()) if STEP_TENSOR in tensors else None
+
+    def decode_steps(self, content: bytes) -> NDArray[np.float32]:
+        values = np.frombuffer(zlib.decompress(content), np.float32)
+        return values.reshape(self.continuous_site_count, -1)
 
     def create_trained_tensors(self, base_tensors: Mapping[str, Any], update: Submit) -> Tensors:
         """Return the values that a site submits for `update`, with its defect, if any.
@@ -147,7 +170,7 @@ class Probe(Record):
     ) -> dict[str, BlockObservation]:
         """Summarize each block in `tensors`. The checker needs each version's patterns once."""
         observations = {}
-        for block in sorted({name.rpartition(".")[0] for name in tensors}):
+        for block in sorted({name.rpartition(".")[0] for name in tensors} - {STEP_BLOCK}):
             if block not in BLOCK_MODALITIES:
                 observations[block] = BlockObservation(revision=0, digest="")
                 continue

@@ -1,0 +1,34 @@
+"""Checks P10 for continuous sites, each of whose steps adds 1 to an element of its own."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from blockfed.model.config import EncodingConfig
+from blockfed.testing.history.events import Fetch
+from blockfed.testing.history.index import History, Violation
+from blockfed.testing.history.probe import Probe
+
+LOSSLESS_TOLERANCE = 1e-6
+QUANTIZED_TOLERANCE = 0.03  # three sites' weights may each round by 1/127
+
+
+def check_steps(probe: Probe, history: History) -> Iterator[Violation]:
+    """A step enters one version, with at most its site's weight, and no later one changes it."""
+    contents = {e.number: e.steps for e in history.get_events(Fetch) if e.steps}
+    tolerance = LOSSLESS_TOLERANCE if probe.encodings == EncodingConfig() else QUANTIZED_TOLERANCE
+    for number, content in contents.items():
+        if not (old_content := contents.get(history.rollbacks.get(number, number - 1))):
+            continue
+        old = probe.decode_steps(old_content)
+        changes = probe.decode_steps(content) - old
+        faults = {
+            "undoes": changes < -tolerance,
+            "repeats": (changes > tolerance) & (old > tolerance),
+        }
+        for verb, mask in faults.items():
+            for site, row in zip(probe.continuous_site_names, mask, strict=True):
+                if indexes := np.flatnonzero(row).tolist():
+                    yield Violation("P10", f"version {number} {verb} steps {indexes} of {site}")
+        if (weight := changes.max(axis=1).sum()) > 1 + tolerance:
+            yield Violation("P10", f"the steps in version {number} have weights of sum {weight:g}")
