@@ -103,10 +103,10 @@ def test_two_ranks_load_train_and_submit_a_sharded_module(cluster, enroll_site, 
 
     assert [future.result() for future in futures] == [0, 0]
     states = [torch.load(tmp_path / f"{rank}.pt") for rank in range(RANK_COUNT)]
-    trained_state, committed_state = (
-        select_floats(states[0]["trained"]),
-        fetch_state(site_directory),
-    )
+    first_state, second_state = (select_floats(rank_states["trained"]) for rank_states in states)
+    assert any(not torch.equal(first_state[name], second_state[name]) for name in first_state)
+    trained_state = {name: (first_state[name] + second_state[name]) / 2 for name in first_state}
+    committed_state = fetch_state(site_directory)
     assert not torch.equal(trained_state["fusion.0.weight"], base_state["fusion.0.weight"])
     for name, value in select_floats(committed_state).items():
         assert_close(value, trained_state[name])

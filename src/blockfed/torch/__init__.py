@@ -5,13 +5,17 @@ from blockfed.torch.continuous import ContinuousSite, join_continuously
 from blockfed.torch.declaration import AmbiguousTrainingError
 from blockfed.torch.federation import TrainingRound, join_federation
 from blockfed.torch.initial_model import write_initial_model
+from blockfed.torch.revert_check import StaleWeightsError
+from blockfed.torch.weight_copies import register_load_hook
 
 __all__ = [
     "AmbiguousTrainingError",
     "ContinuousSite",
     "ModelMismatchError",
+    "StaleWeightsError",
     "TrainingRound",
     "join_continuously",
     "join_federation",
+    "register_load_hook",
     "write_initial_model",
 ]

@@ -22,6 +22,12 @@ def convert_to_array(tensor: torch.Tensor) -> NDArray[Any]:
     return tensor.numpy()
 
 
+def get_local_values(tensor: torch.Tensor) -> torch.Tensor:
+    """Return a detached alias of `tensor`, or of this rank's shard if it is a DTensor."""
+    values = tensor.detach()
+    return values.to_local() if hasattr(values, "to_local") else values
+
+
 def get_dtype_name(dtype: torch.dtype) -> str:
     """Return the safetensors name of `dtype`, or PyTorch's name if blockfed does not support it."""
     names = {f"torch.{numpy_name}": name for name, numpy_name in NUMPY_NAMES.items()}

@@ -14,6 +14,7 @@ from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
 from blockfed.site.tensor_names import match_names, normalize_name
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.naming import find_block_name, find_ties, get_state_tensors
+from blockfed.torch.weight_copies import copy_tensors
 
 Arrays = Mapping[str, NDArray[Any]]
 
@@ -80,7 +81,7 @@ class ModelBinding:
                         f"{first_name!r} and {name!r} are tied in the module, "
                         "but have different values in the federation's model"
                     )
-        copy_tensors(sources, self.shared_tensors)
+        copy_tensors(sources, self.shared_tensors, self.model)
 
     def get_tensors(self, blocks: Iterable[str]) -> dict[str, torch.Tensor]:
         return {name: value for key in blocks for name, value in self.block_tensors[key].items()}
@@ -150,20 +151,3 @@ class TrainedArrays(Mapping[str, NDArray[Any]]):
 
     def __len__(self) -> int:
         return len(self._tensors)
-
-
-def copy_tensors(sources: Mapping[str, torch.Tensor], targets: Mapping[str, torch.Tensor]) -> None:
-    """Copy each source in place. An interrupt is raised only after the last copy."""
-
-    @torch.no_grad()
-    def copy_all() -> None:
-        for name, source in sources.items():
-            # An expanded tensor has stride 0 and refuses a write to its repeated elements.
-            index = tuple(slice(None if stride else 1) for stride in targets[name].stride())
-            targets[name][index].copy_(source[index])
-
-    try:
-        copy_all()
-    except BaseException:
-        copy_all()  # Completing the load needs no second copy of the model; an undo would.
-        raise

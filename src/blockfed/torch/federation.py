@@ -82,7 +82,7 @@ def join_federation(
             wait_for_outcome(training_round._submission, timeout)
         version = session.fetch_version(None, timeout)
         session.save_private_blocks(is_submitted=False)
-        session.binding.load_version(version.tensors)
+        session.load_version(version)
     finally:
         selector.close()
         _close_when_final(client, timeout)
@@ -115,7 +115,7 @@ class TrainingRound:
             previous._update = previous._submission = None  # closes their files
         session.save_private_blocks(is_submitted=False)
         self._progress = DeferredProgress(session.binding, self._kept_blocks, base.tensors)
-        session.binding.load_version(base.tensors)
+        session.load_version(base)
         self._step_counter = StepCounter(session.binding.model)
         session.selector.start_round(session.binding)
 

@@ -8,10 +8,11 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
 from blockfed.torch.arrays import convert_to_tensor
-from blockfed.torch.binding import Arrays, ModelBinding, copy_tensors
+from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.gradients import is_capturing_graph, observe_steps
 from blockfed.torch.session import Update
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
+from blockfed.torch.weight_copies import copy_tensors
 
 
 class KeptBlocks:
@@ -44,6 +45,7 @@ class DeferredProgress:
     def __init__(self, binding: ModelBinding, kept_blocks: KeptBlocks, base: Arrays) -> None:
         self._parameters = select_tensors(binding, kept_blocks.first_bases, TensorKind.PARAMETER)
         self._blocks = {name: binding.schema.tensors[name].block for name in self._parameters}
+        self._model = binding.model
         self._parameter_ids = set(map(id, binding.model.parameters()))
         self._base = {name: convert_to_tensor(base[name]) for name in self._parameters}
         self._snapshot = Snapshot()
@@ -73,7 +75,7 @@ class DeferredProgress:
         values = {name: values[name] for name in values if self._blocks[name] not in skipped_blocks}
         for name, value in values.items():
             value.copy_(add_change(value, live[name], base[name], 1))
-        copy_tensors(values, live)
+        copy_tensors(values, live, self._model)
 
     def discard_progress(self) -> None:
         self._snapshot, self._base = Snapshot(), {}

@@ -10,6 +10,7 @@ from lightning.pytorch.utilities.exceptions import MisconfigurationException
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.steps import StepCounter
+from blockfed.torch.weight_copies import link_average
 
 NESTED_RUN_MESSAGE = (
     "a Lightning Trainer cannot run validate, test or predict on a module during its fit; in "
@@ -28,6 +29,9 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._step_counter, self._step_count = StepCounter(pl_module), trainer.global_step
+        for callback in trainer.callbacks:  # StochasticWeightAveraging and WeightAveraging
+            if (average := getattr(callback, "_average_model", None)) is not None:
+                link_average(pl_module, average)
         self.start_training(pl_module, trainer.train_dataloader)
 
     def on_train_batch_start(

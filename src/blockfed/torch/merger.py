@@ -66,6 +66,7 @@ class Merger:
 
     def count_step(self, step_counts: dict[str, int]) -> None:
         self._example_counter.count_step(step_counts)
+        self._session.revert_check.finish_step()
         self._step_count += 1
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -114,6 +115,7 @@ class Merger:
         if self.base.number == base_number:  # the base already contained the resumed update
             return None
         self._session.save_private_blocks(is_submitted=False)
+        self._session.revert_check.verify(self._session.binding)
         self._kept_blocks.record_outcome(
             transfer.update, result.outcome, result.version, result.info.status
         )
@@ -124,7 +126,7 @@ class Merger:
     def load_base(self, with_progress: bool) -> None:
         session = self._session
         merged_arrays = self._merged_arrays if with_progress else {}
-        session.binding.load_version({**self.base.tensors, **merged_arrays})
+        session.load_version(self.base, merged_arrays)
         if with_progress:
             self._merged_arrays = {}
             session.selector.start_round(session.binding)

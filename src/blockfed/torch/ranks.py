@@ -8,10 +8,11 @@ from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError
-from blockfed.torch.binding import copy_tensors
+from blockfed.torch.host_copy import HostCopy
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
-from blockfed.torch.replica import HostReplica
+from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.transfer import run_in_background
+from blockfed.torch.weight_copies import TensorWriter
 
 HEARTBEAT_SECONDS = 0.1
 FAILED = -2  # in place of the owner's result
@@ -21,11 +22,13 @@ class RankGroup:
     """Every rank makes the same calls. Without a process group, they involve no collective."""
 
     def __init__(self, model: nn.Module) -> None:
-        self._replica = HostReplica(model) if is_sharded_module(model) else None
-        self.module = self._replica.module if self._replica else model  # whole on the owner
+        self._host_copy = HostCopy(model) if is_sharded_module(model) else None
+        self.module = self._host_copy.module if self._host_copy else model  # whole on the owner
         self._group = self._control_group = _find_process_group(model)
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
+        if not self.is_owner:
+            discover_optimizers()  # the owner's session does so too
         # A decision that travels through the host does not synchronize the accelerator.
         if self._group and "gloo" not in distributed.get_backend(self._group):
             self._control_group = distributed.new_group(
@@ -65,20 +68,21 @@ class RankGroup:
 
     def gather_state(self) -> None:
         """Update the owner's `module` from the shards, if the model has any."""
-        if self._replica:
-            self._replica.gather_tensors()
+        if self._host_copy:
+            self._host_copy.gather_tensors()
 
     def broadcast_state(self) -> None:
         """Copy the owner's `module` to every rank's model, one tensor at a time."""
-        if self._replica:
-            self._replica.scatter_changes()
-        if self._replica or self._group is None:
+        if self._host_copy:
+            self._host_copy.scatter_changes()
+        if self._host_copy or self._group is None:
             return
-        for name, tensor in get_state_tensors(self.module).items():
-            content = tensor.detach().contiguous()
+        writer = TensorWriter(self.module)
+        for tensor in get_state_tensors(self.module).values():
+            content = tensor.detach().clone(memory_format=torch.contiguous_format)
             distributed.broadcast(content, self._ranks[0], self._group)
-            if not tensor.is_contiguous():
-                copy_tensors({name: content}, {name: tensor})
+            if not self.is_owner:
+                writer.write_tensor(tensor, content)
 
 
 def _find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":

@@ -23,6 +23,8 @@ from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
+from blockfed.torch.optimizers import discover_optimizers
+from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
 
 logger = logging.getLogger(__name__)
@@ -66,7 +68,9 @@ class SiteSession:
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)
-        self._private_store = PrivateStore(client.directory)
+        self.revert_check = RevertCheck()
+        discover_optimizers()
+        self._private_store = PrivateStore(client.directory, model)
         self._private_store.restore_tensors(self.binding.private_tensors)
 
     def save_private_blocks(self, is_submitted: bool) -> None:
@@ -99,6 +103,11 @@ class SiteSession:
         del version  # the site lost a modality during the fetch
         return client.fetch_version(timeout=timeout)
 
+    def load_version(self, version: Version, progress: Arrays | None = None) -> None:
+        """Load `version` into the module, except for the tensors that `progress` replaces."""
+        with self.revert_check.record_load(self.binding, version):
+            self.binding.load_version({**version.tensors, **(progress or {})})
+
     def prepare_update(
         self,
         base: Version,
@@ -112,6 +121,7 @@ class SiteSession:
         `progress_blocks` hold training from earlier rounds that has not counted.
         """
         self.save_private_blocks(is_submitted=True)
+        self.revert_check.verify(self.binding)
         selection = self.selector.select_blocks(
             self.binding,
             lambda name: convert_to_tensor(base.tensors[name]),

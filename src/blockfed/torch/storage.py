@@ -15,7 +15,7 @@ from safetensors.torch import load_file, save_file
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.storage.files import TEMPORARY_SUFFIX, stage_file
-from blockfed.torch.binding import copy_tensors
+from blockfed.torch.weight_copies import copy_tensors
 
 PRIVATE_FILE_NAME = "private.safetensors"
 
@@ -45,7 +45,8 @@ class PrivateStore:
     Several processes may use one site directory. Each writes only what it has changed itself.
     """
 
-    def __init__(self, site_directory: Path) -> None:
+    def __init__(self, site_directory: Path, model: torch.nn.Module | None = None) -> None:
+        self._model = model  # whose master weights must follow a load
         self.path = site_directory / PRIVATE_FILE_NAME
         # The module's values when it last agreed with the file, or before their first save.
         self._baseline: dict[str, torch.Tensor] = {}
@@ -93,7 +94,7 @@ class PrivateStore:
                 f"the private tensors {format_names(names)} have other shapes in {self.path} than "
                 "in the module; move that file away to restart them from the module's values"
             )
-        copy_tensors(values, tensors)
+        copy_tensors(values, tensors, self._model)
         self._baseline = values | {
             name: tensors[name].detach().to("cpu", copy=True) for name in tensors.keys() - values
         }

@@ -6,14 +6,19 @@ from typing import Any
 
 import torch
 from torch import Tensor, distributed, nn
+from torch.utils.weak import WeakTensorKeyDictionary
 
 from blockfed.torch.naming import is_sharded_tensor
+from blockfed.torch.optimizers import discover_optimizers
+from blockfed.torch.weight_copies import TensorWriter
 
 # The other ranks wait for rank 0 while it waits for a round, far beyond a default group's timeout.
 GROUP_TIMEOUT = timedelta(days=365)
 
+_trained_tensors: Any = WeakTensorKeyDictionary()  # by host tensor
 
-class HostReplica:
+
+class HostCopy:
     """Every rank must make each call. Only on rank 0 does `module` have the full values."""
 
     def __init__(self, model: nn.Module) -> None:
@@ -23,6 +28,7 @@ class HostReplica:
         self._model = model
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
+        discover_optimizers()
         self.gather_tensors()
 
     def gather_tensors(self) -> None:
@@ -31,7 +37,10 @@ class HostReplica:
         for name, tensor in self._list_tensors().items():
             value: Any = tensor.detach()
             if is_sharded_tensor(value):
-                value = value.full_tensor()
+                # An offloaded shard is in host memory, which NCCL cannot read.
+                value = value.to(value.device_mesh.device_type).full_tensor()
+            elif value.is_floating_point() and not isinstance(tensor, nn.Parameter):
+                value = self._average_buffer(value)
             if self.is_leader:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
         if self.is_leader:
@@ -44,6 +53,7 @@ class HostReplica:
 
         names = [n for n, tensor in self._tensors.items() if tensor._version != self._versions[n]]
         targets: dict[str, Any] = self._list_tensors()
+        writer = TensorWriter(self._model)
         for name in self.broadcast_object(names):
             target = targets[name]
             if self.is_leader:
@@ -54,13 +64,19 @@ class HostReplica:
             distributed.broadcast(value.view(-1).view(torch.uint8), 0, self._group)
             if is_sharded_tensor(target):
                 value = distribute_tensor(value, target.device_mesh, target.placements)
-            target.copy_(value)
+            writer.write_tensor(target, value)
 
     def broadcast_object(self, value: Any) -> Any:
         """Return the `value` of rank 0."""
         values = [value]
         distributed.broadcast_object_list(values, 0, self._group)
         return values[0]
+
+    def _average_buffer(self, value: Tensor) -> Tensor:
+        """FSDP2 does not synchronize buffers, so each rank has the statistics of its own data."""
+        total = value.to("cpu", torch.float64, copy=True).contiguous()
+        distributed.all_reduce(total, group=self._group)
+        return (total / distributed.get_world_size()).to(value.dtype)
 
     def _list_tensors(self) -> dict[str, Tensor]:
         """Return each persistent tensor once. `state_dict` reshards what a forward pass left."""
@@ -76,7 +92,16 @@ class HostReplica:
                 stored = nn.Parameter(stored, requires_grad=False)
         stored.requires_grad_(False).copy_(value).requires_grad_(original.requires_grad)
         self._tensors[name], self._versions[name] = stored, stored._version
+        placements = getattr(original, "placements", ())
+        if all(placement.is_replicate() or placement.is_shard(0) for placement in placements):
+            _trained_tensors[stored] = original
         return stored
+
+
+def get_trained_tensor(tensor: Tensor) -> Tensor:
+    """Return the tensor that training changes, whose local values are the first of `tensor`."""
+    trained_tensor: Tensor = _trained_tensors.get(tensor, tensor)
+    return trained_tensor
 
 
 def _copy_structure(source: nn.Module, target: nn.Module, tensors: dict[int, Tensor]) -> nn.Module:

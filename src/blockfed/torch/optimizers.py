@@ -1,0 +1,216 @@
+"""The optimizers of this process, and the copies of a module's weights that they hold."""
+
+import gc
+import threading
+import weakref
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor, nn
+from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
+
+from blockfed.torch.arrays import get_local_values
+
+# The state keys of published optimizers. Other keys are recognized by value, which cannot work
+# while the weights are still zero.
+SLOW_WEIGHT_KEYS = {"lookahead_slow_buff", "slow_buffer", "slow_params", "cached_params"}
+ITERATE_KEYS = {"z", "x0", "p0"}  # schedule-free, MADGRAD, Prodigy
+MAX_COPY_DISTANCE = 0.5  # from the weights, in their standard deviations
+COMPARED_ELEMENT_COUNT = 1024
+
+
+class WeightCopy(NamedTuple):
+    parameter: Tensor
+    values: Tensor  # of the flattened parameter, from `offset`
+    is_shifted: bool = False  # a load preserves its distance from the parameter
+    offset: int = 0
+
+    def select_elements(self, tensor: Tensor) -> Tensor:
+        """Return the elements of a parameter-shaped `tensor` that correspond to `values`."""
+        elements = tensor.reshape(-1)[self.offset : self.offset + self.values.numel()]
+        return elements.reshape(self.values.shape).to(self.values.device)
+
+
+def discover_optimizers() -> None:
+    """Register the optimizers that have not taken a step yet. This traverses the heap."""
+    classes: list[type] = [Optimizer]
+    for base_class in classes:
+        classes += base_class.__subclasses__()
+    # `gc.get_objects` would reference tuples that other threads are still building.
+    for referrer in gc.get_referrers(*classes):
+        if issubclass(type(referrer), Optimizer) and "param_groups" in vars(referrer):
+            _register_optimizer(referrer)
+
+
+def list_parameters(optimizer: Optimizer) -> list[Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def is_builtin_optimizer(optimizer: Optimizer) -> bool:
+    """PyTorch's own optimizers compute a step from gradients and the current weights alone."""
+    return type(optimizer).step.__module__.startswith("torch.optim.")
+
+
+def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterator[WeightCopy]:
+    parameters = {id(parameter): parameter for parameter in model.parameters()}
+    for parameter in parameters.values():
+        yield from _find_deepspeed_copies(parameter)
+    masters = match_master_weights(model) if with_master_weights else {}
+    for matches in masters.values():
+        yield from matches
+    for optimizer in _list_optimizers():
+        for owner, values, is_shifted in _find_state_copies(optimizer, {*parameters, *masters}):
+            if id(owner) in parameters:
+                yield WeightCopy(owner, values, is_shifted)
+            start = 0
+            for master in masters.get(id(owner), []):
+                segment = _select_segment(values, start, master.values)
+                yield WeightCopy(master.parameter, segment, is_shifted)
+                start += segment.numel()
+
+
+def match_master_weights(model: nn.Module) -> dict[int, list[WeightCopy]]:
+    """Return, by its ID, the parameters that each master tensor holds in sequence.
+
+    A master tensor is in an optimizer but in no module, and rounds to the values of parameters that
+    have no optimizer. Parameters with equal values are matched in order.
+    """
+    groups = [list_parameters(optimizer) for optimizer in _list_optimizers()]
+    optimized_ids = {id(tensor) for group in groups for tensor in group}
+    parameter_ids = set(map(id, model.parameters()))
+    parameters = [
+        parameter
+        for parameter in model.parameters()
+        if parameter.requires_grad and parameter.numel() and id(parameter) not in optimized_ids
+        if not hasattr(parameter, "_hp_mapping")
+    ]
+    masters: dict[int, list[WeightCopy]] = {}
+    for group in groups:
+        if parameters and (tensors := [x for x in group if id(x) not in parameter_ids]):
+            matcher = _ParameterMatcher(parameters)
+            matches = {id(tensor): matcher.match_tensor(tensor) for tensor in tensors}
+            tensors = [tensor for tensor in tensors if matches[id(tensor)]]
+            if tensors and not _is_module_parameter(tensors[0]):
+                masters |= {id(tensor): matches[id(tensor)] for tensor in tensors}
+    return masters
+
+
+class _ParameterMatcher:
+    """Matches each parameter at most once."""
+
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        self._dtypes = list(dict.fromkeys(parameter.dtype for parameter in parameters))
+        self._candidates: dict[tuple[torch.dtype, float], list[Tensor]] = defaultdict(list)
+        for parameter in parameters:  # by first element
+            for first_value in get_local_values(parameter).reshape(-1)[:1].tolist():
+                self._candidates[parameter.dtype, first_value].append(parameter)
+
+    def match_tensor(self, tensor: Tensor) -> list[WeightCopy]:
+        """Return the parameter that equals `tensor`, or those that it concatenates."""
+        master = get_local_values(tensor)
+        if (
+            master.is_meta
+            or master.is_sparse
+            or not (master.is_floating_point() and master.numel())
+        ):
+            return []
+        if match := self._pop_match(master, 0, tensor.shape):
+            return [match]
+        matches, start = [], 0
+        while (
+            master.dim() == 1 and start < len(master) and (match := self._pop_match(master, start))
+        ):
+            matches.append(match)
+            start += match.values.numel()
+        return matches
+
+    def _pop_match(
+        self, master: Tensor, start: int, shape: torch.Size | None = None
+    ) -> WeightCopy | None:
+        for dtype in self._dtypes:
+            candidates = self._candidates[dtype, master.reshape(-1)[start].to(dtype).item()]
+            for index, parameter in enumerate(candidates):
+                values = get_local_values(parameter)
+                segment = _select_segment(master, start, values)
+                if shape in (None, parameter.shape) and _rounds_to(segment, values):
+                    return WeightCopy(candidates.pop(index), segment)
+        return None
+
+
+def _select_segment(master: Tensor, start: int, values: Tensor) -> Tensor:
+    return master[start : start + values.numel()] if master.dim() == 1 else master
+
+
+def _rounds_to(master: Tensor, values: Tensor) -> bool:
+    return master.numel() == values.numel() and all(
+        torch.equal(master.reshape(-1)[:count].to(values), values.reshape(-1)[:count])
+        for count in (COMPARED_ELEMENT_COUNT, None)
+    )
+
+
+def _is_module_parameter(tensor: Tensor) -> bool:
+    """Another module with equal values, such as a personalized copy, must not follow a load."""
+    dictionaries = {id(x): x for x in gc.get_referrers(tensor) if isinstance(x, dict)}
+    owners = gc.get_referrers(*dictionaries.values()) if dictionaries else []
+    attributes = (vars(owner) if isinstance(owner, nn.Module) else owner for owner in owners)
+    return any(isinstance(x, dict) and id(x.get("_parameters")) in dictionaries for x in attributes)
+
+
+def _find_deepspeed_copies(parameter: Tensor) -> Iterator[WeightCopy]:
+    """ZeRO 1 and 2 link each parameter to this rank's fragment of its float32 partition."""
+    if (mapping := getattr(parameter, "_hp_mapping", None)) is not None:
+        offset = mapping.lp_fragment_address.start
+        yield WeightCopy(parameter, mapping.hp_fragment.detach(), False, offset)
+        for key, values in (mapping.optim_fragment or {}).items():
+            if key in SLOW_WEIGHT_KEYS | ITERATE_KEYS:
+                yield WeightCopy(parameter, values.detach(), key in ITERATE_KEYS, offset)
+
+
+def _find_state_copies(
+    optimizer: Optimizer, owner_ids: set[int]
+) -> Iterator[tuple[Tensor, Tensor, bool]]:
+    """Yield each optimized tensor with a state entry that copies it, and `is_shifted`."""
+    entries: dict[Any, list[tuple[Tensor, Tensor]]] = defaultdict(list)
+    for owner, state in list(getattr(optimizer, "state", {}).items()):
+        for key, value in state.items() if id(owner) in owner_ids else ():
+            if torch.is_tensor(value) and value.shape == owner.shape and value.is_floating_point():
+                entries[key].append((owner, get_local_values(value)))
+    for key, pairs in entries.items():
+        if key in SLOW_WEIGHT_KEYS | ITERATE_KEYS or (
+            not is_builtin_optimizer(optimizer) and _are_near_weights(pairs)
+        ):
+            yield from ((owner, values, key not in SLOW_WEIGHT_KEYS) for owner, values in pairs)
+
+
+def _are_near_weights(pairs: Sequence[tuple[Tensor, Tensor]]) -> bool:
+    squared_distance = squared_deviation = 0.0
+    for owner, values in pairs:
+        if type(values) is not Tensor:  # quantized moments
+            return False
+        weights, state = (
+            tensor.reshape(-1)[:COMPARED_ELEMENT_COUNT].cpu().double()
+            for tensor in (get_local_values(owner), values)
+        )
+        squared_distance += float((state - weights).square().sum())
+        squared_deviation += float((weights - weights.mean()).square().sum())
+    return squared_distance < MAX_COPY_DISTANCE**2 * squared_deviation
+
+
+_optimizers: weakref.WeakValueDictionary[int, Optimizer] = weakref.WeakValueDictionary()
+_lock = threading.Lock()
+
+
+def _list_optimizers() -> list[Optimizer]:
+    with _lock:
+        return list(_optimizers.values())
+
+
+def _register_optimizer(optimizer: Optimizer, *_: object) -> None:
+    if not torch.compiler.is_compiling():
+        with _lock:
+            _optimizers[id(optimizer)] = optimizer
+
+
+register_optimizer_step_pre_hook(_register_optimizer)

@@ -1,0 +1,211 @@
+"""Samples a module as it trains, and raises if it has not kept a load or a merge."""
+
+import contextlib
+import threading
+import weakref
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
+
+from blockfed.client.version_cache import Version
+from blockfed.errors import BlockfedError
+from blockfed.model.schema import TensorKind
+from blockfed.torch.arrays import convert_to_tensor, get_local_values
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.gradients import is_capturing_graph, observe_steps
+from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.optimizers import (
+    WeightCopy,
+    is_builtin_optimizer,
+    list_parameters,
+    match_master_weights,
+)
+from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.trajectory import Interval, Trajectory
+from blockfed.torch.weight_copies import has_load_hook
+
+SAMPLED_TENSOR_COUNT = 24  # of all blocks together, but at least one of each
+SAMPLED_ELEMENT_COUNT = 4096  # of each tensor
+MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
+MASTER_TOLERANCE = 2**-6  # two units in the last place of bfloat16
+
+
+class StaleWeightsError(BlockfedError):
+    """The module lost a loaded version in `blocks`. Nothing was sent, and it is unmodified."""
+
+    def __init__(self, version_number: int, reasons: Mapping[str, str]) -> None:
+        super().__init__(version_number, reasons)
+        self.blocks = sorted(reasons)
+
+    def __str__(self) -> str:
+        version_number, reasons = self.args
+        details = "; ".join(f"block {block!r} {reasons[block]}" for block in self.blocks)
+        return (
+            f"the module did not keep version {version_number}, so its update would undo other "
+            f"sites' training and is not sent: {details}. Restore a checkpoint before joining the "
+            "federation. If the trainer has its own copy of the weights (master weights, slow "
+            "weights or an average), update it in a hook of blockfed.torch.register_load_hook"
+        )
+
+
+class RevertCheck:
+    def __init__(self) -> None:
+        self._samplers: dict[str, _BlockSampler] = {}
+        self._masters: list[WeightCopy] = []
+        self._version_number = 0
+        observe_steps(self)
+        with _lock:
+            _checks.add(self)
+
+    @contextlib.contextmanager
+    def record_load(self, binding: ModelBinding, version: Version) -> Iterator[None]:
+        """The body loads `version`, with or without the site's progress."""
+        blocks = binding.shared_blocks & binding.permitted_blocks
+        samplers = {}
+        for block in blocks:
+            tensors = select_tensors(binding, [block], TensorKind.PARAMETER)
+            if tensors := {name: tensor for name, tensor in tensors.items() if tensor.numel()}:
+                tensor_count = max(1, SAMPLED_TENSOR_COUNT // len(blocks))
+                samplers[block] = self._samplers.get(block) or _BlockSampler(tensors, tensor_count)
+        before = {block: value.read_sample(binding.tensors) for block, value in samplers.items()}
+        yield
+        for block, sampler in samplers.items():
+            sampler.record_load(before[block], binding.tensors, version)
+        self._samplers, self._version_number = samplers, version.number
+        masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
+        self._masters = [master for matches in masters.values() for master in matches]
+
+    def record_step(self, optimizer: Optimizer, is_finished: bool = True) -> None:
+        parameter_ids = set(map(id, list_parameters(optimizer)))
+        has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
+        is_gradient_step = is_finished and is_builtin_optimizer(optimizer) and not has_hooks
+        for sampler in self._samplers.values():
+            if not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
+                sampler.record_step(is_gradient_step)
+            sampler.may_have_trained = True  # perhaps in a copy of the module
+
+    def finish_step(self) -> None:
+        for sampler in self._samplers.values():
+            sampler.may_have_trained = True
+            sampler.record_step()
+
+    def verify(self, binding: ModelBinding) -> None:
+        """Raise `StaleWeightsError` unless the module has kept the last load."""
+        reasons = {}
+        for block, sampler in self._samplers.items():
+            sampler.record_final_values(binding.tensors)
+            if share := sampler.trajectory.compute_reverted_share():
+                reasons[block] = f"jumped {share:.0%} of the way back to its values before a load"
+            elif self._version_number and sampler.trajectory.is_replaced_before_training:
+                reasons[block] = "was overwritten before its first gradient"
+        mismatched_ids = {id(copy.parameter) for copy in self._masters if not _is_current(copy)}
+        for name, tensor in binding.shared_tensors.items():
+            if id(tensor) in mismatched_ids:
+                reason = f"differs in {name!r} from the master weights that matched it by value"
+                reasons.setdefault(binding.schema.tensors[name].block, reason)
+        if reasons:
+            raise StaleWeightsError(self._version_number, reasons)
+
+
+class _BlockSampler:
+    """Reads fixed elements of a block after each backward pass, and around each optimizer step."""
+
+    def __init__(self, tensors: Mapping[str, Tensor], tensor_count: int) -> None:
+        names = [name for name, tensor in tensors.items() if tensor.requires_grad] or list(tensors)
+        generator = np.random.default_rng(0)
+        self._indexes: dict[str, Tensor] = {}
+        # Matrices first: a scale near 1 hardly changes in 16 bits.
+        shuffled_names = [names[index] for index in generator.permutation(len(names))]
+        for name in sorted(shuffled_names, key=lambda name: tensors[name].dim() < 2)[:tensor_count]:
+            size = get_local_values(get_trained_tensor(tensors[name])).numel()
+            indexes = generator.choice(size, min(size, SAMPLED_ELEMENT_COUNT), replace=False)
+            self._indexes[name] = torch.from_numpy(np.sort(indexes))
+        self.tensors: dict[str, Tensor] = {}
+        self.trajectory = Trajectory(self.read_sample(tensors).cpu())
+        self.may_have_trained = False  # since the load
+        self._are_steps_visible = False
+        self._pending: list[tuple[Tensor, Interval]] = []
+        self._write_count = 0  # at the last sample
+        self._lock = threading.Lock()  # autograd has its own threads
+        self._hook = contextlib.ExitStack()
+        weakref.finalize(self, self._hook.close)
+
+    def read_sample(self, tensors: Mapping[str, Tensor]) -> Tensor:
+        samples: list[Tensor] = []
+        for name, indexes in self._indexes.items():
+            values = get_local_values(tensors[name])
+            self._indexes[name] = indexes.to(values.device)
+            sample = values.take(self._indexes[name])
+            samples.append(sample.to(samples[0].device) if samples else sample)
+        return torch.cat(samples).float()
+
+    def record_load(self, before: Tensor, tensors: Mapping[str, Tensor], version: Version) -> None:
+        self._read_pending_samples()
+        values = {name: convert_to_tensor(version.tensors[name]) for name in self._indexes}
+        version_sample = self.read_sample(values)
+        self.trajectory.record_load(before.cpu(), self.read_sample(tensors).cpu(), version_sample)
+        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._indexes}
+        self.may_have_trained = self._are_steps_visible = False
+        self._write_count = self._count_writes()
+        self._hook.close()
+        record_step = weakref.WeakMethod(self.record_step)
+
+        def record_gradient(_: Tensor) -> None:
+            if not torch.compiler.is_compiling() and (method := record_step()):
+                method()
+
+        for tensor in [t for t in self.tensors.values() if t.requires_grad and t.is_leaf][:1]:
+            self._hook.enter_context(tensor.register_post_accumulate_grad_hook(record_gradient))  # type: ignore[no-untyped-call]
+
+    def record_step(self, is_gradient_step: bool = False) -> None:
+        self._are_steps_visible = not is_capturing_graph()  # a replay calls no hook
+        if self._are_steps_visible:
+            interval = Interval.SINGLE_STEP if self.may_have_trained else Interval.BEFORE_TRAINING
+            self._take_sample(Interval.GRADIENT_STEP if is_gradient_step else interval)
+        self.may_have_trained = True
+
+    def record_final_values(self, tensors: Mapping[str, Tensor]) -> None:
+        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._indexes}
+        is_assigned = self._count_writes() - self._write_count in (1, 2)
+        interval = Interval.ASSIGNMENT if is_assigned else Interval.UNKNOWN
+        self._take_sample(Interval.SINGLE_STEP if self._are_steps_visible else interval)
+        self._read_pending_samples()
+
+    def _take_sample(self, interval: Interval) -> None:
+        with self._lock:
+            self._pending.append((self.read_sample(self.tensors), interval))
+        self._write_count = self._count_writes()
+        if len(self._pending) >= MAX_PENDING_SAMPLES:
+            self._read_pending_samples()
+
+    def _read_pending_samples(self) -> None:
+        with self._lock:
+            for sample, interval in self._pending:
+                self.trajectory.record_sample(sample.cpu(), interval)
+            self._pending = []
+
+    def _count_writes(self) -> int:
+        tensor = next(iter(self.tensors.values()))
+        return 0 if tensor.is_inference() else tensor._version
+
+
+def _is_current(master: WeightCopy) -> bool:
+    values = master.select_elements(get_local_values(master.parameter)).to(master.values.dtype)
+    return torch.allclose(master.values, values, MASTER_TOLERANCE, 1e-6, equal_nan=True)
+
+
+_checks: weakref.WeakSet[RevertCheck] = weakref.WeakSet()
+_lock = threading.Lock()
+
+
+def _record_step_start(optimizer: Optimizer, *_: object) -> None:
+    if not torch.compiler.is_compiling():
+        with _lock:
+            for check in _checks:
+                check.record_step(optimizer, is_finished=False)
+
+
+register_optimizer_step_pre_hook(_record_step_start)

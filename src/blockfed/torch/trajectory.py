@@ -1,0 +1,140 @@
+"""Decides from samples of one block's values whether the block has kept its last load.
+
+Training may drift all the way back to earlier values, but does so in comparable steps. A stale
+copy returns there in one jump. See journal/weight-copies.md.
+"""
+
+import math
+from collections import deque
+from enum import Enum, auto
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+HISTORY_LENGTH = 16  # two states for each load
+MIN_REVERTED_SHARE = 0.15  # of the way from the loaded values to an earlier state
+MAX_DISTANCE_RATIO = 0.85  # the distance to that state after a jump, over the distance before it
+MAX_EXACT_RATIO = 0.05  # the same, where a partial return could be training or chance
+MIN_ELEMENT_COUNT = 16  # in which the states must differ to exclude chance
+ADJACENT_CHANGE_COUNT = 2  # on each side, because one may be a step of Lookahead
+MIN_JUMP_FACTOR = 2  # the norm of a jump over those of the adjacent changes
+MIN_SLOWDOWN_FACTOR = 4  # the rate of approach in a jump over that of the next change
+MAX_DECAY_FACTOR = 20  # of successive steps that converge at a constant rate
+MIN_REPLACED_SHARE = 0.9  # of the elements
+
+
+class Interval(Enum):
+    """What happened between two samples."""
+
+    GRADIENT_STEP = auto()  # one step of an optimizer without copies of the weights
+    BEFORE_TRAINING = auto()  # from a load to the first gradient
+    SINGLE_STEP = auto()  # at most one training step, by any code
+    ASSIGNMENT = auto()  # one write, perhaps of a copy that trained for many steps
+    UNKNOWN = auto()  # any number of steps
+
+
+class _Jump(NamedTuple):
+    state: Tensor  # the earlier state that it approached
+    norm: float
+    distance_ratio: float
+    change_index: int
+
+    def is_continued(self, previous: Tensor, sample: Tensor, interval: Interval) -> bool:
+        """Return whether a following change has a similar norm or rate, as training steps do."""
+        rate = 1 - _compute_distance_ratio(previous, sample, self.state)
+        is_converging = MIN_SLOWDOWN_FACTOR * rate > 1 - self.distance_ratio
+        is_decay = is_converging and interval is not Interval.GRADIENT_STEP
+        factor = MAX_DECAY_FACTOR if is_decay else MIN_JUMP_FACTOR
+        return factor * float(torch.dist(sample, previous)) >= self.norm
+
+
+class Trajectory:
+    """Samples are vectors in host memory."""
+
+    def __init__(self, sample: Tensor) -> None:
+        self._loaded = self._current = sample
+        self._version: Tensor | None = None
+        self._states: deque[Tensor] = deque(maxlen=HISTORY_LENGTH)  # that lack a later version
+        self._is_first_version = True
+        self._change_count = 0
+        self._last_norms: deque[float] = deque(maxlen=ADJACENT_CHANGE_COUNT)
+        self._first_changes: list[tuple[Interval, bool]] = []  # with: replaced the values
+        self._jumps: list[_Jump] = []
+
+    def record_load(self, before: Tensor, after: Tensor, version: Tensor) -> None:
+        """`after` is `version` with any progress of the site."""
+        if self._version is None:
+            self._states.append(before)
+        elif not torch.equal(version, self._version):
+            self._states += [self._loaded, before]
+            self._is_first_version = False
+        self._version, self._loaded, self._current = version, after, after
+        self._first_changes, self._jumps = [], []
+
+    def record_sample(self, sample: Tensor, interval: Interval) -> None:
+        previous, self._current = self._current, sample
+        norm = float(torch.dist(sample, previous))
+        if not 0 < norm < math.inf or not (
+            changed_share := _compute_changed_share(previous, sample)
+        ):
+            return
+        if len(self._first_changes) < 3:
+            self._first_changes.append((interval, changed_share >= MIN_REPLACED_SHARE))
+        self._change_count += 1
+        self._jumps = [
+            jump
+            for jump in self._jumps[-HISTORY_LENGTH:]
+            if self._change_count - jump.change_index > ADJACENT_CHANGE_COUNT
+            or not jump.is_continued(previous, sample, interval)
+        ]
+        is_training = interval in (Interval.GRADIENT_STEP, Interval.UNKNOWN)
+        if not is_training and norm > MIN_JUMP_FACTOR * max(self._last_norms, default=0):
+            self._jumps += self._find_jumps(previous, norm, interval)[:1]
+        self._last_norms.append(norm)
+
+    def compute_reverted_share(self) -> float:
+        """Return the share of the way to an earlier state that a jump has left undone, or 0."""
+        share = max((self._project(self._current, jump.state) for jump in self._jumps), default=0)
+        return min(share, 1) if share >= MIN_REVERTED_SHARE else 0
+
+    @property
+    def is_replaced_before_training(self) -> bool:
+        """A checkpoint of an earlier process is near no state that this process has seen."""
+        intervals = [interval for interval, _ in self._first_changes[1:]]
+        # A constraint, such as normalized prototypes, rewrites the values before every step.
+        is_constraint = intervals == [Interval.GRADIENT_STEP, Interval.SINGLE_STEP]
+        is_replaced = self._first_changes[:1] == [(Interval.BEFORE_TRAINING, True)]
+        return self._is_first_version and is_replaced and not is_constraint
+
+    def _find_jumps(self, previous: Tensor, norm: float, interval: Interval) -> list[_Jump]:
+        """Return a jump for each state that the last change approached, the closest first."""
+        jumps = []
+        for state in self._states:
+            element_count = int((state != self._loaded).sum())
+            if not element_count:
+                continue
+            ratio = _compute_distance_ratio(previous, self._current, state)
+            must_be_exact = interval is Interval.ASSIGNMENT or element_count < MIN_ELEMENT_COUNT
+            share = self._project(self._current, state) - max(self._project(previous, state), 0)
+            max_ratio = MAX_EXACT_RATIO if must_be_exact else MAX_DISTANCE_RATIO
+            if ratio <= max_ratio and share >= MIN_REVERTED_SHARE:
+                jumps.append(_Jump(state, norm, ratio, self._change_count))
+        return sorted(jumps, key=lambda jump: jump.distance_ratio)
+
+    def _project(self, sample: Tensor, state: Tensor) -> float:
+        """Return the position of `sample` on the line from the loaded values (0) to `state` (1)."""
+        direction = (state - self._loaded).double()
+        return float((sample - self._loaded).double() @ direction / (direction @ direction))
+
+
+def _compute_distance_ratio(previous: Tensor, sample: Tensor, state: Tensor) -> float:
+    return float(torch.dist(sample, state) / torch.dist(previous, state))
+
+
+def _compute_changed_share(previous: Tensor, sample: Tensor) -> float:
+    """Return the share of elements that changed by more than the rounding of a cast."""
+    is_changed = sample != previous
+    for dtype in (torch.bfloat16, torch.float16):
+        is_changed &= sample != previous.to(dtype)
+    return float(is_changed.float().mean())

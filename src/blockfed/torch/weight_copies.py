@@ -1,0 +1,119 @@
+"""Writes a module's tensors together with the trainer's copies, which would otherwise undo that.
+
+See journal/weight-copies.md.
+"""
+
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Mapping
+from functools import partial
+from weakref import WeakKeyDictionary, WeakSet
+
+import torch
+from torch import Tensor, nn
+from torch.optim.swa_utils import AveragedModel
+from torch.utils.hooks import RemovableHandle
+
+from blockfed.torch.arrays import get_local_values
+from blockfed.torch.optimizers import WeightCopy, find_optimizer_copies
+
+LoadHook = Callable[[str, Tensor], object]
+
+_hooks: WeakKeyDictionary[nn.Module, OrderedDict[int, LoadHook]] = WeakKeyDictionary()
+_averages: WeakKeyDictionary[nn.Module, WeakSet[nn.Module]] = WeakKeyDictionary()
+
+
+def register_load_hook(module: nn.Module, hook: LoadHook) -> RemovableHandle:
+    """Call `hook(name, change)` on every rank after blockfed has written a tensor of `module`.
+
+    `name` is that of a floating-point parameter or buffer in `module`, and `change` is its new
+    value minus its old one. The hook adds `change` to the trainer's copies of that tensor, or sets
+    them to the new value. Under FSDP2, `change` is the rank's own shard.
+    """
+    hooks = _hooks.setdefault(module, OrderedDict())
+    handle = RemovableHandle(hooks)
+    hooks[handle.id] = hook
+    return handle
+
+
+def link_average(module: nn.Module, average: nn.Module) -> None:
+    """Restart `average`, an averaged deep copy of `module`, from the values of each load."""
+    average = average.module if isinstance(average, AveragedModel) else average
+    _averages.setdefault(module, WeakSet()).add(average)
+
+
+class TensorWriter:
+    """Valid for one load: it finds the copies while they still agree with `model`."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._hooks: dict[int, list[Callable[[Tensor], object]]] = defaultdict(list)
+        self._copies: dict[int, list[WeightCopy]] = defaultdict(list)  # both by the tensor's ID
+        for module, hooks in list(_hooks.items()):
+            for name, tensor in _get_named_tensors(module).items():
+                self._hooks[id(tensor)] += [partial(hook, name) for hook in hooks.values()]
+        copies = list(find_optimizer_copies(model, with_master_weights=not has_load_hook(model)))
+        for module, averages in list(_averages.items()):
+            tensors = _get_named_tensors(module)
+            for average in map(_get_named_tensors, averages):
+                names = tensors.keys() & average.keys()
+                copies += [WeightCopy(tensors[n], get_local_values(average[n])) for n in names]
+        for copy in copies:
+            self._copies[id(copy.parameter)].append(copy)
+
+    @torch.no_grad()
+    def write_tensor(self, target: Tensor, source: Tensor) -> None:
+        copies = self._copies[id(target)]
+        hooks = self._hooks[id(target)] if target.is_floating_point() else []
+        target, source = get_local_values(target), get_local_values(source)
+        if hooks or any(copy.is_shifted for copy in copies):
+            source = source.to(target)
+            change = source.to(torch.promote_types(target.dtype, torch.float32)) - target
+        # An expanded tensor has stride 0 and refuses a write to its repeated elements.
+        index = tuple(slice(None if stride else 1) for stride in target.stride())
+        target[index].copy_(source[index])
+        # Computed first, so that a copy is shifted once even if a hook shifts it too.
+        results = [
+            copy.values + copy.select_elements(change)
+            if copy.is_shifted
+            else _restart_copy(copy.values, copy.select_elements(target))
+            for copy in copies
+        ]
+        for hook in hooks:
+            hook(change)
+        for copy, result in zip(copies, results, strict=True):
+            copy.values.copy_(result)
+
+
+def copy_tensors(
+    sources: Mapping[str, Tensor], targets: Mapping[str, Tensor], model: nn.Module | None
+) -> None:
+    """Copy each source in place. An interrupt is raised only after the last copy."""
+    if not sources:
+        return
+    writer = TensorWriter(nn.Module() if model is None else model)
+
+    def copy_all() -> None:
+        for name, source in sources.items():
+            writer.write_tensor(targets[name], source)
+
+    try:
+        copy_all()
+    except BaseException:
+        copy_all()  # Completing the load needs no second copy of the model; an undo would.
+        raise
+
+
+def has_load_hook(model: nn.Module) -> bool:
+    parameter_ids = set(map(id, model.parameters()))
+    return any(
+        hooks and not parameter_ids.isdisjoint(map(id, module.parameters()))
+        for module, hooks in list(_hooks.items())
+    )
+
+
+def _restart_copy(values: Tensor, loaded: Tensor) -> Tensor:
+    """An element that rounds to the loaded value keeps its progress below that precision."""
+    return torch.where(values.to(loaded.dtype) == loaded, values, loaded)
+
+
+def _get_named_tensors(module: nn.Module) -> dict[str, Tensor]:
+    return dict((*module.named_parameters(), *module.named_buffers()))

@@ -1,0 +1,259 @@
+"""A load survives the trainer's copies of the weights, or the check raises. No cluster runs."""
+
+import copy
+import pickle
+
+import pytest
+import torch
+from torch import nn
+from torch.testing import assert_close
+
+from blockfed.client.version_cache import Version
+from blockfed.model.config import parse_config
+from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.torch import StaleWeightsError, register_load_hook
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.optimizers import discover_optimizers
+from blockfed.torch.revert_check import RevertCheck
+from tests.torch_adapter.optimizers import (
+    FlatMasterWeights,
+    HiddenLookahead,
+    Lookahead,
+    ManualSGD,
+    MasterWeights,
+    create_schedule_free,
+)
+
+CONFIG = 'name = "copies"\nblocks = [{ name = "all", tensors = ["*"] }]'
+DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
+
+
+class Site:
+    """Loads versions as a session does. With `is_continuous`, it calls `finish_step`."""
+
+    def __init__(self, is_continuous):
+        layers = [nn.Linear(16, 16), nn.LayerNorm(16), nn.Linear(16, 16), nn.LayerNorm(16)]
+        self.model = nn.Sequential(*layers).to(DEVICE)
+        self.inputs, self.targets = torch.randn(2, 64, 16, device=DEVICE)
+        state = self.model.state_dict()
+        headers = {
+            name: TensorHeader(dtype="F32", shape=tuple(state[name].shape)) for name in state
+        }
+        self.binding = ModelBinding(self.model, build_schema(parse_config(CONFIG), headers), [])
+        self.check, self.is_continuous, self.version_number = RevertCheck(), is_continuous, 0
+
+    def copy_state(self):
+        return {name: value.float().clone() for name, value in self.model.state_dict().items()}
+
+    def load_version(self, scale=1.0):
+        """Load and return the module's values plus another site's change."""
+        if not self.version_number:
+            discover_optimizers()
+        self.version_number += 1
+        state = {name: x + scale * torch.randn_like(x) for name, x in self.copy_state().items()}
+        arrays = {name: value.cpu().numpy() for name, value in state.items()}
+        with self.check.record_load(
+            self.binding, Version(self.version_number, "", {}, arrays, None)
+        ):
+            self.binding.load_version(arrays)
+        return self.copy_state()
+
+    def compute_loss(self):
+        return (self.model(self.inputs.to(self.model[0].weight)) - self.targets).square().mean()
+
+    def train(self, optimizer, step_count, compute_loss=None):
+        for _ in range(step_count):
+            self.model.zero_grad()
+            (compute_loss or self.compute_loss)().backward()
+            optimizer.step()
+            if self.is_continuous:
+                self.check.finish_step()
+
+    def verify(self):
+        self.check.verify(self.binding)
+
+
+@pytest.fixture(params=[False, True], ids=["rounds", "continuous"])
+def site(request):
+    return Site(request.param)
+
+
+class ThirdPartyAdam(torch.optim.Adam):
+    def step(self):
+        return super().step()
+
+
+class AnchoredSGD(torch.optim.Optimizer):
+    """Recomputes the weights from a state entry whose key no published optimizer has."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            state = self.state[parameter]
+            state["sum"] = state.get("sum", 0) + parameter.grad
+            anchor = state.setdefault("anchor", parameter.clone())
+            parameter.copy_(anchor - self.defaults["lr"] * state["sum"])
+
+
+@pytest.mark.parametrize(
+    ("create_optimizer", "dtype"),
+    [
+        (MasterWeights, torch.bfloat16),
+        (FlatMasterWeights, torch.bfloat16),
+        (Lookahead, torch.float32),
+        (create_schedule_free, torch.float32),
+        (AnchoredSGD, torch.float32),
+    ],
+)
+def test_optimizer_copies_follow_each_load(site, create_optimizer, dtype):
+    optimizer = create_optimizer(site.model.to(dtype).parameters(), lr=1e-5)
+    for _ in range(3):
+        expected = site.load_version()
+        site.train(optimizer, 7)
+        site.verify()
+        assert_close(site.copy_state(), expected, atol=1e-3, rtol=0)
+
+
+def test_load_changes_no_moment_and_no_other_module(site):
+    optimizer = ThirdPartyAdam(site.model.parameters(), weight_decay=0.1)
+    site.train(optimizer, 5)
+    personal_model = copy.deepcopy(site.model)
+    personal_optimizer = torch.optim.SGD(personal_model.parameters())
+    tensors = [list(optimizer.state.values()), personal_optimizer.param_groups[0]["params"]]
+    expected = copy.deepcopy(tensors)
+
+    site.load_version()
+
+    assert_close(tensors, expected, atol=0, rtol=0)
+
+
+def test_master_weights_that_were_matched_in_the_wrong_order_raise(site):
+    optimizer = MasterWeights(reversed(list(site.model.parameters())), lr=1e-5)
+    site.load_version()  # the two layer norms were equal
+    site.train(optimizer, 2)
+
+    with pytest.raises(StaleWeightsError, match="master weights that matched it by value"):
+        site.verify()
+
+
+@pytest.mark.parametrize("alpha", [0.5, 0.8])
+def test_hidden_copy_raises(site, alpha):
+    optimizer = HiddenLookahead(site.model.parameters(), lr=0.01, alpha=alpha)
+    site.load_version(0.01)
+    site.train(optimizer, 5)
+
+    with pytest.raises(StaleWeightsError, match=r"'all' jumped .*register_load_hook") as raised:
+        site.verify()
+    assert str(pickle.loads(pickle.dumps(raised.value))) == str(raised.value)
+
+
+def test_hook_shifts_a_hidden_copy_until_it_is_removed(site):
+    optimizer = HiddenLookahead(site.model.parameters(), lr=1e-5)
+
+    def shift_copy(name, change):
+        optimizer.slow_weights[site.model.get_parameter(name)] += change
+
+    with register_load_hook(site.model, shift_copy):
+        expected = site.load_version()
+    site.train(optimizer, 7)
+    site.verify()
+    assert_close(site.copy_state(), expected, atol=1e-3, rtol=0)
+
+    site.load_version()
+    site.train(optimizer, 7)
+    with pytest.raises(StaleWeightsError):
+        site.verify()
+
+
+def test_copy_that_a_hook_also_shifts_moves_once(site):
+    optimizer = create_schedule_free(site.model.parameters(), lr=1e-5)
+    site.train(optimizer, 2)
+
+    def shift_copy(name, change):
+        optimizer.state[site.model.get_parameter(name)]["z"] += change
+
+    with register_load_hook(site.model, shift_copy):
+        expected = site.load_version()
+    site.train(optimizer, 7)
+
+    assert_close(site.copy_state(), expected, atol=1e-3, rtol=0)
+
+
+@pytest.mark.parametrize("create_optimizer", [torch.optim.Adam, ManualSGD])
+@pytest.mark.parametrize(("steps_before", "steps_after"), [(0, 9), (4, 0), (4, 9)])
+@pytest.mark.parametrize("load_count", [1, 3])
+def test_restored_checkpoint_raises(site, create_optimizer, steps_before, steps_after, load_count):
+    optimizer = create_optimizer(site.model.parameters(), lr=1e-3)
+    site.load_version(0.02)
+    site.train(optimizer, 5)
+    checkpoint = site.copy_state()
+    for _ in range(load_count):
+        site.train(optimizer, 5)
+        site.load_version(0.02)
+    site.train(optimizer, steps_before)
+    site.model.load_state_dict(checkpoint)
+    site.train(optimizer, steps_after)
+
+    with pytest.raises(StaleWeightsError, match="Restore a checkpoint before"):
+        site.verify()
+
+
+def test_checkpoint_that_is_submitted_without_training_raises(site):
+    checkpoint = site.load_version()
+    site.load_version()
+    site.model.load_state_dict(checkpoint)
+
+    with pytest.raises(StaleWeightsError, match="jumped 100%"):
+        site.verify()
+
+
+def test_checkpoint_of_an_earlier_process_raises(site):
+    version = site.load_version()
+    site.model.load_state_dict({name: value + 0.01 for name, value in version.items()})
+    site.train(torch.optim.Adam(site.model.parameters()), 3)
+
+    with pytest.raises(StaleWeightsError, match="overwritten before its first gradient"):
+        site.verify()
+
+
+def test_checkpoint_of_the_same_round_and_a_temporary_swap_pass(site):
+    optimizer, old_state = torch.optim.Adam(site.model.parameters()), site.copy_state()
+    site.load_version(0.02)
+    site.train(optimizer, 5)
+    checkpoint = site.copy_state()
+    site.train(optimizer, 20)
+    site.model.load_state_dict(old_state)
+    site.compute_loss().backward()
+    site.model.load_state_dict(checkpoint)
+
+    site.verify()
+
+
+@pytest.mark.parametrize(
+    ("create_optimizer", "learning_rate"),
+    [
+        (torch.optim.SGD, 1.0),
+        (torch.optim.Adam, 0.1),
+        (ManualSGD, 0.05),
+        (ManualSGD, 0.9),
+        (MasterWeights, 0.5),
+        (Lookahead, 0.5),
+        (create_schedule_free, 0.5),
+    ],
+)
+def test_training_back_to_the_local_optimum_passes(site, create_optimizer, learning_rate):
+    optimizer, optimum = create_optimizer(site.model.parameters(), learning_rate), site.copy_state()
+
+    def compute_loss():
+        return (
+            sum((x - optimum[name]).square().sum() for name, x in site.model.named_parameters()) / 2
+        )
+
+    for _ in range(3):
+        site.load_version()
+        site.train(optimizer, 100, compute_loss)
+        assert_close(site.copy_state(), optimum, atol=0.2, rtol=0)
+        site.verify()
