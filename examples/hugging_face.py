@@ -1,8 +1,8 @@
 """Three hospitals fine-tune a pretrained text encoder with the Hugging Face Trainer.
 
 The embedding tables are constants, because their changes would reveal the words in the reports.
-The blocks that read them advance once the sites, without the largest, have 2,048 reports in a
-round. The reports are generated.
+The reports are generated, so the example turns off the threshold of 16,384 reports in a round,
+which three sites would not meet. Keep the default for real reports; see docs/privacy.md.
 
 Run: pip install transformers accelerate && python examples/hugging_face.py
 """
@@ -27,7 +27,7 @@ from blockfed.torch import join_federation, write_initial_model
 MODEL_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 CONFIG = """
 name = "hugging-face"
-rounds = { close_when_complete = true }
+rounds = { close_when_complete = true, min_table_examples = 0 }
 blocks = [
     { name = "embeddings", tensors = ["bert.embeddings.*"], modalities = ["report"] },
     { name = "encoder", tensors = ["bert.encoder.*", "bert.pooler.*"], modalities = ["report"] },

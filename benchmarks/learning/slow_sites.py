@@ -24,7 +24,7 @@ from blockfed import Client
 from blockfed.demo.evaluation import evaluate_version, get_common_auc, get_pathology_auc
 from blockfed.demo.federation import create_reference_federation
 from blockfed.demo.generator import FULL_SITE_COUNT
-from blockfed.demo.on_cluster import allow_lookup_tables, start_cluster
+from blockfed.demo.on_cluster import start_cluster
 from blockfed.demo.schedule import RARE_MODALITY, Schedule
 from blockfed.demo.training import BATCH_SIZE, SiteTrainer, compute_loss
 from blockfed.torch import join_continuously
@@ -78,8 +78,6 @@ def main(seed=0, round_count=60):
         multiprocessing.get_context("spawn").Pool(PROCESS_COUNT) as pool,
     ):
         directories = {site.name: cluster.enroll_site(site.name, site.modalities) for site in sites}
-        for site_directory in directories.values():
-            allow_lookup_tables(federation, site_directory)
         arguments = [
             (replace(federation, sites=sites[index::PROCESS_COUNT]), directories, int(round_count))
             for index in range(PROCESS_COUNT)

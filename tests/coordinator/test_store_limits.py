@@ -55,6 +55,10 @@ def create_uploads(site_count, block_count=1, metric_count=0):
         base=PARENT.id,
         example_counts={f"{index:064}": MAX_EXAMPLE_COUNT for index in range(block_count)},
         metrics={f"{index:\1>100}": LONGEST_FLOAT for index in range(metric_count)},
+        trained_counts={
+            f"{index:064}": MAX_EXAMPLE_COUNT for index in range(min(block_count, 256))
+        },
+        unchanged_mask="f" * 16 * block_count,
     )
     return [PendingUpload(f"{index:064}", declaration, 0) for index in range(site_count)]
 

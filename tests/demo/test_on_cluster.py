@@ -33,6 +33,7 @@ def test_demo_learns_pathology_far_better_than_fedavg(tmp_path):
     assert summary["common_auc"] >= summary["fedavg_common_auc"]
     page = (tmp_path / "report.html").read_text()
     assert f"Pathology AUC {summary['pathology_auc']:.3f}" in page
+    assert "rounds.min_table_examples = 0 and rounds.min_mixed_examples = 0" in page
     assert (tmp_path / "learning-curves.png").read_bytes().startswith(b"\x89PNG")
 
 

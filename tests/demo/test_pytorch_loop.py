@@ -8,7 +8,7 @@ import numpy as np
 from blockfed import Client
 from blockfed.demo.federation import create_reference_federation
 from blockfed.demo.in_memory import InMemoryServer, train_in_memory
-from blockfed.demo.on_cluster import allow_lookup_tables, start_cluster
+from blockfed.demo.on_cluster import start_cluster
 from blockfed.demo.schedule import Schedule
 from blockfed.torch import join_federation
 from tests.demo.test_training import train_with_plain_loop
@@ -25,7 +25,6 @@ def test_join_federation_gives_the_same_version_as_the_simulated_sites(tmp_path)
         for site in sites:
             model = copy.deepcopy(federation.model)
             site_directory = cluster.enroll_site(site.name, site.modalities)
-            allow_lookup_tables(federation, site_directory)
             for training_round in join_federation(model, site_directory, timeout=60):
                 train_with_plain_loop(model, site)
                 training_round.submit(dict.fromkeys(site.modalities, len(site.training_examples)))

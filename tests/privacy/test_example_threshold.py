@@ -1,26 +1,197 @@
+"""Which blocks have a threshold, and which examples count toward it."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from blockfed.model.config import Settings, parse_config
 from blockfed.model.ledger import AcceptedUpdate
-from blockfed.server.coordinator.example_threshold import count_examples_without_largest
+from blockfed.model.thresholds import compute_thresholds
+from blockfed.protocol.sites import Declaration
+from blockfed.server.coordinator.example_threshold import (
+    check_threshold_fields,
+    find_blocks_below_threshold,
+)
+from blockfed.site.counts import validate_trained_counts
+from tests.privacy.test_table_detection import build_file_schema
+from tests.support import run_blockfed, write_init_inputs
+
+CONFIG = """
+name = "x"
+blocks = [
+    { name = "text", tensors = ["text.*"], modalities = ["report"] },
+    { name = "head", tensors = ["head.*"], modalities = ["pathology", "report"] },
+    { name = "slide", tensors = ["slide.*"], modalities = ["pathology"] },
+    { name = "trunk", tensors = ["trunk.*"] },
+]
+"""
+LAYER_NAMES = ["head.weight", "slide.weight", "text.0.weight", "text.1.weight", "trunk.weight"]
+SHAPES = dict.fromkeys(LAYER_NAMES, (4, 4)) | {
+    "text.wte.weight": (300, 4),
+    "slide.pos_embed.weight": (577, 4),
+    "slide.sex_embedding.weight": (2, 768),
+}
+FIRST_LAYER_MASK = f"{1 << sorted(SHAPES).index('text.0.weight'):x}"
+DEFAULTS = {"text": 16384, "head": 512, "trunk": 512}
 
 
-def build_update(example_counts, buffer_only_blocks=()):
-    return AcceptedUpdate(
-        site="site",
-        update_id="update",
-        base_version=0,
-        example_counts=example_counts,
-        weight_factor=1,
-        norms={},
-        metrics={},
-        buffer_only_blocks=buffer_only_blocks,
+def compute_min_examples(config_text, shapes=SHAPES):
+    schema, settings = build_file_schema(shapes, config_text), parse_config(config_text).settings
+    return {name: t.min_examples for name, t in compute_thresholds(schema, settings).items()}
+
+
+def build_update(example_counts, site="both", **fields):
+    fields |= {"update_id": "", "base_version": 0, "weight_factor": 1, "norms": {}, "metrics": {}}
+    return AcceptedUpdate(site=site, example_counts=example_counts, **fields)
+
+
+def build_trained_update(blocks, report=0, pathology=0, **fields):
+    trained_counts = {"report": report, "pathology": pathology}
+    return build_update(dict.fromkeys(blocks, 10**9), trained_counts=trained_counts, **fields)
+
+
+def find_held_blocks(updates):
+    sites = {
+        "both": SimpleNamespace(modalities=("pathology", "report")),
+        "slides": SimpleNamespace(modalities=("pathology",)),
+    }
+    return find_blocks_below_threshold(
+        build_file_schema(SHAPES, CONFIG), Settings(), updates, sites
     )
 
 
-def test_buffer_contributors_do_not_conceal_a_step_of_the_parameters():
-    updates = [
-        build_update({"text": 3, "norm": 10}, ("norm",)),
-        build_update({"text": 4, "norm": 20}, ("norm",)),
-        build_update({"text": 5000, "norm": 30}, ("text", "norm")),
-        build_update({"text": 6000}, ("text",)),
-    ]
+@pytest.mark.parametrize(
+    ("setting", "expected"),
+    [
+        ("", DEFAULTS),
+        ("min_examples = { head = 0, slide = 7 }", {"text": 16384, "trunk": 512, "slide": 7}),
+        ("rounds.min_table_examples = 0", {}),
+        ("rounds.min_mixed_examples = 9", DEFAULTS | {"head": 9, "trunk": 9}),
+        ("modalities.report.has_tokens = false", {}),
+        ("modalities.pathology.has_tokens = true", DEFAULTS | {"head": 16384, "slide": 16384}),
+    ],
+)
+def test_threshold_follows_the_modalities_of_a_block(setting, expected):
+    assert compute_min_examples(CONFIG + setting) == expected
 
-    assert count_examples_without_largest(updates) == {"text": 3, "norm": 30}
+
+def test_table_in_a_mixed_block_gives_the_other_modality_no_threshold():
+    assert compute_min_examples(CONFIG, SHAPES | {"head.wte.weight": (900, 4)}) == DEFAULTS
+
+
+def test_blocks_above_a_private_encoder_have_a_threshold():
+    config_text = CONFIG.replace('name = "text", ', 'name = "text", private = true, ')
+
+    assert compute_min_examples(config_text) == {"head": 512, "trunk": 512}
+
+
+def test_table_in_a_block_without_modalities_covers_every_such_block():
+    config_text = CONFIG.replace(', modalities = ["report"]', "")
+
+    assert compute_min_examples(config_text) == {"text": 16384, "trunk": 16384}
+
+
+@pytest.mark.parametrize(
+    ("report_counts", "expected"),
+    [
+        ([256, 255, 10**6], {"text", "trunk"}),
+        ([256, 256, 256], {"text"}),
+        ([8192, 8191, 10**6], {"text"}),
+        ([8192, 8192, 8192], set()),
+    ],
+)
+def test_only_reports_without_the_largest_site_count(report_counts, expected):
+    updates = [build_trained_update(["text", "slide", "trunk"], n, 10**5) for n in report_counts]
+
+    assert find_held_blocks(updates) == expected
+
+
+def test_mixed_block_counts_the_examples_with_all_of_its_modalities():
+    assert not find_held_blocks([build_trained_update(["head"], 5000, 100)] * 14)
+    assert find_held_blocks([build_trained_update(["head"], 5000, 39)] * 14) == {"head"}
+
+
+@pytest.mark.parametrize(("report_count", "expected"), [(16, {"all"}), (8192, set())])
+def test_model_without_modalities_has_the_smallest_count(report_count, expected):
+    schema = build_file_schema(SHAPES)
+    counts = validate_trained_counts(schema, {"report": report_count, "xray": 10**5})
+    updates = [build_update({"all": 10**5}, trained_counts=counts)] * 3
+
+    assert find_blocks_below_threshold(schema, Settings(), updates, {}) == expected
+
+
+def test_head_counts_no_more_than_its_labeled_examples():
+    update = build_update({"trunk": 20}, trained_counts={"report": 5000})
+
+    assert find_held_blocks([update] * 3) == {"trunk"}
+
+
+@pytest.mark.parametrize("trained_counts", [{"trunk": 0}, {"report": 0, "pathology": 0}])
+def test_steps_without_any_count_do_not_show_that_no_report_was_used(trained_counts):
+    update = build_update({"trunk": 5000}, trained_counts=trained_counts)
+
+    assert find_held_blocks([update] * 3) == {"trunk"}
+
+
+def test_sites_without_reports_neither_hold_nor_release_the_trunk():
+    updates = [build_trained_update(["trunk"], pathology=5000)] * 3
+
+    assert not find_held_blocks(updates)
+    assert find_held_blocks([*updates, build_trained_update(["trunk"], 5000)]) == {"trunk"}
+    assert not find_held_blocks(updates + [build_trained_update(["trunk"], 512)] * 2)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"unchanged_mask": FIRST_LAYER_MASK}, {"buffer_only_blocks": ("text",)}]
+)
+def test_sites_that_leave_a_tensor_unchanged_do_not_conceal_its_step(fields):
+    frozen_updates = [build_trained_update(["text"], 20000, **fields)] * 3
+    update = build_trained_update(["text"], 20000)
+
+    assert not find_held_blocks(frozen_updates)
+    assert find_held_blocks([*frozen_updates, update]) == {"text"}
+    assert not find_held_blocks([*frozen_updates, update, update])
+
+
+@pytest.mark.parametrize(
+    ("site", "example_counts", "expected"),
+    [
+        ("both", {"text": 16, "slide": 9000, "trunk": 9000}, {"text", "trunk"}),
+        ("both", {"text": 9000, "head": 16, "trunk": 9000}, {"head"}),
+        ("both", {"slide": 16, "trunk": 16}, {"trunk"}),  # its text encoder may be frozen
+        ("both", {"trunk": 256}, set()),
+        ("slides", {"slide": 16, "trunk": 16}, set()),
+    ],
+)
+def test_weights_stand_for_omitted_trained_counts(site, example_counts, expected):
+    assert find_held_blocks([build_update(example_counts, site)] * 3) == expected
+
+
+def test_records_without_the_new_fields_encode_as_in_release_0_2_0():
+    settings = Settings(modalities={"report": {"min_contributors": 2}})
+    content = (build_update({"text": 1}).encode() + settings.encode()).decode()
+
+    for key in ("trained_counts", "unchanged_mask", "min_mixed_examples", "has_tokens"):
+        assert key not in content
+
+
+@pytest.mark.parametrize("fields", [{"trained_counts": {"ct": 1}}, {"unchanged_mask": "0" * 9}])
+def test_invalid_declaration_names_its_field(fields):
+    declaration = Declaration.model_construct(**fields)
+
+    refusal = check_threshold_fields(build_file_schema(SHAPES, CONFIG), declaration)
+
+    assert refusal.detail.startswith(*fields)
+
+
+def test_init_prints_the_rule(tmp_path):
+    tensors = {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
+    paths = write_init_inputs(tmp_path, CONFIG, tensors)
+
+    output = run_blockfed("init", *paths, "--directory", tmp_path / "federation").stdout
+
+    assert "Modalities with tokens: 'report'." in output
+    assert "Found no token table in 'pathology'." in output
+    assert "512 examples, without the largest contributor's: 'head', 'trunk'." in output
+    assert "16,384 examples, without the largest contributor's: 'text'." in output

@@ -9,6 +9,7 @@ from safetensors.numpy import load_file, save_file
 from torch import nn
 
 from blockfed import Client, ConfigurationError, PolicyError
+from blockfed.site.outbox import OutboxRecord
 from blockfed.site.policy import EGRESS_STATEMENT, SitePolicy, read_policy, write_default_policy
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation
@@ -22,11 +23,12 @@ rounds = { min_contributors = 1 }
 cluster = { chunk_bytes = 512, batch_delay_seconds = 0.02 }
 model = { trained_tables = ["text.embedding.weight"] }
 blocks = [
-    { name = "encoder.text", tensors = ["text.*"] },
-    { name = "encoder.codes", tensors = ["codes.*"] },
-    { name = "encoder.slide", tensors = ["slide.*"] },
+    { name = "encoder.text", tensors = ["text.*"], modalities = ["report"] },
+    { name = "encoder.codes", tensors = ["codes.*"], modalities = ["codes"] },
+    { name = "encoder.slide", tensors = ["slide.*"], modalities = ["pathology"] },
 ]
 """
+MODALITIES = ["report", "codes", "pathology"]
 TEXT_TABLE = "text.embedding.weight"
 
 
@@ -34,8 +36,8 @@ def build_model():
     tables = {"text": "embedding", "codes": "lexicon", "slide": "position_embedding"}
     return nn.ModuleDict(
         {
-            encoder: nn.ModuleDict({name: nn.Embedding(100, 4), "layer": nn.Linear(4, 1)})
-            for encoder, name in tables.items()
+            encoder: nn.ModuleDict({name: nn.Embedding(size, 4), "layer": nn.Linear(4, 1)})
+            for (encoder, name), size in zip(tables.items(), (300, 400, 500), strict=True)
         }
     )
 
@@ -52,7 +54,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def site(cluster):
     cluster.close_round()
-    return cluster.enroll_site(uuid.uuid4().hex)
+    return cluster.enroll_site(uuid.uuid4().hex, MODALITIES)
 
 
 def allow_table(site, name):
@@ -127,6 +129,39 @@ def test_client_finds_a_change_that_was_made_in_the_base(cluster, site):
     assert_nothing_was_sent(cluster, site)
 
 
+@pytest.mark.parametrize("is_size_fixed", [False, True])
+def test_policy_makes_the_upload_size_independent_of_the_values(cluster, is_size_fixed):
+    name, sizes = "codes.lexicon.weight", []
+    for row_count in (0, 5, 256):
+        site = cluster.enroll_site(uuid.uuid4().hex, MODALITIES)
+        (site / "policy.toml").write_text(f"fixed_upload_size = {str(is_size_fixed).lower()}")
+        with Client(site) as client:
+            base = client.fetch_version(timeout=60)
+            base.tensors[name][:row_count] += 0.01
+            client.submit_update(base, base.tensors, {"encoder.codes": 10}, timeout=60)
+            (path,) = (site / "outbox").glob("*.json")
+            record = OutboxRecord.decode(path.read_bytes())
+            sizes.append((*sorted(record.sizes.items()), len(record.declaration.encode())))
+    cluster.close_round()
+
+    assert len(set(sizes)) == (1 if is_size_fixed else 3)
+
+
+def test_ledger_has_the_trained_counts_and_the_unchanged_tensors(cluster, site):
+    with Client(site) as client:
+        base = client.fetch_version(timeout=60)
+        base.tensors["codes.layer.weight"][0, -1] += 0.1
+        arguments = base, base.tensors, {"encoder.codes": 10}
+        with pytest.raises(ValueError, match=r"trained_counts\['report'\]"):
+            client.submit_update(*arguments, trained_counts={"report": -1})
+        client.submit_update(*arguments, trained_counts={"report": 4, "codes": 9}, timeout=60)
+
+    (update,) = cluster.operator.get_record(cluster.close_round()).ledger.updates
+    assert update.example_counts == {"encoder.codes": 10}
+    assert update.trained_counts == {"report": 4, "codes": 9}
+    assert int(update.unchanged_mask, 16) == 0b101  # codes.layer.bias and codes.lexicon.weight
+
+
 def test_submit_command_applies_the_policy(cluster, site):
     base_path, trained_path = site / "base.safetensors", site / "trained.safetensors"
     assert run_blockfed("fetch", site, "-o", base_path).returncode == 0
@@ -140,7 +175,7 @@ def test_submit_command_applies_the_policy(cluster, site):
 
 
 def test_enrollment_writes_the_default_policy_and_states_what_leaves(cluster, tmp_path):
-    run_command(cluster, "site", "invite", "st-anne", f"--output={tmp_path}")
+    run_command(cluster, "site", "invite", "st-anne", "--modalities=report", f"--output={tmp_path}")
 
     result = run_blockfed("site", "join", tmp_path / "st-anne.token", tmp_path / "site")
 

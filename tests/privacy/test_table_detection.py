@@ -1,4 +1,4 @@
-"""Which tensors are lookup tables, and which blocks read them."""
+"""Which tensors are lookup tables."""
 
 import json
 
@@ -9,7 +9,6 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
 from blockfed.model.schema import Schema, TensorHeader, TensorKind, build_schema
-from blockfed.model.table_readers import compute_min_examples, find_table_readers
 from blockfed.storage.model_file import ModelFile
 from blockfed.torch import write_initial_model
 
@@ -34,62 +33,78 @@ def get_constants(schema):
     return {name for name, tensor in schema.tensors.items() if tensor.kind is TensorKind.CONSTANT}
 
 
-class SlotEncoder(nn.Module):
-    """Its table has no conventional name, so only `lookup` shows what selects the rows."""
-
-    def __init__(self, lookup):
-        super().__init__()
-        self.slots, self.output, self.lookup = nn.Embedding(8, 4), nn.Linear(4, 4), lookup
-        self.register_buffer("indexes", torch.arange(8))
-        self.register_buffer("call_count", torch.zeros(()))
-
-    def forward(self, x):
-        self.call_count += 1
-        return self.output(x + self.lookup(self, x))
-
-
 @pytest.mark.parametrize("config_text", [None, ONE_BLOCK], ids=["draft", "existing"])
 def test_every_embedding_and_its_ties_are_constant(tmp_path, config_text):
     model = nn.ModuleDict(
         {
-            "decoder": nn.Linear(4, 10, bias=False),  # the file stores the tie under this name
-            "words": nn.Embedding(10, 4),
-            "codes": torch.compile(nn.EmbeddingBag(6, 4)),
-            "drugs": nn.utils.parametrizations.weight_norm(nn.Embedding(5, 4)),
-            "embedding": nn.Linear(4, 4, bias=False),
+            "decoder": nn.Linear(4, 256, bias=False),  # the file stores the tie under this name
+            "words": nn.Embedding(256, 4),
+            "codes": torch.compile(nn.EmbeddingBag(600, 4)),
+            "drugs": nn.utils.parametrizations.weight_norm(nn.Embedding(500, 4)),
+            "embedding": nn.Linear(4, 400, bias=False),
+            "sex": nn.Embedding(2, 768),
+            "ward": nn.Embedding(255, 4),
         }
     )
     model["decoder"].weight = model["words"].weight
 
     schema = build_module_schema(model, tmp_path, config_text)
 
-    assert schema.tensors.keys() - get_constants(schema) == {"embedding.weight"}
+    assert schema.tensors.keys() - get_constants(schema) == {
+        "embedding.weight",
+        "sex.weight",
+        "ward.weight",
+    }
     assert get_constants(schema) >= {"decoder.weight", "codes.weight"}
 
 
-@pytest.mark.parametrize(
-    ("lookup", "is_reader"),
-    [
-        (lambda self, x: self.slots(torch.arange(x.shape[1], device=x.device)), False),
-        (lambda self, x: self.slots(self.indexes[: x.size(1)]), False),
-        (lambda self, x: self.slots.weight, False),
-        (lambda self, x: self.slots.weight[: x.shape[1]], False),
-        (lambda self, x: self.slots(x.argmax(-1)), True),
-        (lambda self, x: self.slots.weight[x.argmax(-1)], True),
-        (lambda self, x: x @ self.slots.weight, True),
-        (lambda self, x: x @ self.slots.weight[:4], True),
-        (lambda self, x: self.slots(self.indexes) + self.slots(x.argmax(-1)), True),
-        (lambda self, x: self.slots(self.indexes if x.sum() > 0 else self.indexes.flip(0)), True),
-    ],
-)
-def test_only_indexes_from_the_input_values_make_a_reader(tmp_path, lookup, is_reader):
-    model = nn.ModuleDict({"encoder": SlotEncoder(lookup)})
+def test_custom_module_is_known_by_its_name_and_positions_are_no_tokens(tmp_path):
+    model = nn.ModuleDict({"wte": nn.Module(), "position_embedding": nn.Embedding(577, 4)})
+    model["wte"].weight = nn.Parameter(torch.zeros(300, 4))
 
     schema = build_module_schema(model, tmp_path)
 
-    assert find_table_readers(schema) == ({"encoder"} if is_reader else set())
-    assert "encoder.slots.weight" in get_constants(schema)
-    assert model["encoder"].call_count.item() == 0
+    assert get_constants(schema) == schema.tensors.keys()
+    assert schema.token_tables == ["wte.weight"]
+
+
+@pytest.mark.parametrize("layer_type", [nn.LSTM, nn.LSTMCell])
+def test_gates_of_a_recurrent_layer_are_no_output_table(tmp_path, layer_type):
+    model = nn.Sequential(nn.Embedding(1024, 8), layer_type(8, 256))
+
+    assert get_constants(build_module_schema(model, tmp_path)) == {"0.weight"}
+
+
+@pytest.mark.parametrize(
+    ("config_name", "options", "tensor_name", "is_constant"),
+    [
+        ("LoraConfig", {"trainable_token_indices": [5, 6]}, "trainable_tokens_delta", True),
+        ("LoraConfig", {"target_modules": ["embed_tokens"]}, "lora_embedding_A", True),
+        ("PromptTuningConfig", {"num_virtual_tokens": 300}, "prompt_encoder", False),
+    ],
+)
+def test_peft_tokens_are_constant_and_prompts_train(
+    tmp_path, config_name, options, tensor_name, is_constant
+):
+    peft, transformers = map(pytest.importorskip, ["peft", "transformers"])
+    sizes = {"hidden_size": 16, "intermediate_size": 24, "num_attention_heads": 2}
+    config = transformers.LlamaConfig(vocab_size=300, num_hidden_layers=1, **sizes)
+    peft_config = getattr(peft, config_name)(task_type="CAUSAL_LM", **options)
+    model = peft.get_peft_model(transformers.LlamaForCausalLM(config), peft_config)
+
+    schema = build_module_schema(model, tmp_path)
+
+    (name,) = (name for name in schema.tensors if tensor_name in name)
+    assert (name in get_constants(schema)) == is_constant
+
+
+def test_listed_tables_are_constant_and_only_large_ones_have_tokens(tmp_path):
+    model = nn.ModuleDict({"counts": nn.Linear(2000, 8, bias=False), "sex": nn.Embedding(2, 768)})
+
+    schema = build_module_schema(model, tmp_path, ONE_BLOCK + 'model.lookup_tables = ["*"]')
+
+    assert get_constants(schema) == schema.tensors.keys()
+    assert schema.token_tables == ["counts.weight"]
 
 
 def test_memory_bank_is_constant_and_holds_no_block(tmp_path):
@@ -100,7 +115,7 @@ def test_memory_bank_is_constant_and_holds_no_block(tmp_path):
     schema = build_module_schema(model, tmp_path)
 
     assert get_constants(schema) == {"queue", "feature_bank"}
-    assert not find_table_readers(schema)
+    assert not schema.token_tables
 
 
 @pytest.mark.parametrize("pointer_name", ["negatives_ptr", "write_index"])
@@ -125,7 +140,7 @@ def test_file_without_a_list_of_tables_has_those_with_conventional_names():
         "transformer.wpe.weight": "position",
         "vision.position_embedding.weight": "position",
     }
-    shapes = dict.fromkeys(expected_tables, (9, 4)) | {
+    shapes = dict.fromkeys(expected_tables, (900, 4)) | {
         "bert.embeddings.LayerNorm.weight": (4,),
         "patch_embedding.weight": (4, 16),
         "patch_embedding.bias": (4,),
@@ -141,15 +156,17 @@ def test_file_without_a_list_of_tables_has_those_with_conventional_names():
     assert get_constants(schema) == expected_tables.keys()
 
 
-def test_untied_output_layer_is_a_table_but_a_hidden_layer_of_equal_size_is_not():
-    shapes = {"wte.weight": (512, 8), "up.weight": (512, 8), "up.bias": (512,)}
+@pytest.mark.parametrize("row_count", [500, 512, 513])
+def test_untied_output_layer_is_a_table_but_a_hidden_layer_of_equal_size_is_not(row_count):
+    shapes = {"wte.weight": (row_count, 8), "up.weight": (512, 8), "up.bias": (512,)}
 
+    assert build_file_schema(shapes).token_tables == ["wte.weight"]
     assert get_constants(build_file_schema(shapes)) == shapes.keys()
     assert get_constants(build_file_schema(shapes | {"down.weight": (8, 512)})) == {"wte.weight"}
 
 
-def test_schema_of_release_0_1_0_keeps_its_parameters_and_gains_readers():
-    shapes = {"wte.weight": (9, 4), "layer.weight": (4, 4)}
+def test_schema_of_release_0_1_0_keeps_its_parameters_and_gains_a_token_table():
+    shapes = {"wte.weight": (900, 4), "layer.weight": (4, 4)}
     document = json.loads(build_file_schema(shapes).encode())
     del document["declared_tables"]
     document["tensors"]["wte.weight"]["kind"] = "parameter"
@@ -157,44 +174,7 @@ def test_schema_of_release_0_1_0_keeps_its_parameters_and_gains_readers():
     schema = Schema.decode(json.dumps(document))
 
     assert (schema.lookup_tables, get_constants(schema)) == ({"wte.weight": "data"}, set())
-    assert find_table_readers(schema) == {"all"}
-
-
-READER_CONFIG = """
-name = "x"
-blocks = [
-    { name = "text", tensors = ["text.*"], modalities = ["report"] },
-    { name = "head", tensors = ["head.*"], modalities = ["report"] },
-    { name = "slide", tensors = ["slide.*"], modalities = ["pathology"] },
-    { name = "trunk", tensors = ["trunk.*"] },
-]
-"""
-READER_SHAPES = dict.fromkeys(
-    ["text.wte.weight", "head.weight", "slide.pos_embed.weight", "slide.weight", "trunk.weight"],
-    (4, 4),
-)
-
-
-def test_readers_are_the_blocks_of_the_modality_of_a_data_table():
-    schema = build_file_schema(READER_SHAPES | {"text.layer.weight": (4, 4)}, READER_CONFIG)
-
-    assert find_table_readers(schema) == {"text", "head"}
-
-
-@pytest.mark.parametrize("options", ["", "private = true, "])
-def test_trunk_reads_a_table_whose_block_has_no_layer(options):
-    config_text = READER_CONFIG.replace('name = "text", ', f'name = "text", {options}')
-
-    assert find_table_readers(build_file_schema(READER_SHAPES, config_text)) == {"head", "trunk"}
-
-
-def test_threshold_of_a_block_replaces_the_default():
-    config_text = READER_CONFIG + "min_examples = { head = 0, slide = 7 }"
-    schema = build_file_schema(READER_SHAPES, config_text)
-
-    thresholds = compute_min_examples(schema, parse_config(config_text).settings)
-
-    assert thresholds == {"trunk": 2048, "slide": 7}
+    assert schema.token_tables == ["wte.weight"]
 
 
 @pytest.mark.parametrize(

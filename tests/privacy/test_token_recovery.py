@@ -4,19 +4,15 @@ import pytest
 import torch
 from torch import nn
 
-from benchmarks.token_recovery import (
-    SITE_COUNT,
-    count_recovered,
-    enroll_sites,
-    run_round,
-    score_inputs,
-    score_rows,
-    set_threshold,
-    start_federation,
-)
-from blockfed.torch import join_federation
+from benchmarks.token_scores import count_recovered, score_inputs, score_rows
+from blockfed import Client
+from blockfed.model.thresholds import REMEDIES
+from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.testing import LocalCluster
+from blockfed.torch import join_federation, write_initial_model
 from tests.control.harness import run_command
 
+SITE_COUNT, TIMEOUT_SECONDS = 3, 60
 VOCABULARY_SIZE, COMMON_TOKEN_COUNT, WIDTH = 2000, 500, 64
 PLANTED_TOKENS = [611, 840, 1023, 1377, 1502, 1999]
 CANDIDATES = torch.arange(COMMON_TOKEN_COUNT, VOCABULARY_SIZE)
@@ -37,6 +33,43 @@ class ReportClassifier(nn.Module):
 def model():
     torch.manual_seed(0)
     return ReportClassifier()
+
+
+def run_round(cluster, model, site_directories, train_functions):
+    """Return what a member that trained nothing sees: the difference of two versions."""
+    with Client(
+        cluster.enroll_site(f"observer-{cluster.operator.get_status().latest.number}")
+    ) as client:
+        old_tensors = client.fetch_version(timeout=TIMEOUT_SECONDS).tensors
+        for directory, train_model in zip(site_directories, train_functions, strict=True):
+            for training_round in join_federation(model, directory, timeout=TIMEOUT_SECONDS):
+                assert training_round.submit({"report": train_model()})
+                break
+        cluster.close_round(TIMEOUT_SECONDS)
+        new_tensors = client.fetch_version(timeout=TIMEOUT_SECONDS).tensors
+    return {name: torch.tensor(new_tensors[name] - old_tensors[name]) for name in new_tensors}
+
+
+def start_federation(model, directory, trained_table):
+    """Return a cluster with the draft configuration, in which `trained_table` may train."""
+    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
+    write_initial_model(model, model_path, config_path)
+    if trained_table:
+        text = f'[model]\ntrained_tables = ["{trained_table}"]'
+        config_path.write_text(config_path.read_text().replace("[model]", text))
+    return LocalCluster(config_path, model_path, directory, replica_count=1, worker_count=1)
+
+
+def enroll_sites(cluster, allowed_table):
+    directories = [cluster.enroll_site(f"hospital-{index}") for index in range(SITE_COUNT)]
+    for directory in directories if allowed_table else ():
+        (directory / "policy.toml").write_text(f'allowed_lookup_tables = ["{allowed_table}"]')
+    return directories
+
+
+def set_threshold(cluster, threshold):
+    change = SettingsChange(values={"rounds.min_table_examples": threshold})
+    cluster.operator.call(CHANGE_SETTINGS, change, TIMEOUT_SECONDS)
 
 
 def recover_tokens(cluster, model, sites, example_counts):
@@ -70,18 +103,21 @@ def test_both_recoveries_succeed_without_the_defaults(model, tmp_path):
     assert recovered_counts == [len(PLANTED_TOKENS)] * 2
 
 
-def test_draft_configuration_reveals_no_planted_token(model, tmp_path):
+def test_draft_configuration_reveals_no_planted_token(model, tmp_path, caplog):
     with start_federation(model, tmp_path, trained_table=None) as cluster:
         sites = enroll_sites(cluster, allowed_table=None)
-        for example_counts in ([2, 2, 2], [1024, 1023, 5000]):
+        for example_counts in ([2, 2, 2], [8192, 8191, 20000]):
             steps, _ = recover_tokens(cluster, model, sites, example_counts)
             assert not any(step.any() for step in steps.values())
         status = " ".join(run_command(cluster, "status").split())
         assert "block hidden was held in the last round: too_few_examples" in status
-        assert "had 2,047 examples, and min_examples.hidden is 2,048" in status
+        assert "had 16,383 examples, and min_examples.hidden is 16,384" in status
+        assert REMEDIES in status
+        assert "version 1 held blocks 'head', 'hidden'" in caplog.text
+        assert REMEDIES in caplog.text
         assert "too_few_examples" in run_command(cluster, "version", "show", "2", "--json")
 
-        steps, recovered_counts = recover_tokens(cluster, model, sites, [1024, 1024, 1024])
+        steps, recovered_counts = recover_tokens(cluster, model, sites, [8192] * 3)
 
         assert steps["hidden.weight"].any()
         assert not steps["lexicon.weight"].any()
@@ -96,7 +132,7 @@ def test_count_for_a_block_of_constants_changes_nothing(model, tmp_path):
             for training_round in join_federation(model, site, timeout=60):
                 model(torch.tensor([PLANTED_TOKENS])).sum().backward()
                 torch.optim.SGD(model.parameters(), lr=0.1).step()
-                assert training_round.submit({"report": 1024, "lexicon": 1024})
+                assert training_round.submit({"report": 8192, "lexicon": 8192})
                 break
         cluster.close_round()
 

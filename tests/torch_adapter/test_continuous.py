@@ -351,8 +351,8 @@ def test_untrained_blocks_are_neither_declared_nor_carried(cluster, enroll_site,
 def test_lookup_table_policy_stops_the_update(tmp_path):
     paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
     paths[0].write_text('name = "tables"\nblocks = [{ name = "all", tensors = ["*"] }]')
-    write_initial_model(nn.Linear(1, 100, bias=False), paths[1], paths[0])
-    model = nn.Embedding(100, 1)
+    write_initial_model(nn.Linear(1, 256, bias=False), paths[1], paths[0])
+    model = nn.Embedding(256, 1)
 
     with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
         site_directory = cluster.enroll_site("site")

@@ -16,9 +16,9 @@ from blockfed.cli.options import (
 )
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
-from blockfed.model.config import Settings
+from blockfed.model.config import Settings, list_modalities
 from blockfed.model.schema import Schema, TensorKind, format_names
-from blockfed.model.table_readers import compute_min_examples
+from blockfed.model.thresholds import compute_thresholds, find_token_sources
 from blockfed.protocol.rpc import Address
 from blockfed.server.cluster.initialize import initialize_federation
 from blockfed.server.deployment import nodes
@@ -78,9 +78,23 @@ def _print_lookup_tables(schema: Schema, settings: Settings) -> None:
         print(f"Constant lookup tables: {format_names(constants)}.")
     if names := tables - constants:
         print(f"Trained lookup tables, which each site must allow: {format_names(names)}.")
-    thresholds = compute_min_examples(schema, settings)
-    for threshold in sorted(set(thresholds.values())):
-        blocks = [name for name in thresholds if thresholds[name] == threshold]
+    sources = find_token_sources(schema, settings)
+    modalities, token_modalities = list_modalities(schema.blocks), set().union(*sources)
+    if token_modalities:
+        print(f"Modalities with tokens: {format_names(token_modalities)}.")
+    if frozenset() in sources:
+        print(
+            "A token table's block names no modality, so every such block counts as reading text."
+        )
+    if (others := set(modalities) - token_modalities) or not sources:
+        print(
+            f"Found no token table in {format_names(others, len(others)) or 'the model'}. If words "
+            "or codes enter there, list the tensor that reads them in model.lookup_tables, or set "
+            "modalities.NAME.has_tokens."
+        )
+    thresholds = compute_thresholds(schema, settings)
+    for threshold in sorted({threshold.min_examples for threshold in thresholds.values()}):
+        blocks = [name for name in thresholds if thresholds[name].min_examples == threshold]
         print(
             f"Held in a round with fewer than {threshold:,} examples, without the largest "
             f"contributor's: {format_names(blocks)}."

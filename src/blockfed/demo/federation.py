@@ -9,7 +9,7 @@ from typing import Any
 import torch
 
 from blockfed.demo.dataset import Arrays, Site
-from blockfed.demo.generator import generate_sites
+from blockfed.demo.generator import FULL_SITE_COUNT, generate_sites
 from blockfed.demo.model import FusionModel, ReferenceModel
 from blockfed.demo.schedule import Schedule, TrainingJob, plan_jobs
 from blockfed.model.config import BlockConfig, RoundConfig
@@ -25,12 +25,19 @@ class Federation:
     sites: Sequence[Site]
     schedule: Schedule
     rounds: RoundConfig = field(default_factory=RoundConfig)
+    token_modalities: tuple[str, ...] = ()  # the example thresholds apply to them
     # Further tables of `federation.toml` for a cluster, such as the wire encoding.
     config_tables: Mapping[str, Any] = field(default_factory=dict)
     # The sites' optimizer. It must treat each element independently: see `training`.
     create_optimizer: OptimizerFactory = field(
         default=partial(torch.optim.AdamW, lr=0.003, fused=True)
     )
+
+    @property
+    def lowered_thresholds(self) -> dict[str, int]:
+        """A scaled-down federation has too few examples for the defaults, and no real text."""
+        keys = ("min_table_examples", "min_mixed_examples")
+        return dict.fromkeys(keys, 0) if len(self.sites) < FULL_SITE_COUNT else {}
 
     @cached_property
     def initial_tensors(self) -> Arrays:
@@ -59,4 +66,5 @@ def create_reference_federation(seed: int, site_count: int, schedule: Schedule) 
     torch.manual_seed(seed)
     model = ReferenceModel()
     blocks = [block.replace(optimizer="nesterov") for block in model.describe_blocks()]
-    return Federation(seed, model, blocks, generate_sites(seed, site_count), schedule)
+    sites = generate_sites(seed, site_count)
+    return Federation(seed, model, blocks, sites, schedule, token_modalities=("report",))

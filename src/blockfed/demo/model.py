@@ -47,7 +47,7 @@ class SlideEncoder(nn.Module):
 
 
 class TextEncoder(nn.Module):
-    """Encodes the token frequencies of a report. Its weight is a lookup table, by column."""
+    """Encodes the token frequencies of a report. 128 tokens are too few for a token table."""
 
     def __init__(self, embedding_size: int = EMBEDDING_SIZE) -> None:
         super().__init__()
@@ -94,13 +94,6 @@ class FusionModel(nn.Module):
     def project_inputs(self, inputs: Mapping[str, Tensor]) -> Tensor:
         projected = [self.projections[name](self.encoders[name](inputs[name])) for name in inputs]
         return torch.stack(projected).sum(0)
-
-    def list_lookup_tables(self) -> list[str]:
-        return [
-            f"{path}.output.weight"
-            for path, module in self.named_modules()
-            if isinstance(module, TextEncoder)
-        ]
 
     def describe_blocks(self) -> list[BlockConfig]:
         blocks = [BlockConfig(name="fusion", tensors=("fusion.*",))]

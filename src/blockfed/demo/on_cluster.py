@@ -21,7 +21,6 @@ from blockfed.demo.site_host import ROUND_TIMEOUT_SECONDS, RoundPlan, SiteHost
 from blockfed.demo.training import SiteTrainer
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.errors import RefusalReason
-from blockfed.site.policy import POLICY_FILE_NAME
 from blockfed.testing import LocalCluster
 
 UNREACHED_DEADLINE_SECONDS = 86400  # each round is closed as soon as its sites have submitted
@@ -69,15 +68,11 @@ def train_on_cluster(
 @contextmanager
 def start_cluster(federation: Federation, directory: Path) -> Iterator[LocalCluster]:
     config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
-    # The generated vocabulary must be learned, and has no rare token that could identify anyone.
-    # So the tables train and hold no block, unlike those of a federation with real text.
-    rounds = federation.rounds.replace(
-        duration_seconds=UNREACHED_DEADLINE_SECONDS, min_table_examples=0
-    )
+    rounds = federation.rounds.replace(duration_seconds=UNREACHED_DEADLINE_SECONDS)
     config = {
         "name": "demo",
-        "rounds": rounds.model_dump(),
-        "model": {"trained_tables": federation.model.list_lookup_tables()},
+        "rounds": rounds.model_dump() | federation.lowered_thresholds,
+        "modalities": {name: {"has_tokens": True} for name in federation.token_modalities},
         "cluster": {"batch_size": 100, "batch_delay_seconds": 0.05},
         "blocks": [block.model_dump() for block in federation.blocks],
         **federation.config_tables,
@@ -90,17 +85,10 @@ def start_cluster(federation: Federation, directory: Path) -> Iterator[LocalClus
         yield cluster
 
 
-def allow_lookup_tables(federation: Federation, site_directory: Path) -> None:
-    policy = {"allowed_lookup_tables": federation.model.list_lookup_tables()}
-    (site_directory / POLICY_FILE_NAME).write_text(tomli_w.dumps(policy))
-
-
 def _assign_sites(
     federation: Federation, cluster: LocalCluster, hosts: Sequence[HostProcess]
 ) -> None:
     directories = _enroll_sites(cluster, federation.sites)
-    for directory in directories.values():
-        allow_lookup_tables(federation, directory)
     # Sites with equal modalities train as one stack, so they share a process.
     sites = sorted(federation.sites, key=lambda site: site.modalities)
     for host, positions in zip(hosts, np.array_split(range(len(sites)), len(hosts)), strict=True):

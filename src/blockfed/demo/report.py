@@ -11,6 +11,7 @@ from blockfed.demo.display import (
     describe_pathology,
     describe_updates,
 )
+from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.plots import plot_curves
 
 PAGE = """<!doctype html>
@@ -36,7 +37,7 @@ need slides. An AUC of 0.5 is chance.
 {seed}). One in ten was slow or offline. Each task's AUC is the mean over held-out patients at 14 or
 more sites, or at every site that has the task if there are fewer.
 <p><b>Block-wise</b> versions came from a local cluster of three replicas and two workers, over
-mutual TLS. Each block is averaged over the sites that trained it.
+mutual TLS. Each block is averaged over the sites that trained it. {thresholds}
 <p><b>Whole-model FedAvg</b> was computed in memory from the same initial model, batches, late sites
 and server optimizer. Every site counts in every block, so the sites without slides dilute each step
 of the pathology encoder with their unchanged copies.
@@ -63,11 +64,22 @@ def write_report(comparison: Comparison, output_directory: Path) -> Path:
         rows="\n".join(rows),
         updates=describe_updates(comparison),
         site_count=len(comparison.federation.sites),
+        thresholds=_describe_thresholds(comparison.federation.lowered_thresholds),
         seed=comparison.federation.seed,
     )
     page_path = output_directory / "report.html"
     page_path.write_text(page, encoding="utf-8")
     return page_path
+
+
+def _describe_thresholds(lowered_thresholds: dict[str, int]) -> str:
+    if not lowered_thresholds:
+        return "The blocks that read reports had the default example thresholds."
+    settings = " and ".join(f"rounds.{key} = {value}" for key, value in lowered_thresholds.items())
+    return (
+        f"This run has fewer than {FULL_SITE_COUNT} sites, so it set {settings}. With real "
+        "reports, those settings would let members read words from versions."
+    )
 
 
 def _format_row(tag: str, cells: list[str]) -> str:

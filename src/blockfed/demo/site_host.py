@@ -84,6 +84,7 @@ class Hospital:
             update.example_counts,
             on_progress=on_progress,
             step_count=update.step_count,
+            trained_counts=update.trained_counts,
         )
 
 

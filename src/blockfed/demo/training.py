@@ -11,6 +11,7 @@ from functools import partial
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.func import functional_call, vmap
 from torch.nn.functional import binary_cross_entropy_with_logits
@@ -30,6 +31,7 @@ class Update:
     tensors: Arrays  # trained values
     example_counts: dict[str, int]  # by declared block
     step_count: int
+    trained_counts: dict[str, int]  # the distinct examples in the batches, by modality
 
 
 def compute_loss(model: nn.Module, parameters: Tensors, inputs: Tensors, labels: Tensors) -> Tensor:
@@ -38,11 +40,14 @@ def compute_loss(model: nn.Module, parameters: Tensors, inputs: Tensors, labels:
     return torch.stack(losses).sum()
 
 
+def sample_rows(seed: int, site: Site, round_number: int) -> NDArray[np.int64]:
+    rng = np.random.default_rng([seed, site.index, 4, round_number])
+    return rng.integers(len(site.training_examples), size=(site.step_count, BATCH_SIZE))
+
+
 def sample_batches(seed: int, site: Site, round_number: int) -> Examples:
     """Return the site's batches of one round. The first two axes are step and example."""
-    examples = site.training_examples
-    rng = np.random.default_rng([seed, site.index, 4, round_number])
-    rows = rng.integers(len(examples), size=(site.step_count, BATCH_SIZE))
+    examples, rows = site.training_examples, sample_rows(seed, site, round_number)
     return Examples(
         {name: values[rows] for name, values in examples.inputs.items()},
         {name: values[rows] for name, values in examples.labels.items()},
@@ -95,7 +100,9 @@ class SiteTrainer:
             if job.delta_scale != 1:
                 trained = {n: base[n] + job.delta_scale * (v - base[n]) for n, v in trained.items()}
             example_counts = dict.fromkeys(shared_blocks, len(site.training_examples))
-            yield Update(job, trained, example_counts, site.step_count)
+            row_count = len(np.unique(sample_rows(federation.seed, site, job.start_round)))
+            trained_counts = dict.fromkeys(site.modalities, row_count)
+            yield Update(job, trained, example_counts, site.step_count, trained_counts)
 
     def _train_stacked(self, bases: Sequence[Arrays], batches: Sequence[Examples]) -> Arrays:
         parameters = {

@@ -11,6 +11,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.record import (
     OMIT_IF_EMPTY,
+    OMIT_IF_NONE,
     Count,
     Name,
     PositiveCount,
@@ -33,11 +34,14 @@ class RoundConfig(Record):
     close_when_complete: bool = False
     max_norm_ratio: Annotated[float, Field(gt=1)] = 100
     max_count_ratio: Annotated[float, Field(gt=1)] = 200
-    min_table_examples: Count = 2048  # for the blocks that read a lookup table
+    min_table_examples: Count = 16384  # for a block that reads only modalities with a token table
+    # For the other blocks that such a modality reaches. None: 512, or at most min_table_examples.
+    min_mixed_examples: Annotated[Count | None, OMIT_IF_NONE] = None
 
 
 class ModalityConfig(Record):
     min_contributors: PositiveCount | None = None
+    has_tokens: Annotated[bool | None, OMIT_IF_NONE] = None  # None: whether it has a token table
 
 
 class RetentionConfig(Record):

@@ -10,19 +10,21 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import describe_validation_error
 
 METADATA_KEY = "blockfed.lookup_tables"  # in a model file: JSON of `LookupTables`
-MIN_VOCABULARY_SIZE = 256  # a smaller row count often equals a layer's width by chance
+MIN_VOCABULARY_SIZE = 256  # a table with fewer rows is an ordinary parameter
 
 _POSITION_NAME = re.compile(
     r"(^|_)(positions?|positional|wpe|pos|relative|rel|token_type|segment)(_|$)"
-    r"|^(pos|row|col|column|query|modality)_?emb|^(cls|mask|iou)_tokens?$"
+    r"|^(pos|row|col|column|query|modality)_?emb"
 )
-_TABLE_NAME = re.compile(
-    r"(^|_)(emb|embed|embeds|embedding|embeddings|wte|wpe)(_|$)|^(positions|relative_attention_bias)$"
-)
+_TABLE_NAME = re.compile(r"(^|_)(emb|embed|embeds|embedding|embeddings|wte|wpe)(_|$)|^positions$")
 # Linear layers have these names too, so the shape must also be that of a vocabulary.
 _AMBIGUOUS_NAME = re.compile(
     r"(^|_)(lookup|table|vocab|vocabulary)$|^(shared|tokens?|words?|codes)$"
 )
+# PEFT's changes to the rows of a table. They belong to that table whatever their own shape.
+PEFT_TABLE_NAMES = ("lora_embedding_A", "trainable_tokens_delta")
+# PyTorch's recurrent and attention layers stack several matrices, so their rows are no outputs.
+_STACKED_NAME = re.compile(r"(weight|bias)_[ih]h(_l\d+(_reverse)?)?$|in_proj_(weight|bias)$")
 _MEMORY_BANK_NAME = re.compile(r"(^|[._])(queues?|(memory|feature)_banks?)(_\w+)?$")
 
 
@@ -44,13 +46,11 @@ def infer_index_source(tensor_name: str) -> IndexSource:
     return IndexSource.POSITION if is_position else IndexSource.DATA
 
 
-def is_memory_bank(buffer_name: str, shape: tuple[int, ...]) -> bool:
-    """Return whether a buffer has a conventional name for a store of examples' features."""
-    return len(shape) >= 2 and bool(_MEMORY_BANK_NAME.search(buffer_name))
-
-
 def detect_tables(shapes: Shapes, file_metadata: Mapping[str, str]) -> LookupTables:
-    """Return the tables that a model file lists, or else those with conventional names."""
+    """Return the tables that a model file lists, or else those with conventional names.
+
+    They may have any size; see `select_large_tables`.
+    """
     if METADATA_KEY in file_metadata:
         try:
             tables = TypeAdapter(LookupTables).validate_json(file_metadata[METADATA_KEY])
@@ -60,49 +60,73 @@ def detect_tables(shapes: Shapes, file_metadata: Mapping[str, str]) -> LookupTab
     else:
         # A tied tensor is stored under one name, and the metadata maps the others to it.
         aliases = {alias: name for alias, name in file_metadata.items() if name in shapes}
-        tables = {
-            name: infer_index_source(alias)
-            for alias, name in (aliases | {name: name for name in shapes}).items()
-            if _has_table_name(alias, shapes[name])
-            and f"{alias.removesuffix('weight')}bias" not in shapes  # a linear layer has one
-        } | {name: IndexSource.EXAMPLE for name in shapes if is_memory_bank(name, shapes[name])}
+        tables = (
+            {
+                name: infer_index_source(alias)
+                for alias, name in (aliases | {name: name for name in shapes}).items()
+                if _has_table_name(alias, shapes[name])
+                and f"{alias.removesuffix('weight')}bias" not in shapes  # a linear layer has one
+            }
+            | {
+                n: IndexSource.EXAMPLE
+                for n in shapes
+                if shapes[n][1:] and _MEMORY_BANK_NAME.search(n)
+            }
+        )
     return {name: source for name, source in tables.items() if name in shapes}
 
 
-def add_output_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
-    """Add the tensors with one row for each token, such as an untied output layer and its bias.
+def select_large_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
+    """Leave out small tables, and PEFT's prompts, of which every example reads every row."""
+    return {
+        name: source
+        for name, source in tables.items()
+        if source is IndexSource.EXAMPLE
+        or _is_peft_table(name)
+        or (shapes[name][:1] >= (MIN_VOCABULARY_SIZE,) and "prompt_encoder." not in name)
+    }
 
-    The training targets select their rows. A hidden layer differs in that another layer reads it.
+
+def find_output_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
+    """Return the other tensors with a row for each token: an untied output layer and its bias.
+
+    Padding may add up to 3% or 128 rows to either. A hidden layer is the input of another layer.
     """
     input_sizes = {shape[1] for name, shape in shapes.items() if name not in tables and shape[1:]}
-    vocabulary_sizes = {
-        size
+    row_counts = {
+        size + difference
         for name, source in tables.items()
         for size in shapes[name][:1]
-        if source is IndexSource.DATA and size >= MIN_VOCABULARY_SIZE and size not in input_sizes
+        if source is IndexSource.DATA and size >= MIN_VOCABULARY_SIZE
+        for difference in range(-128, 129)
+        if abs(difference) <= size // 32 and size + difference not in input_sizes
     }
-    names = [name for name, shape in shapes.items() if shape and shape[0] in vocabulary_sizes]
-    return dict(sorted((dict.fromkeys(names, IndexSource.DATA) | tables).items()))
+    return {
+        name: IndexSource.DATA
+        for name, shape in shapes.items()
+        if shape
+        and shape[0] in row_counts
+        and name not in tables
+        and not _STACKED_NAME.search(name)
+    }
+
+
+def _is_peft_table(tensor_name: str) -> bool:
+    return any(name in tensor_name for name in PEFT_TABLE_NAMES)
 
 
 def _has_table_name(tensor_name: str, shape: tuple[int, ...]) -> bool:
-    if len(shape) != 2:
-        return False
-    module_name, is_tall = (
-        _get_module_name(tensor_name),
-        shape[0] > max(shape[1], MIN_VOCABULARY_SIZE),
-    )
-    return bool(
-        _TABLE_NAME.search(module_name) or (is_tall and _AMBIGUOUS_NAME.search(module_name))
+    module_name = _get_module_name(tensor_name)
+    return len(shape) == 2 and bool(
+        _is_peft_table(tensor_name)
+        or _TABLE_NAME.search(module_name)
+        or (shape[0] > shape[1] and _AMBIGUOUS_NAME.search(module_name))
     )
 
 
 def _get_module_name(tensor_name: str) -> str:
     """Return the name of the module that owns a weight, in snake case, or else an empty string."""
-    components = [part for part in tensor_name.split(".") if not part.isdigit()]
-    if "lora_embedding_A" in components:  # PEFT's factor with one column for each token
-        components[components.index("lora_embedding_A") :] = ["weight"]
-    components = [part for part in components if part != "base_layer"]  # added by PEFT
+    components = [p for p in tensor_name.split(".") if not p.isdigit() and p != "base_layer"]
     if components[-1:] != ["weight"] or len(components) == 1:
         return ""
     return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", components[-2]).lower()

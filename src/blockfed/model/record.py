@@ -24,6 +24,7 @@ PositiveCount = Annotated[int, Field(strict=True, gt=0)]
 PositiveNumber = Annotated[float, Field(gt=0, allow_inf_nan=False)]
 # For a field that an older release refuses: a record encodes it only if it has content.
 OMIT_IF_EMPTY = Field(exclude_if=lambda value: not value)
+OMIT_IF_NONE = Field(exclude_if=lambda value: value is None)
 
 
 class Record(BaseModel):

@@ -13,11 +13,14 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
 from blockfed.model.dtypes import NUMPY_NAMES, TRAINABLE_DTYPES, get_dtype
 from blockfed.model.lookup_tables import (
+    MIN_VOCABULARY_SIZE,
     IndexSource,
     LookupTables,
-    add_output_tables,
+    Shapes,
     detect_tables,
+    find_output_tables,
     infer_index_source,
+    select_large_tables,
 )
 from blockfed.model.record import Record
 
@@ -59,8 +62,24 @@ class Schema(Record):
     def lookup_tables(self) -> LookupTables:
         if self.declared_tables is not None:
             return self.declared_tables
-        shapes = _get_float_shapes(self.tensors)
-        return add_output_tables(detect_tables(shapes, self.file_metadata), shapes)
+        shapes = _get_shapes(self.tensors)
+        tables = detect_tables(shapes, self.file_metadata)
+        return select_large_tables(tables, shapes) | find_output_tables(tables, shapes)
+
+    @cached_property
+    def token_tables(self) -> list[str]:
+        """The lookup tables through which tokens enter the model."""
+        shapes = _get_shapes(self.tensors)
+        detected = detect_tables(shapes, self.file_metadata)
+        outputs = find_output_tables(detected, shapes)
+        return [
+            name
+            for name, source in self.lookup_tables.items()
+            if source is IndexSource.DATA
+            and name not in outputs
+            # The operator may list a layer over token counts, which has a column for each token.
+            and max(shapes[name][: 1 if name in detected else 2], default=0) >= MIN_VOCABULARY_SIZE
+        ]
 
 
 def build_schema(
@@ -129,29 +148,28 @@ def format_names(names: Collection[str], limit: int = 8) -> str:
     return text if len(names) <= limit else f"{text} and {len(names) - limit} more"
 
 
-def _get_float_shapes(headers: Mapping[str, TensorHeader]) -> dict[str, tuple[int, ...]]:
-    return {
-        name: header.shape for name, header in headers.items() if header.dtype in TRAINABLE_DTYPES
-    }
+def _get_shapes(headers: Mapping[str, TensorHeader]) -> Shapes:
+    return {name: header.shape for name, header in headers.items()}
 
 
 def _resolve_tables(
     config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
 ) -> tuple[LookupTables, set[str]]:
     """Return all lookup tables, and the names of the trained ones."""
-    shapes, names = _get_float_shapes(headers), sorted(headers)
+    shapes, names = _get_shapes(headers), sorted(headers)
     data_names, position_names, trained_names = (
         set(_match_patterns(getattr(config.model, key), names, f"model.{key}"))
         for key in ("lookup_tables", "position_tables", "trained_tables")
     )
+    detected = detect_tables(shapes, metadata)
     tables = (
         {name: infer_index_source(name) for name in trained_names}
-        | detect_tables(shapes, metadata)
+        | select_large_tables(detected, shapes)
         | dict.fromkeys(data_names, IndexSource.DATA)
         | dict.fromkeys(position_names, IndexSource.POSITION)
     )
-    tables = {name: source for name, source in tables.items() if name in shapes}
-    return add_output_tables(tables, shapes), trained_names
+    tables |= find_output_tables(detected | tables, shapes)
+    return dict(sorted(tables.items())), trained_names
 
 
 def _assign_blocks(

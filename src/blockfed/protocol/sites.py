@@ -33,6 +33,7 @@ from blockfed.protocol.witnesses import Attestation, WitnessReport
 
 MAX_EXAMPLE_COUNT = 10**12
 MAX_STEP_COUNT = 10**12
+MAX_TRAINED_COUNT_KEYS = 256
 WHOLE_MODEL = "*"  # the one modality of a federation that names none
 MAX_DETAIL_LENGTH = 500
 MAX_LABEL_LENGTH = 100
@@ -65,10 +66,14 @@ class Declaration(Record):
     # The distinct examples that this update was trained on, by modality or block. They are for the
     # example threshold, and never a weight. If empty, `example_counts` stands for them.
     trained_counts: Annotated[
-        dict[Label, Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]], OMIT_IF_EMPTY
+        dict[Label, Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]],
+        Field(max_length=MAX_TRAINED_COUNT_KEYS),
+        OMIT_IF_EMPTY,
     ] = {}
     # The parameters whose delta is zero. Bit N stands for the schema's Nth tensor, by name.
-    unchanged_mask: Annotated[str, StringConstraints(pattern=r"^[0-9a-f]*$"), OMIT_IF_EMPTY] = ""
+    unchanged_mask: Annotated[
+        str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
+    ] = ""
 
 
 class GrantClaims(Record):
@@ -127,6 +132,7 @@ class Outcome(Record):
     version_number: int
     counted_blocks: list[str]
     held_blocks: list[str]
+    blocks_below_threshold: list[str] = []  # those of `held_blocks` that had too few examples
 
 
 class Routing(Record):

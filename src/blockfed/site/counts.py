@@ -6,7 +6,12 @@ from collections.abc import Mapping
 from blockfed.errors import BlockfedError
 from blockfed.model.config import BlockConfig, list_modalities
 from blockfed.model.schema import Schema, format_names
-from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, MAX_STEP_COUNT, WHOLE_MODEL
+from blockfed.protocol.sites import (
+    MAX_EXAMPLE_COUNT,
+    MAX_STEP_COUNT,
+    MAX_TRAINED_COUNT_KEYS,
+    WHOLE_MODEL,
+)
 
 
 class ExampleCountError(BlockfedError, ValueError):
@@ -72,6 +77,8 @@ def validate_trained_counts(schema: Schema, trained_counts: Mapping[str, int]) -
     known_keys = {*list_modalities(schema.blocks), *(block.name for block in schema.blocks)}
     if other_keys := counts.keys() - known_keys:
         counts[WHOLE_MODEL] = min(counts.pop(key) for key in other_keys)
+    if len(counts) > MAX_TRAINED_COUNT_KEYS:
+        counts = {WHOLE_MODEL: min(filter(None, counts.values()), default=0)}
     return {key: min(count, MAX_EXAMPLE_COUNT) for key, count in counts.items()}
 
 

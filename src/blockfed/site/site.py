@@ -19,6 +19,8 @@ from blockfed.errors import BlockfedError
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
+from blockfed.model.schema import format_names
+from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
     SUBMIT_UPDATE,
@@ -287,6 +289,13 @@ class Site:
             raise
         await wait_until_stored()
         await asyncio.to_thread(self._outbox.remove_entry, entry)
+        if outcome.blocks_below_threshold:
+            logger.warning(
+                "version %d held blocks %s: their sites are below the example threshold. %s",
+                outcome.version_number,
+                format_names(outcome.blocks_below_threshold),
+                REMEDIES,
+            )
         return outcome
 
     async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:

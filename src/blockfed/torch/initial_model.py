@@ -12,7 +12,12 @@ from torch import nn
 
 from blockfed.model.config import parse_config
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, TRAINABLE_DTYPES
-from blockfed.model.lookup_tables import METADATA_KEY, IndexSource, LookupTables
+from blockfed.model.lookup_tables import (
+    METADATA_KEY,
+    IndexSource,
+    LookupTables,
+    select_large_tables,
+)
 from blockfed.model.schema import (
     DEFAULT_BUFFER_PATTERNS,
     TensorHeader,
@@ -33,7 +38,11 @@ name = "federation"
 """
 TABLE_COMMENT = """\
 # Lookup tables are constants, because the rows that training changes reveal the tokens in the data.
-# A block that reads one of lookup_tables is held in a round with fewer than 2,048 examples.
+# The modality of a token table's block has tokens; without modalities, the whole model has. A block
+# is held in a round with too few of that modality's examples, not counting the largest site's:
+#   rounds.min_table_examples = 16384  if the block reads only that modality
+#   rounds.min_mixed_examples = 512    if it names further modalities, or none
+#   modalities.NAME.has_tokens = true  marks a modality in which `blockfed init` finds no table
 # List a table in position_tables instead if its indexes do not depend on patient data.
 """
 
@@ -55,6 +64,7 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     if has_config := config_path.exists():
         text = config_path.read_text("utf-8-sig")
     else:
+        tables = select_large_tables(tables, {name: tensors[name].shape for name in tables})
         text = _draft_config(model, tensors, aliases, tables)
     headers = {
         name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))

@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from blockfed.model.ledger import HoldReason
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
@@ -57,4 +58,9 @@ async def find_outcome(
         version_number=record.manifest.number,
         counted_blocks=[name for name in update.example_counts if name not in held_blocks],
         held_blocks=held_blocks,
+        blocks_below_threshold=[
+            name
+            for name in held_blocks
+            if record.ledger.blocks[name].hold_reason is HoldReason.TOO_FEW_EXAMPLES
+        ],
     )

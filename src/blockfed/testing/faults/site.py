@@ -140,7 +140,8 @@ class RecordingSite:
         except UpdateRefusedError as error:
             self._record_refusal(update, error, started_at)
         else:
-            event = Outcome(actor=self.name, sequence=update.sequence, **outcome.model_dump())
+            fields = outcome.model_dump(include=set(Outcome.model_fields))
+            event = Outcome(actor=self.name, sequence=update.sequence, **fields)
             self.recorder.append(event, started_at)
 
     def exit_client(self, update: Submit) -> None:

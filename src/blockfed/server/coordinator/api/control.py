@@ -73,6 +73,13 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
             new.min_examples.keys() - old.min_examples.keys() - context.layout.blocks.keys()
         ):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
+        level_2_values = [
+            new.rounds.min_mixed_examples,
+            *(m.has_tokens for m in new.modalities.values()),
+        ]
+        if state.feature_level < 2 and any(value is not None for value in level_2_values):
+            detail = "min_mixed_examples and has_tokens need feature level 2; upgrade every server"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
         return state.replace(deadline=state.deadline + added_seconds)
 
@@ -108,7 +115,7 @@ def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
         if section not in document or not name or bool(modality) != (section == "modalities"):
             detail = (
                 f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
-                "min_examples.BLOCK or modalities.NAME.min_contributors"
+                "min_examples.BLOCK or modalities.NAME.KEY"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         table = document[section].setdefault(modality, {}) if modality else document[section]

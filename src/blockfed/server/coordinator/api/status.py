@@ -2,20 +2,20 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.model.evaluation import MAX_METRICS_PER_VERSION
-from blockfed.model.ledger import BlockHealth, HoldReason, Ledger
+from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
 from blockfed.model.schema import format_names
-from blockfed.model.table_readers import compute_min_examples
+from blockfed.model.thresholds import REMEDIES, compute_thresholds
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Network, Peer
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.example_threshold import count_examples_without_largest
+from blockfed.server.coordinator.example_threshold import Cohort, find_smallest_cohorts
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 ALERT_HOLD_COUNT = 3
@@ -97,8 +97,8 @@ def count_updates(context: LeaderContext) -> dict[str, int]:
 
 def describe_blocks(context: LeaderContext) -> dict[str, BlockStatus]:
     open_round, settings = context.state_store.round, context.state_store.state.settings
-    thresholds = compute_min_examples(context.layout.schema, settings)
-    example_counts = count_examples_without_largest(open_round.updates.values())
+    thresholds = compute_thresholds(context.layout.schema, settings)
+    cohorts = _find_cohorts(context, open_round.updates.values())
     last_health = {  # A block of constants never advances, which is no reason for an alert.
         name: health
         for name, health in open_round.parent.ledger.blocks.items()
@@ -110,11 +110,16 @@ def describe_blocks(context: LeaderContext) -> dict[str, BlockStatus]:
             min_contributors=settings.get_min_contributors(block.config),
             contributor_count=open_round.contributor_counts[name],
             last_round=last_health.get(name, BlockHealth()),
-            min_examples=thresholds.get(name, 0),
-            example_count=example_counts.get(name, 0),
+            min_examples=thresholds[name].min_examples if name in thresholds else 0,
+            example_count=cohorts[name].example_count if name in cohorts else 0,
         )
         for name, block in context.layout.blocks.items()
     }
+
+
+def _find_cohorts(context: LeaderContext, updates: Iterable[AcceptedUpdate]) -> dict[str, Cohort]:
+    store = context.state_store
+    return find_smallest_cohorts(context.layout.schema, store.state.settings, updates, store.sites)
 
 
 def _group_sites_by_release(context: LeaderContext) -> dict[str, list[str]]:
@@ -163,16 +168,16 @@ def _list_alerts(
     )
     for name, replica in replicas.items():
         alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
-    example_counts = count_examples_without_largest(context.state_store.round.parent.ledger.updates)
+    cohorts = _find_cohorts(context, context.state_store.round.parent.ledger.updates)
     for name, block in blocks.items():
         health = block.last_round
         is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT
-        if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES:
+        if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES and (cohort := cohorts.get(name)):
             alerts.append(
                 f"block {name} was held in the last round: {health.hold_reason}. Without the "
-                f"largest, its contributors had {example_counts[name]:,} examples, and "
-                f"min_examples.{name} is {block.min_examples:,}; a step from fewer can reveal "
-                "their tokens. Have the sites train on more examples in each round"
+                f"largest, the {cohort.site_count} sites that changed {cohort.tensor or 'it'} had "
+                f"{cohort.example_count:,} {' '.join([*cohort.modalities, 'examples'])}, and "
+                f"min_examples.{name} is {block.min_examples:,}. {REMEDIES}"
             )
         elif is_non_finite or health.consecutive_holds >= ALERT_HOLD_COUNT:
             alerts.append(

@@ -1,0 +1,58 @@
+"""How many examples each block needs in a round. See journal/lookup-tables.md.
+
+A layer's gradient is spanned by its inputs, so a step from few examples identifies their tokens
+even if the token table is constant.
+"""
+
+from typing import NamedTuple
+
+from blockfed.model.config import Settings
+from blockfed.model.schema import Schema, TensorKind
+
+DEFAULT_MIN_MIXED_EXAMPLES = 512
+REMEDIES = (
+    "A step from fewer examples can reveal their words. To train the block, add sites, train on "
+    "more distinct examples in each round, freeze the text encoder and train a block above it, or "
+    "have the operator lower the threshold; see docs/privacy.md"
+)
+
+# The modalities of a token table's block: usually one, and none if every site has the tokens.
+TokenSource = frozenset[str]
+
+
+class Threshold(NamedTuple):
+    min_examples: int
+    sources: set[TokenSource]  # the examples of each are counted separately
+
+
+def find_token_sources(schema: Schema, settings: Settings) -> set[TokenSource]:
+    table_blocks = {schema.tensors[name].block for name in schema.token_tables}
+    sources = {frozenset(block.modalities) for block in schema.blocks if block.name in table_blocks}
+    for name, config in settings.modalities.items():
+        if config.has_tokens:
+            sources.add(frozenset([name]))
+        elif config.has_tokens is False:
+            sources.discard(frozenset([name]))
+    # A table in a block of slides and reports adds no source if reports already are one.
+    return {source for source in sources if not any(other and other < source for other in sources)}
+
+
+def compute_thresholds(schema: Schema, settings: Settings) -> dict[str, Threshold]:
+    """Return the threshold of each shared, trainable block that has one."""
+    all_sources, rounds = find_token_sources(schema, settings), settings.rounds
+    min_mixed_examples = rounds.min_mixed_examples
+    if min_mixed_examples is None:
+        min_mixed_examples = min(DEFAULT_MIN_MIXED_EXAMPLES, rounds.min_table_examples)
+    trainable_blocks = {
+        t.block for t in schema.tensors.values() if t.kind is not TensorKind.CONSTANT
+    }
+    thresholds = {}
+    for block in schema.blocks:
+        modalities = frozenset(block.modalities)
+        sources = {s for s in all_sources if not modalities or (s and s <= modalities)}
+        inputs = {frozenset([name]) for name in modalities} or {modalities}
+        default = rounds.min_table_examples if inputs <= sources else min_mixed_examples
+        min_examples = settings.min_examples.get(block.name, default if sources else 0)
+        if min_examples and not block.private and block.name in trainable_blocks:
+            thresholds[block.name] = Threshold(min_examples, sources or {frozenset()})
+    return thresholds
