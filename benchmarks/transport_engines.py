@@ -21,7 +21,7 @@ from blockfed.protocol.rpc import Download, Frame, Role, Router, Upload
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.connector import open_stream
 from blockfed.transport.server import serve_router
-from blockfed.transport.session import TlsSession
+from blockfed.transport.session_factory import create_session
 from blockfed.transport.sockets import select_congestion_control
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import get_server_name
@@ -181,7 +181,7 @@ class BundledEngine:
     @asynccontextmanager
     async def serve(cls, credentials, host):
         async def answer_requests(connection):
-            session = TlsSession(credentials.context, None)
+            session = create_session(credentials.context, None)
             engine = cls(TlsStream(connection, session, "site", TIMEOUT_SECONDS))
             request = memoryview(bytearray(REQUEST.size))
             with suppress(RequestError), closing(engine.stream):

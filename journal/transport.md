@@ -50,8 +50,11 @@ bundles OpenSSL 4.1. In memory, without sockets, in s/GB:
 | Its bindings, called directly, AES-256 | 0.25 | 0.27 |
 | The same with AES-128 | 0.24 | 0.26 |
 
-The direct calls are private API. They are confined to `session.py`, and pyOpenSSL's major version
-is pinned. A record layer of our own on `AESGCM` was rejected unbuilt: we write no cryptography.
+The direct calls are private API. They are confined to `direct_session.py`. A pin on pyOpenSSL's major
+version would also hold back `cryptography`, and with it OpenSSL's security fixes. So each process
+runs one handshake and one payload through the direct calls, and uses the public methods if that
+raises. A change that crashes the process instead would not be caught.
+A record layer of our own on `AESGCM` was rejected unbuilt: we write no cryptography.
 Asking users for a newer interpreter would leave the default slow.
 
 aiohttp cannot run on that library, hence the small HTTP/1.1 layer: h11 parses heads, and bodies go

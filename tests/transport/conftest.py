@@ -1,12 +1,15 @@
 import pytest
 
-from blockfed.transport import session
+from blockfed.transport import direct_session, session_factory
+from blockfed.transport.session import TlsSession
 
 
-@pytest.fixture(params=["python", "native"])
+@pytest.fixture(params=["public", "python", "native"])
 def record_loops(request, monkeypatch):
     """Run a test on each implementation of the TLS record loops."""
-    if request.param == "python":
-        monkeypatch.setattr(session, "_records", None)
-    elif session._records is None:
+    if request.param == "public":
+        monkeypatch.setattr(session_factory, "select_session_type", lambda: TlsSession)
+    elif request.param == "python":
+        monkeypatch.setattr(direct_session, "_records", None)
+    elif direct_session._records is None:
         pytest.skip("the C extension is not built")

@@ -18,7 +18,7 @@ from blockfed.protocol.rpc import Frame, Peer, Role
 from blockfed.transport import cpu_budget, site_connections
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.framing import ERROR_FRAME_INDEX, MAX_DETAIL_LENGTH, MAX_ERROR_BYTES
-from blockfed.transport.session import TlsSession
+from blockfed.transport.session_factory import create_session
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import get_server_name
 from blockfed.transport.versioning import VERSION_QUERY
@@ -253,8 +253,8 @@ def test_forked_child_closes_its_sockets_and_leaves_those_of_the_parent(tmp_path
 def test_write_after_the_peer_has_closed_raises_no_signal(tmp_path, record_loops):
     async def scenario():
         sessions = (
-            TlsSession(issue_credentials(tmp_path, SITE).context, "unused"),
-            TlsSession(issue_credentials(tmp_path, WORKER).context, None),
+            create_session(issue_credentials(tmp_path, SITE).context, "unused"),
+            create_session(issue_credentials(tmp_path, WORKER).context, None),
         )
         sender, receiver = map(TlsStream, socket.socketpair(), sessions, "ab", (10, 10))
         handshakes = [asyncio.create_task(end.perform_handshake()) for end in (sender, receiver)]

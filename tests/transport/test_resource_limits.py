@@ -7,7 +7,8 @@ import socket
 import pytest
 
 from blockfed.transport import handshakes, server
-from blockfed.transport.session import TlsError, TlsSession
+from blockfed.transport.session import TlsError
+from blockfed.transport.session_factory import create_session
 from blockfed.transport.stream import TlsStream
 from tests.transport.harness import (
     EXPECTED_RESULTS,
@@ -22,8 +23,8 @@ from tests.transport.harness import (
 
 @pytest.mark.parametrize("record_bytes", [1, 200])
 def test_read_fails_only_if_its_records_are_mostly_overhead(tmp_path, record_loops, record_bytes):
-    sender = TlsSession(issue_credentials(tmp_path, SITE).context, "unused")
-    receiver = TlsSession(issue_credentials(tmp_path, WORKER).context, None)
+    sender = create_session(issue_credentials(tmp_path, SITE).context, "unused")
+    receiver = create_session(issue_credentials(tmp_path, WORKER).context, None)
     sockets, record_count = socket.socketpair(), 2000
 
     async def perform_handshakes():

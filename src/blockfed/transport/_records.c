@@ -24,7 +24,7 @@ enum {
     SSL_ERROR_WANT_READ = 2,
 };
 
-/* In the order of NATIVE_FUNCTION_NAMES in session.py. */
+/* In the order of NATIVE_FUNCTION_NAMES in direct_session.py. */
 static struct {
     int (*SSL_read)(void *ssl, void *buffer, int size);
     int (*SSL_write)(void *ssl, const void *buffer, int size);

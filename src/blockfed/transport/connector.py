@@ -14,7 +14,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.no_proxy import is_excluded_from_proxy
-from blockfed.transport.session import TlsSession
+from blockfed.transport.session_factory import create_session
 from blockfed.transport.sockets import (
     SEND_FLAGS,
     close_in_forked_children,
@@ -80,7 +80,7 @@ async def open_stream(
             detail = f"{label}: connection refused"
             raise RequestError(ErrorCode.CONNECTION_REFUSED, detail) from None
         raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {error}") from None
-    session = TlsSession(credentials.context, get_server_name(address))
+    session = create_session(credentials.context, get_server_name(address))
     if credentials.peer.role is not Role.SITE:
         session.request_priority()
     stream = TlsStream(connection, session, label, timeout)

@@ -15,6 +15,7 @@ from blockfed.transport.cpu_budget import measure_steps
 from blockfed.transport.handshakes import PendingHandshakes
 from blockfed.transport.request_handler import RequestHandler, refuse_connection
 from blockfed.transport.session import TlsSession
+from blockfed.transport.session_factory import create_session
 from blockfed.transport.site_connections import SiteConnections
 from blockfed.transport.sockets import close_in_forked_children, select_congestion_control
 from blockfed.transport.stream import TlsStream
@@ -90,7 +91,7 @@ class _Server:
                 )
                 return
             close_in_forked_children(connection)
-            session = TlsSession(self._credentials.context, server_name=None)
+            session = create_session(self._credentials.context, server_name=None)
             stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
             task = asyncio.create_task(self._serve_connection(stream, session, host))
             self._streams[task] = stream
