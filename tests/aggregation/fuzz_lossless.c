@@ -41,6 +41,20 @@ static void check_decoding(const uint8_t *bytes, size_t size, size_t value_count
     free(parent), free(output), free(first), free(payload);
 }
 
+/* A step that the encoder calls exact must turn `base` into `values`. */
+static void check_step(const uint8_t *values, const uint8_t *base, size_t value_count) {
+    size_t buffer_size = get_buffer_size(value_count);
+    uint8_t *buffer = malloc(buffer_size), *output = malloc(4 * value_count);
+    for (size_t i = 0; i < 3; i++) {
+        if (!(kernels = find_kernels(INSTRUCTION_SETS[i]))) continue;
+        size_t size = encode_values(values, base, value_count, buffer);
+        if (size == INEXACT_STEP) continue;
+        Term term = {.payload = {.buf = buffer + buffer_size - size, .len = (Py_ssize_t)size}, .weight = 1};
+        CHECK(fold_terms(output, base, value_count, &term, 1) && are_values_equal(output, values, value_count));
+    }
+    free(output), free(buffer);
+}
+
 int LLVMFuzzerInitialize(int *argument_count, char ***arguments) {
     initialize_kernels();
     return 0;
@@ -57,11 +71,12 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t data_size) {
     uint8_t *values = copy_bytes(data, 4 * value_count), *buffer = malloc(buffer_size), *payload = NULL;
     for (size_t i = 0; i < 3; i++) {
         if (!(kernels = find_kernels(INSTRUCTION_SETS[i]))) continue;
-        size_t own_size = encode_values(values, value_count, buffer);
+        size_t own_size = encode_values(values, NULL, value_count, buffer);
         if (!i) size = own_size, payload = copy_bytes(buffer + buffer_size - size, size);
         CHECK(own_size == size && !memcmp(payload, buffer + buffer_size - size, size));
     }
     check_decoding(payload, size, value_count, values);
+    check_step(values, values + 4 * (value_count - value_count / 2), value_count / 2);
     if (size) {
         check_decoding(payload, parameters[1] % size, value_count, NULL);
         payload[parameters[2] % size] ^= (uint8_t)parameters[3];

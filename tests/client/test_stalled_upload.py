@@ -1,6 +1,9 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
+
+from blockfed.codec.kernels import encode_values
 from blockfed.model.config import parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
@@ -51,7 +54,7 @@ def test_stalled_upload_follows_a_new_plan_before_its_transfer_times_out():
     base = VersionId(number=0, digest="0" * 64)
     source = SimpleNamespace(
         declaration=Declaration(update_id="0" * 32, base=base, example_counts={"all": 1}),
-        read_chunk=lambda chunk: asyncio.sleep(0, memoryview(bytes(chunk.size))),
+        read_payload=lambda c: asyncio.sleep(0, encode_values(np.zeros(c.value_count, np.float32))),
     )
     network = ReplacingNetwork()
     sender = UpdateSender(LeaderClient(network, [REPLICA]), layout, source)

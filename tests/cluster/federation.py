@@ -157,6 +157,8 @@ class RawSite(Session):
             self.run_coroutine(upload, TIMEOUT)
 
     def report_completion(self, plan, frames):
-        checksum = add_checksums(compute_chunk_checksum(*frame) for frame in frames)
+        checksum = add_checksums(
+            compute_chunk_checksum(frame.index, frame.payload) for frame in frames
+        )
         completion = Completion(upload_id=plan.grant.upload_id, checksum=checksum)
         return self.submit_declaration(plan.grant.declaration, completion)

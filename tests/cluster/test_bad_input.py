@@ -121,7 +121,7 @@ def test_raw_bad_chunks_are_rejected(federation, base):
     site, other_site = federation.add_raw_site(), federation.add_raw_site()
     declaration = site.build_declaration(base.id, FUSION)
     plan = site.submit_declaration(declaration).plan
-    index, payload = site.build_frames(declaration, 0.01)[0]
+    index, payload, _ = site.build_frames(declaration, 0.01)[0]
     owner = plan.routing.get_address(index)
     undeclared_index = site.layout.blocks["encoder.xray"].trainable_chunks[0].index
     wider_grant = edit_grant(

@@ -101,14 +101,16 @@ def test_server_refuses_a_malformed_payload_and_an_undeclared_encoding(federatio
         site = federation.add_raw_site()
         declaration = site.build_declaration(base.id, COUNTS).replace(encoding=encoding)
         frames = [
-            Frame(index, payload[:-8]) for index, payload in site.build_frames(declaration, 0)
+            Frame(index, payload[:-8]) for index, payload, _ in site.build_frames(declaration, 0)
         ]
         return site, site.submit_declaration(declaration).plan, frames
 
-    for encoding in (Encoding.FLOAT32, Encoding.INT8):
-        site, plan, frames = declare_update(encoding)
-        with pytest.raises(RequestError, match=f"declared encoding: {encoding}"):
-            site.send_frames(plan, frames)
+    site, plan, frames = declare_update(Encoding.FLOAT32)
+    with pytest.raises(RequestError, match="declared encoding: float32"):
+        site.send_frames(plan, frames)
+    declaration = plan.grant.declaration.replace(encoding=Encoding.INT8)
+    refusal = federation.add_raw_site().submit_declaration(declaration).refusal
+    assert refusal.detail == "the update has the encoding int8; expected float32"
     site, plan, frames = declare_update(Encoding.LOSSLESS)
     site.send_frames(plan, frames)
 

@@ -330,7 +330,7 @@ class Injector:
 
 async def _upload_negated_frames(network, address, grant, frames):
     async def generate_frames():
-        for index, payload in frames:
+        for index, payload, _ in frames:
             yield Frame(index, view_bytes(-view_values(payload)))
 
     with contextlib.suppress(RequestError):

@@ -119,8 +119,8 @@ class _FrameReader:
         self._frame = None
 
     async def read_header(self):
-        self._frame = await self._receive()
-        return FrameHeader(self._frame.index, len(self._frame.payload)) if self._frame else None
+        self._frame = frame = await self._receive()
+        return FrameHeader(frame.index, len(frame.payload), frame.encoding) if frame else None
 
     async def read_payload(self):
         return self._frame.payload
@@ -164,7 +164,7 @@ class _Connection:
             if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
                 payload[:1] = [payload[0] ^ 1] if payload else [1]
             if not (self._is_reset or self._draw_reset()):
-                stream.send(Frame(frame.index, memoryview(payload)))
+                stream.send(frame._replace(payload=memoryview(payload)))
         return sent_frames
 
     def _decompress_frame(self, frame, request):

@@ -66,7 +66,7 @@ def test_typed_payload_is_sent_as_bytes_and_unread_payload_is_skipped(tmp_path):
             start_pair(tmp_path, download=lambda *_: generate_frames(payloads)) as pair,
             pair.network.download(pair.address, DOWNLOAD, Text(), 10) as reader,
         ):
-            assert await reader.read_header() == (0, values.nbytes)
+            assert await reader.read_header() == (0, values.nbytes, None)
             assert await read_frames(reader) == [(1, payloads[1].tobytes())]
             assert await reader.read_header() is None
 
@@ -114,7 +114,7 @@ def test_download_error_after_a_frame_is_not_a_clean_end(tmp_path):
             start_pair(tmp_path, download=fail_late) as pair,
             pair.network.download(pair.address, DOWNLOAD, Text(), 10) as reader,
         ):
-            assert await reader.read_header() == (4, 4)
+            assert await reader.read_header() == (4, 4, None)
             with pytest.raises(RequestError, match="missing_state: chunk 5"):
                 await reader.read_header()
 

@@ -6,9 +6,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.codec.kernels import Values, compute_squared_norm, decode_values, encode_values
-from blockfed.codec.steps import apply_step
-from blockfed.model.codec import Encoding
+from blockfed.codec.kernels import CODECS, Values, compute_payload_squared_norm, encode_values
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.config import BlockConfig
 from blockfed.model.dtypes import MAX_VALUES
 from blockfed.model.layout import Chunk
@@ -19,7 +18,7 @@ class ChunkStep(NamedTuple):
     values: Values
     optimizer_state: Sequence[Values]
     squared_step_norm: float
-    encoded_step: memoryview | None = None  # if the chunk has int8 steps
+    encoded_step: Payload | None = None  # its sum with the old values is `values`
 
 
 def advance_chunk(
@@ -29,6 +28,7 @@ def advance_chunk(
     optimizer_state: Sequence[Values],
     accumulator: Values,
     total_weight: float,
+    step_encoding: Encoding | None = None,  # None: the schema's
 ) -> ChunkStep | None:
     """Return the chunk's next state, or None if it would not be finite in the chunk's dtype.
 
@@ -40,7 +40,9 @@ def advance_chunk(
             result = ChunkStep(mean, (), 0)
         else:
             step, new_state = _compute_step(config, mean, optimizer_state)
-            result = _build_chunk_step(chunk, old_values, step, new_state)
+            result = _build_chunk_step(
+                step_encoding or chunk.step_encoding, old_values, step, new_state
+            )
     is_finite = _is_finite_as(result.values, chunk.dtype) and all(
         _is_finite_as(values, "F32") for values in result.optimizer_state
     )
@@ -48,14 +50,11 @@ def advance_chunk(
 
 
 def _build_chunk_step(
-    chunk: Chunk, old_values: Values, step: Values, state: Sequence[Values]
+    encoding: Encoding, old_values: Values, step: Values, state: Sequence[Values]
 ) -> ChunkStep:
-    if not chunk.has_steps:
-        return ChunkStep(old_values + step, state, compute_squared_norm(step))
-    # The quantized step is the committed one, so that a site can rebuild the result exactly.
-    payload = encode_values(step, Encoding.INT8)
-    squared_norm = compute_squared_norm(decode_values(payload))
-    return ChunkStep(apply_step(old_values, payload.content), state, squared_norm, payload.content)
+    values, payload = CODECS[encoding].encode_step(old_values, step)
+    applied_step = payload if payload and not encoding.is_exact else encode_values(step)
+    return ChunkStep(values, state, compute_payload_squared_norm(applied_step), payload)
 
 
 def _compute_step(

@@ -32,6 +32,7 @@ enum {
 };
 enum { ZERO_CODE, SHORT_CODE, FIRST_ODD_CODE, RAW_CODE = 15 };
 #define TOP_BIT 0x80000000u
+#define INEXACT_STEP SIZE_MAX
 
 static const uint32_t OFFSET_SHIFTS[LANE_COUNT] = {0,  2,  4,  6,  8,  10, 12, 14,
                                                    16, 18, 20, 22, 24, 26, 28, 30};
@@ -59,6 +60,7 @@ typedef struct {
     int (*add_values)(Decoder *, size_t group_count, float weight, float *sums);
     int (*add_squares)(Decoder *, size_t group_count, float *sums);
     int (*encode_group)(Encoder *, const void *values);
+    int (*subtract_group)(void *step, const void *values, const void *base);
 } Kernels;
 
 static inline int is_header_valid(const Header *header) {
@@ -194,20 +196,31 @@ static size_t get_buffer_size(size_t value_count) {
     return get_bitmap_size(group_count) + ROW_BYTES + group_count * (HEADER_BYTES + MAX_WORD_BYTES);
 }
 
-/* Writes the payload to the end of `buffer`, which has `get_buffer_size` bytes. Returns its size. */
-static size_t encode_values(const uint8_t *values, size_t value_count, uint8_t *buffer) {
+/* Returns group `index` of `values`, in `padded` if it is incomplete, and prefetches earlier ones. */
+static const void *load_group(const uint8_t *values, size_t value_count, size_t index, uint8_t *padded) {
+    const uint8_t *group = values + index * MAX_WORD_BYTES;
+    size_t size = 4 * (value_count - index * GROUP_SIZE);
+    for (int offset = 0; offset < MAX_WORD_BYTES; offset += ROW_BYTES)
+        __builtin_prefetch((const void *)((uintptr_t)group - PREFETCH_BYTES + offset));
+    return size < MAX_WORD_BYTES ? memcpy(memset(padded, 0, MAX_WORD_BYTES), group, size) : group;
+}
+
+/* Writes the payload of `values`, minus `base` unless that is NULL, to the end of `buffer`, which has
+ * `get_buffer_size` bytes. Returns its size, or INEXACT_STEP. */
+static size_t encode_values(const uint8_t *values, const uint8_t *base, size_t value_count, uint8_t *buffer) {
     size_t group_count = count_groups(value_count), bitmap_size = get_bitmap_size(group_count);
     uint8_t *headers_end = buffer + bitmap_size + group_count * HEADER_BYTES;
     uint8_t *end = buffer + get_buffer_size(value_count);
     Encoder encoder = {.headers = headers_end, .cursor = end};
     memset(buffer, 0, bitmap_size);
     for (size_t index = group_count; index--;) {
-        const uint8_t *group = values + index * MAX_WORD_BYTES;
-        uint8_t padded[MAX_WORD_BYTES];
-        size_t size = 4 * (value_count - index * GROUP_SIZE);
-        for (int offset = 0; offset < MAX_WORD_BYTES; offset += ROW_BYTES)
-            __builtin_prefetch((const void *)((uintptr_t)group - PREFETCH_BYTES + offset));
-        if (size < sizeof padded) group = memcpy(memset(padded, 0, sizeof padded), group, size);
+        _Alignas(64) uint8_t padded[MAX_WORD_BYTES], step[MAX_WORD_BYTES];
+        const void *group = load_group(values, value_count, index, padded);
+        if (base) {
+            if (!kernels->subtract_group(step, group, load_group(base, value_count, index, step)))
+                return INEXACT_STEP;
+            group = step;
+        }
         buffer[index / 8] |= (uint8_t)(kernels->encode_group(&encoder, group) << index % 8);
     }
     size_t headers_size = (size_t)(headers_end - encoder.headers);
@@ -332,21 +345,24 @@ static PyObject *compute_squared_norm(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *encode(PyObject *module, PyObject *arguments) {
-    Py_buffer values;
-    if (!PyArg_ParseTuple(arguments, "y*", &values)) return NULL;
+    Py_buffer values, base = {0};
+    if (!PyArg_ParseTuple(arguments, "y*|y*", &values, &base)) return NULL;
     size_t value_count = (size_t)values.len / 4, buffer_size = get_buffer_size(value_count), size;
     PyObject *buffer = NULL, *result = NULL;
-    if (check_size(&values, 4 * value_count) &&
+    if (check_size(&values, 4 * value_count) && (!base.obj || check_size(&base, 4 * value_count)) &&
         (buffer = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)buffer_size))) {
         uint8_t *content = (uint8_t *)PyBytes_AsString(buffer);
         Py_BEGIN_ALLOW_THREADS
-        size = encode_values(values.buf, value_count, content);
+        size = encode_values(values.buf, base.buf, value_count, content);
         Py_END_ALLOW_THREADS
-        PyObject *view = PyMemoryView_FromObject(buffer);
-        if (view) result = PySequence_GetSlice(view, (Py_ssize_t)(buffer_size - size), (Py_ssize_t)buffer_size);
+        PyObject *view = NULL;
+        if (size == INEXACT_STEP) result = Py_NewRef(Py_None);
+        else if ((view = PyMemoryView_FromObject(buffer)))
+            result = PySequence_GetSlice(view, (Py_ssize_t)(buffer_size - size), (Py_ssize_t)buffer_size);
         Py_XDECREF(view);
     }
     Py_XDECREF(buffer);
+    PyBuffer_Release(&base);
     PyBuffer_Release(&values);
     return result;
 }

@@ -1,3 +1,5 @@
+from typing import overload
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -8,6 +10,11 @@ def fold(
     /,
 ) -> None: ...
 def compute_squared_norm(payload: memoryview, value_count: int, /) -> float: ...
+@overload
 def encode(values: memoryview, /) -> memoryview: ...
+@overload
+def encode(values: memoryview, base: memoryview, /) -> memoryview | None:
+    """Encode `values - base`. None if its sum with `base` does not have the bits of `values`."""
+
 def select_instruction_set(name: str, /) -> bool:
     """For tests and benchmarks: "avx512", "avx2" or "portable". False if the CPU lacks it."""

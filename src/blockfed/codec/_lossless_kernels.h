@@ -188,7 +188,19 @@ TARGET static int NAME(encode_group)(Encoder *encoder, const void *values) {
     return 1;
 }
 
-static const Kernels NAME(kernels) = {NAME(add_values), NAME(add_squares), NAME(encode_group)};
+/* Sets one group's `step` to `values - base`. Returns 0 unless `base + step` has the bits of `values`. */
+TARGET static int NAME(subtract_group)(void *step, const void *values, const void *base) {
+    Words mismatches = {0};
+    for (int i = 0; i < ROW_COUNT * VECTOR_COUNT; i++) {
+        Floats new_values = ((const Floats *)values)[i], old_values = ((const Floats *)base)[i];
+        Floats differences = ((Floats *)step)[i] = new_values - old_values;
+        mismatches |= (Words)(old_values + differences) ^ (Words)new_values;
+    }
+    return !NAME(sum_lanes)(~IS_EQUAL(mismatches, 0));
+}
+
+static const Kernels NAME(kernels) = {NAME(add_values), NAME(add_squares), NAME(encode_group),
+                                      NAME(subtract_group)};
 
 #undef WIDTH
 #undef TARGET

@@ -46,12 +46,27 @@ def quantize(output: NDArray[np.uint8], values: Values) -> None:
 
 
 def _decode_payload(payload: memoryview, value_count: int, encoding: Encoding) -> Values:
-    if encoding is Encoding.INT8:
-        scales, elements = _split_int8(payload, value_count)
-        return np.multiply(elements, scales.repeat(GROUP_SIZE)[:value_count], dtype=np.float32)
-    if encoding is Encoding.BFLOAT16:
-        payload = np.left_shift(np.frombuffer(payload, np.uint16), 16, dtype=np.uint32).data
-    return np.frombuffer(payload, np.float32).reshape(value_count)
+    return _DECODERS[encoding](payload, value_count).reshape(value_count)
+
+
+def _decode_float32(payload: memoryview, value_count: int) -> Values:
+    return np.frombuffer(payload, np.float32)
+
+
+def _decode_bfloat16(payload: memoryview, value_count: int) -> Values:
+    return np.left_shift(np.frombuffer(payload, np.uint16), 16, dtype=np.uint32).view(np.float32)
+
+
+def _decode_int8(payload: memoryview, value_count: int) -> Values:
+    scales, elements = _split_int8(payload, value_count)
+    return np.multiply(elements, scales.repeat(GROUP_SIZE)[:value_count], dtype=np.float32)
+
+
+_DECODERS = {
+    Encoding.FLOAT32: _decode_float32,
+    Encoding.BFLOAT16: _decode_bfloat16,
+    Encoding.INT8: _decode_int8,
+}
 
 
 def _split_int8(payload: memoryview, value_count: int) -> tuple[Values, NDArray[np.int8]]:

@@ -1,28 +1,51 @@
 """The formats in which float32 values travel. `docs/encodings.md` specifies them."""
 
 from enum import StrEnum
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 GROUP_SIZE = 128  # the values that share one int8 scale, or one lossless header
 
 
 class Encoding(StrEnum):
-    FLOAT32 = "float32"
-    LOSSLESS = "lossless"  # of variable size; empty if every value is 0.0
-    BFLOAT16 = "bfloat16"
-    INT8 = "int8"  # every group's float32 scale, then every value
+    """`blockfed.codec.kernels.CODECS` has the kernels of each member."""
+
+    # name, frame_code, value_bits, group_bytes
+    FLOAT32 = "float32", 1, 32, 0
+    LOSSLESS = "lossless", 2, 32, 0  # of variable size; empty if every value is 0.0
+    BFLOAT16 = "bfloat16", 3, 16, 0
+    INT8 = "int8", 4, 8, 4  # every group's float32 scale, then every value
+
+    frame_code: int  # 1-15, in a frame's header
+    value_bits: int
+    group_bytes: int
+
+    def __new__(
+        cls, name: str, frame_code: int = 0, value_bits: int = 0, group_bytes: int = 0
+    ) -> Self:
+        member = str.__new__(cls, name)
+        member._value_, member.frame_code = name, frame_code
+        member.value_bits, member.group_bytes = value_bits, group_bytes
+        return member
+
+    @property
+    def is_exact(self) -> bool:
+        """Whether it preserves the bits of every float32 value."""
+        return self.value_bits == 32
 
     def get_payload_size(self, value_count: int) -> int:
         """Return the size in bytes of `value_count` encoded values; for lossless, a bound."""
-        if self is Encoding.INT8:
-            return value_count + 4 * -(-value_count // GROUP_SIZE)
-        return value_count * (2 if self is Encoding.BFLOAT16 else 4)
+        group_count = -(-value_count // GROUP_SIZE)
+        return self.group_bytes * group_count + -(-value_count * self.value_bits // 8)
+
+    def is_payload_size(self, payload_size: int, value_count: int) -> bool:
+        """Return whether `value_count` encoded values can have `payload_size` bytes."""
+        size = self.get_payload_size(value_count)
+        return payload_size < size if self is Encoding.LOSSLESS else payload_size == size
 
     def count_values(self, payload_size: int) -> int:
         """The inverse of `get_payload_size`."""
-        if self is Encoding.INT8:
-            return payload_size - 4 * -(-payload_size // (GROUP_SIZE + 4))
-        return payload_size // self.get_payload_size(1)
+        group_count = -(-payload_size // self.get_payload_size(GROUP_SIZE))
+        return (payload_size - self.group_bytes * group_count) * 8 // self.value_bits
 
 
 class Payload(NamedTuple):

@@ -115,6 +115,15 @@ class EncodingConfig(Record):
         """A schema fixes only the precision. Each site chooses whether to compress float32."""
         return Encoding.FLOAT32 if encoding is Encoding.LOSSLESS else encoding
 
+    def allows_upload(self, encoding: Encoding | None) -> bool:
+        """Return whether an update may declare `encoding`."""
+        return encoding is None or self.normalize_upload(encoding) is self.upload
+
+    def select_step_encoding(self, feature_level: int) -> Encoding | None:
+        """Return the encoding of a new revision's steps. None: as in protocol 1."""
+        encoding = Encoding.LOSSLESS if self.download == "float32" else Encoding(self.download)
+        return encoding if feature_level >= 2 else None
+
 
 class ClusterConfig(Record):
     chunk_bytes: Annotated[Count, Field(ge=512, le=MAX_CHUNK_BYTES, multiple_of=512)] = 2 << 20

@@ -44,8 +44,9 @@ class Chunk:
     offset: int  # bytes from the start of the version's content
     size: int  # stored bytes
     slices: tuple[TensorSlice, ...]
+    # The schema's encodings. A declaration and a finalize command each name their own.
     upload_encoding: Encoding = Encoding.FLOAT32
-    has_steps: bool = False  # it advances by int8 steps, which sites download in its place
+    step_encoding: Encoding = Encoding.FLOAT32
 
     @property
     def value_count(self) -> int:
@@ -56,27 +57,25 @@ class Chunk:
         """The largest payload, which admission reserves."""
         return self.upload_encoding.get_payload_size(self.value_count)
 
-    def identify_encoding(self, declared: Encoding | None, payload_size: int) -> Encoding | None:
-        """Return the encoding of an uploaded payload, or None if this chunk does not permit it."""
-        if self.kind is TensorKind.PARAMETER:
-            is_compressible = self.upload_encoding is Encoding.FLOAT32
-            if declared is Encoding.LOSSLESS and is_compressible:
-                if payload_size < self.max_upload_bytes:
-                    return Encoding.LOSSLESS
-            elif declared not in (None, self.upload_encoding):
-                return None
-            if payload_size == 0:
-                return Encoding.LOSSLESS
-        return self.upload_encoding if payload_size == self.max_upload_bytes else None
-
     @property
     def download_size(self) -> int:
-        """The bytes that a site downloads if it holds the previous revision."""
-        return Encoding.INT8.get_payload_size(self.value_count) if self.has_steps else self.size
+        """The most bytes that a site downloads if it holds the previous revision."""
+        return self.step_encoding.get_payload_size(self.value_count)
 
     @property
     def byte_range(self) -> slice:
         return slice(self.offset, self.offset + self.size)
+
+    def select_encoding(self, parameter_encoding: Encoding) -> Encoding:
+        """Only parameters are encoded."""
+        return parameter_encoding if self.kind is TensorKind.PARAMETER else Encoding.FLOAT32
+
+    def infer_legacy_encoding(self, declared: Encoding | None, payload_size: int) -> Encoding:
+        """Return the encoding of an upload's payload in protocol 1, which does not name it."""
+        is_compressed = declared is Encoding.LOSSLESS and payload_size < self.size
+        if is_compressed or payload_size == 0:
+            return self.select_encoding(Encoding.LOSSLESS)
+        return self.upload_encoding
 
     def is_parameter_of(self, block_names: Collection[str]) -> bool:
         return self.kind is TensorKind.PARAMETER and self.block in block_names
@@ -163,7 +162,7 @@ class Layout:
                 position += stop - start
                 start = stop
         encodings = self.schema.encodings if kind is TensorKind.PARAMETER else EncodingConfig()
-        transfer = encodings.upload, encodings.download == "int8"
+        transfer = encodings.upload, Encoding(encodings.download)
         for slices in slices_by_chunk.values():
             size = slices[-1].chunk_range.stop * item_size
             self.chunks.append(

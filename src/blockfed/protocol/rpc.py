@@ -13,6 +13,7 @@ from typing import Annotated, Any, Generic, NamedTuple, Protocol, TypeVar
 
 from pydantic import Field, StringConstraints
 
+from blockfed.model.codec import Encoding
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import (
@@ -82,11 +83,13 @@ class Empty(Record):
 class Frame(NamedTuple):
     index: int  # type: ignore[assignment]  # shadows tuple.index
     payload: memoryview  # bytes that must not change after they are passed to the transport
+    encoding: Encoding | None = None  # of an update's chunk, from feature level 2
 
 
 class FrameHeader(NamedTuple):
     index: int  # type: ignore[assignment]  # shadows tuple.index
     size: int
+    encoding: Encoding | None = None
 
 
 class FrameReader(Protocol):

@@ -15,7 +15,7 @@ from pydantic import (
     model_validator,
 )
 
-from blockfed.model.codec import Encoding
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.config import MAX_BLOCK_COUNT
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import (
@@ -27,7 +27,7 @@ from blockfed.model.record import (
     is_unknown_code,
 )
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Frame, Role, Upload
 from blockfed.protocol.signed import SignedRecord
 from blockfed.protocol.witnesses import Attestation, WitnessReport
 
@@ -175,6 +175,12 @@ class UploadPlan(Record):
     grant: Grant
     routing: Routing
     is_resumed: bool  # workers may already hold some of the chunks
+    feature_level: int = 1
+
+    def build_frame(self, chunk_index: int, payload: Payload) -> Frame:
+        """A worker of protocol 1 cannot parse a frame that names its encoding."""
+        encoding = payload.encoding if self.feature_level >= 2 else None
+        return Frame(chunk_index, payload.content, encoding)
 
 
 class UpdateStatus(Record):

@@ -100,7 +100,7 @@ class Reference:
         mean_absolute_delta = 0.5
         roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * mean_absolute_delta
         tolerance = FLOAT32_ROUNDOFF * roundoffs
-        if chunk.has_steps:
+        if not chunk.step_encoding.is_exact:
             tolerance += _compute_step_tolerance(expected - parent[chunk.index])
         return expected, tolerance
 
@@ -109,7 +109,7 @@ class Reference:
         size = chunk.size // 4
         if self.is_exhaustive or size <= SAMPLES_PER_CHUNK:
             return slice(None)
-        if chunk.has_steps:  # whole groups, because a step's error depends on its group's maximum
+        if not chunk.step_encoding.is_exact:  # whole groups: the error depends on their maxima
             last_group = (size - 1) // GROUP_SIZE
             groups = np.unique([0, last_group, *generator.integers(last_group + 1, size=2)])
             indexes = (groups[:, None] * GROUP_SIZE + np.arange(GROUP_SIZE)).ravel()

@@ -8,6 +8,7 @@ from typing import Any
 from blockfed.client.connection import open_network
 from blockfed.client.fetch import Profile, VersionFetcher
 from blockfed.concurrency import run_all
+from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import compute_digest
@@ -50,9 +51,10 @@ class GeneratedUpdate:
         self._site_index = plan.index
         self._table = table
 
-    async def read_chunk(self, chunk: Chunk) -> memoryview:
+    async def read_payload(self, chunk: Chunk) -> Payload:
         base_version = self.declaration.base.number
-        return self._table.generate_payload(self._site_index, base_version, chunk)
+        content = self._table.generate_payload(self._site_index, base_version, chunk)
+        return Payload(chunk.upload_encoding, chunk.value_count, content)
 
 
 class _InjectedCrashError(Exception):

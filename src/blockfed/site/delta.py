@@ -17,7 +17,7 @@ from blockfed.codec.kernels import (
     encode_values,
     select_upload_encoding,
 )
-from blockfed.model.codec import Payload
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
@@ -41,6 +41,7 @@ class DeltaEncoder:
         tensors: Mapping[str, Any],
         example_counts: Mapping[str, Any],
         buffer_only_blocks: Collection[str] = (),
+        precision: Encoding | None = None,  # of the parameters; None: the schema's
     ) -> None:
         self.faults: list[Refusal] = []
         self.changed_tensors: set[str] = set()  # the parameters with a delta other than zero
@@ -49,7 +50,8 @@ class DeltaEncoder:
             for name, count in example_counts.items()
         }
         self.buffer_only_blocks = tuple(sorted(set(buffer_only_blocks)))
-        self.encoding = select_upload_encoding(layout.schema.encodings.upload)
+        self._precision = precision or layout.schema.encodings.upload
+        self.encoding = select_upload_encoding(self._precision)
         self._layout = layout
         self._base = base
         self._tensors = tensors
@@ -66,10 +68,10 @@ class DeltaEncoder:
 
         def encode_chunk(item: _ChunkInput) -> str | None:
             chunk, values = item[0], self._compute_values(*item)
-            payload = encode_values(values, chunk.upload_encoding)
+            payload = encode_values(values, chunk.select_encoding(self._precision))
             consume(chunk, payload)
             is_finite = math.isfinite(compute_payload_squared_norm(payload))
-            return None if is_finite else _describe_values(chunk, values)
+            return None if is_finite else _describe_values(chunk, values, payload.encoding)
 
         # Each tensor is read once, on this thread: the mapping may convert it on access.
         read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
@@ -156,9 +158,9 @@ class DeltaEncoder:
         self.faults.append(build_refusal(reason, detail))
 
 
-def _describe_values(chunk: Chunk, values: Values) -> str:
+def _describe_values(chunk: Chunk, values: Values, encoding: Encoding) -> str:
     """Name the tensors that make the payload of `values` non-finite."""
     if names := [p.name for p in chunk.slices if not np.isfinite(values[p.chunk_range]).all()]:
         return f"tensor {format_names(names)} has a NaN or an infinity"
     name = max(chunk.slices, key=lambda piece: np.abs(values[piece.chunk_range]).max()).name
-    return f"the delta of tensor {name!r} overflows the upload encoding {chunk.upload_encoding}"
+    return f"the delta of tensor {name!r} overflows the upload encoding {encoding}"

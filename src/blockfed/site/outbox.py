@@ -18,7 +18,7 @@ from blockfed.client.threads import short_switch_interval
 from blockfed.codec.kernels import compress_payload
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.checksum import compute_chunk_checksum
-from blockfed.model.codec import Payload
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record, compute_digest
@@ -52,6 +52,7 @@ class OutboxRecord(Record):
     declaration: Declaration
     checksums: dict[int, int]  # by chunk index
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
+    encodings: dict[int, Encoding] = {}  # likewise; empty before release 0.3.0
 
 
 class OutboxEntry:
@@ -60,12 +61,14 @@ class OutboxEntry:
         self.record = record
         self.file = file
 
-    async def read_chunk(self, chunk: Chunk) -> memoryview:
-        payload = self.file.read_upload(chunk, self.record.sizes.get(chunk.index))
-        if compute_chunk_checksum(chunk.index, payload) != self.record.checksums[chunk.index]:
+    async def read_payload(self, chunk: Chunk) -> Payload:
+        content = self.file.read_upload(chunk, self.record.sizes.get(chunk.index))
+        if compute_chunk_checksum(chunk.index, content) != self.record.checksums[chunk.index]:
             detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
             raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
-        return payload
+        encoding = self.record.encodings.get(chunk.index)
+        encoding = encoding or chunk.infer_legacy_encoding(self.declaration.encoding, len(content))
+        return Payload(encoding, chunk.value_count, content)
 
 
 class Outbox:
@@ -89,7 +92,7 @@ class Outbox:
         fields. With `is_size_fixed`, the size of no payload depends on its values.
         """
         temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
-        uncompressed_checksums = {}
+        uncompressed_checksums, encodings = {}, {}
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
@@ -97,10 +100,11 @@ class Outbox:
             index, content = chunk.index, payload.content
             checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
             if chunk.kind is TensorKind.PARAMETER and not is_size_fixed:
-                content = compress_payload(payload).content
-            if content is not payload.content:
-                checksum = compute_chunk_checksum(index, content)
+                payload = compress_payload(payload)
+            if payload.content is not content:
+                checksum = compute_chunk_checksum(index, content := payload.content)
             checksums[index], sizes[index] = checksum, len(content)
+            encodings[index] = payload.encoding
             if not encoder.faults:
                 file.write_chunk(chunk, content)
 
@@ -138,7 +142,10 @@ class Outbox:
                 unchanged_mask=encoder.format_unchanged_mask(is_size_fixed),
             )
         record = OutboxRecord(
-            declaration=declaration, checksums=dict(sorted(checksums.items())), sizes=sizes
+            declaration=declaration,
+            checksums=dict(sorted(checksums.items())),
+            sizes=sizes,
+            encodings=encodings,
         )
         if not encoder.faults:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
@@ -190,7 +197,7 @@ class Outbox:
         unlock_file(entry.file)
 
     def _recover_draft(self, path: Path) -> None:
-        """Store a dead process's draft. If a power loss corrupted it, `read_chunk` finds that."""
+        """Store a dead process's draft. If a power loss corrupted it, `read_payload` finds that."""
         temporary_path = path.with_suffix(TEMPORARY_SUFFIX)
         if not is_file_locked(temporary_path):
             file = open_locked_file(temporary_path, os.O_RDONLY)

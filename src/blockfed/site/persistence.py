@@ -17,7 +17,7 @@ from blockfed.protocol.persistence import (
     PersistRequest,
 )
 from blockfed.protocol.rpc import Address, Frame, Network
-from blockfed.protocol.sites import Completion, Grant, SequenceId, UploadPlan
+from blockfed.protocol.sites import Completion, SequenceId, UploadPlan
 from blockfed.site.outbox import OutboxEntry
 from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.transfers import run_transfers
@@ -105,7 +105,7 @@ class UpdatePersister:
 
         async def send_batch(address: Address, batch: Iterator[Chunk], network: Network) -> None:
             group = list(batch)
-            await self._send_chunks(address, plan.grant, group, network)
+            await self._send_chunks(address, plan, group, network)
             synced_indexes.update(chunk.index for chunk in group)
 
         # Each request ends with a sync on two workers, so the batches are as large as possible.
@@ -119,13 +119,13 @@ class UpdatePersister:
         return len(synced_indexes) == len(chunks)
 
     async def _send_chunks(
-        self, address: Address, grant: Grant, chunks: list[Chunk], network: Network
+        self, address: Address, plan: UploadPlan, chunks: list[Chunk], network: Network
     ) -> None:
         async def generate_frames() -> AsyncIterator[Frame]:
             for chunk in chunks:
-                yield Frame(chunk.index, await self._entry.read_chunk(chunk))
+                yield plan.build_frame(chunk.index, await self._entry.read_payload(chunk))
                 self._progress_count += 1
 
         await network.upload(
-            address, PERSIST_CHUNKS, grant, generate_frames(), SYNC_TIMEOUT_SECONDS
+            address, PERSIST_CHUNKS, plan.grant, generate_frames(), SYNC_TIMEOUT_SECONDS
         )

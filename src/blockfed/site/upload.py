@@ -11,6 +11,7 @@ from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
+from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
 from blockfed.protocol.rpc import Address, Frame, Network
@@ -41,7 +42,7 @@ class UpdateSource(Protocol):
     @property
     def declaration(self) -> Declaration: ...
 
-    async def read_chunk(self, chunk: Chunk) -> memoryview: ...
+    async def read_payload(self, chunk: Chunk) -> Payload: ...
 
 
 class UpdateSender:
@@ -180,9 +181,9 @@ class UpdateSender:
         async def generate_frames() -> AsyncIterator[Frame]:
             for chunk in chunks:
                 if chunk.index not in staged_indexes:
-                    yield Frame(chunk.index, await self._read_chunk(chunk))
+                    yield plan.build_frame(chunk.index, await self._read_payload(chunk))
                 elif chunk.index not in self._checksums:  # staged by an earlier process
-                    await self._read_chunk(chunk)
+                    await self._read_payload(chunk)
                 if chunk.index not in counted_indexes:
                     counted_indexes.add(chunk.index)
                     self._progress.add_bytes(chunk.max_upload_bytes)
@@ -191,8 +192,8 @@ class UpdateSender:
             address, STAGE_CHUNKS, plan.grant, generate_frames(), TRANSFER_TIMEOUT_SECONDS
         )
 
-    async def _read_chunk(self, chunk: Chunk) -> memoryview:
-        payload = await self._source.read_chunk(chunk)
+    async def _read_payload(self, chunk: Chunk) -> Payload:
+        payload = await self._source.read_payload(chunk)
         if chunk.index not in self._checksums:
-            self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+            self._checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload.content)
         return payload

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from pydantic import ValidationError
 
+from blockfed.model.codec import Encoding
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.model.record import Record, describe_validation_error
 from blockfed.protocol.errors import ErrorBody, ErrorCode, RequestError
@@ -16,6 +17,8 @@ Message = TypeVar("Message", bound=Record)
 
 MESSAGE_LENGTH = struct.Struct("<I")
 FRAME_HEADER = struct.Struct("<II")
+FRAME_SIZE_BITS = 28  # the rest of the header's second word is the code of the encoding
+ENCODINGS_BY_CODE = {0: None} | {encoding.frame_code: encoding for encoding in Encoding}
 ERROR_FRAME_INDEX = 0xFFFFFFFF  # only in a download; the payload is an ErrorBody
 MAX_ERROR_BYTES = 64 << 10
 MAX_DETAIL_LENGTH = 10_000  # JSON takes at most 6 bytes for each character
@@ -51,7 +54,17 @@ def encode_frame(frame: Frame) -> tuple[bytes, memoryview]:
     size = frame.payload.nbytes
     check_size(f"frame {frame.index}", size, MAX_CHUNK_BYTES)
     payload = frame.payload.cast("B") if size else memoryview(b"")
-    return FRAME_HEADER.pack(frame.index, size), payload
+    code = frame.encoding.frame_code if frame.encoding else 0
+    return FRAME_HEADER.pack(frame.index, code << FRAME_SIZE_BITS | size), payload
+
+
+def decode_frame_header(content: memoryview) -> FrameHeader:
+    index, word = FRAME_HEADER.unpack(content)
+    code, size = divmod(word, 1 << FRAME_SIZE_BITS)
+    check_size(f"frame {index}", size, MAX_CHUNK_BYTES)
+    if code not in ENCODINGS_BY_CODE:
+        raise RequestError(ErrorCode.BAD_REQUEST, f"frame {index} has the unknown encoding {code}")
+    return FrameHeader(index, size, ENCODINGS_BY_CODE[code])
 
 
 async def write_error_frame(body: BodyWriter, error: RequestError) -> None:
@@ -94,8 +107,7 @@ class BodyFrameReader:
         if not await self._body.read_segment_size():
             return None
         content = await read_bytes(self._body, FRAME_HEADER.size, "a frame header")
-        header = FrameHeader(*FRAME_HEADER.unpack(content))
-        check_size(f"frame {header.index}", header.size, MAX_CHUNK_BYTES)
+        header = decode_frame_header(content)
         self._unread_payload_size = header.size
         if header.index == ERROR_FRAME_INDEX:
             if not self._is_download:

@@ -76,6 +76,7 @@ class OpenRound:
             or self._check_blocks(site, declaration.example_counts)
             or self._check_buffer_only_blocks(declaration)
             or check_threshold_fields(self.layout.schema, declaration)
+            or self._check_encoding(declaration)
         )
 
     def build_accepted_update(
@@ -187,6 +188,13 @@ class OpenRound:
         else:
             return None
         return build_refusal(reason, f"{detail}; train on a newer version")
+
+    def _check_encoding(self, declaration: Declaration) -> Refusal | None:
+        encodings = self.layout.schema.encodings
+        if encodings.allows_upload(declaration.encoding):
+            return None
+        detail = f"the update has the encoding {declaration.encoding}; expected {encodings.upload}"
+        return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
 
     def _check_buffer_only_blocks(self, declaration: Declaration) -> Refusal | None:
         for name in set(declaration.buffer_only_blocks):

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import operator
 import os
 import re
 import secrets
@@ -17,9 +18,10 @@ from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection
 from pathlib import Path
 
-from pydantic import ValidationError
+from pydantic import Field, ValidationError
 
 from blockfed.model.checksum import compute_chunk_checksum
+from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -39,6 +41,7 @@ logger = logging.getLogger(__name__)
 class _Footer(Record):
     checksums: dict[int, int]  # by chunk index
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
+    encodings: dict[int, Encoding] = Field(default={}, exclude_if=operator.not_)  # likewise
 
 
 class PersistedChunks:
@@ -60,19 +63,22 @@ class PersistedChunks:
         write_counts = self._write_counts.setdefault(persisted_id, Counter())
         checksums: dict[int, int] = {}
         sizes: dict[int, int] = {}
+        encodings: dict[int, Encoding] = {}
         file: ChunkFile | None = None
         try:
-            async for index, payload in frames:
+            async for index, payload, encoding in frames:
                 if index in checksums or write_counts[index] >= MAX_WRITES_PER_CHUNK:
                     raise RequestError(ErrorCode.BAD_REQUEST, f"chunk {index} is already persisted")
                 checksums[index] = compute_chunk_checksum(index, payload)
                 sizes[index] = len(payload)
+                if encoding:
+                    encodings[index] = encoding
                 write_counts[index] += 1
                 file = file or await asyncio.to_thread(self._create_file, path)
                 await asyncio.to_thread(file.write_chunk, self._layout.chunks[index], payload)
-                yield Frame(index, payload)
+                yield Frame(index, payload, encoding)
             if file:
-                footer = _Footer(checksums=checksums, sizes=sizes)
+                footer = _Footer(checksums=checksums, sizes=sizes, encodings=encodings)
                 await asyncio.to_thread(self._sync_file, file, footer)
         except BaseException as error:
             write_counts.subtract(checksums.keys())
@@ -91,10 +97,10 @@ class PersistedChunks:
         """Yield the intact ones of `chunk_indexes`. Another machine may have the rest."""
         locations = await asyncio.to_thread(self._index_chunks, persisted_id)
         for index in chunk_indexes:
-            for location in locations.get(index, ()):
-                payload = await asyncio.to_thread(self._read_chunk, index, *location)
+            for path, footer in locations.get(index, ()):
+                payload = await asyncio.to_thread(self._read_chunk, index, path, footer)
                 if payload is not None:
-                    yield Frame(index, payload)
+                    yield Frame(index, payload, footer.encodings.get(index))
                     break
 
     async def remove_files(self, is_obsolete: Callable[[SequenceId], bool]) -> None:

@@ -37,7 +37,7 @@ from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.server.worker.shard import Shard
-from blockfed.server.worker.staging import StagedUpload, Staging
+from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
 
@@ -207,13 +207,8 @@ class Worker:
             detail = f"chunk {chunk.index} holds parameters of a block declared with buffers only"
         elif chunk.kind is TensorKind.CONSTANT:
             detail = f"chunk {chunk.index} holds constants, which are never uploaded"
-        elif encoding := chunk.identify_encoding(grant.declaration.encoding, header.size):
-            return chunk, encoding
         else:
-            detail = (
-                f"chunk {chunk.index} has {header.size} bytes; expected {chunk.max_upload_bytes} "
-                f"of {chunk.upload_encoding} (declared encoding: {grant.declaration.encoding})"
-            )
+            return chunk, check_encoding(chunk, grant.declaration.encoding, header)
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
     async def _list_staged_chunks(self, peer: Peer, grant: Grant) -> ChunkIndexes:
@@ -252,7 +247,7 @@ class Worker:
                 is_owned = peer.role is Role.WORKER or (shard and chunk.index in shard.chunks)
                 if not is_owned or self._is_persisted_obsolete(grant.upload_id):
                     raise RequestError(ErrorCode.STALE_GRANT, "the plan has ended")
-                yield Frame(chunk.index, await frames.read_payload())
+                yield Frame(chunk.index, await frames.read_payload(), header.encoding)
 
         written_frames = self._persisted.write_frames(grant.upload_id, read_frames())
         async with contextlib.aclosing(written_frames):

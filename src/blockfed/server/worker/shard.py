@@ -152,7 +152,7 @@ def _pin_result(cache: ChunkCache, old: StoredChunk, step: ChunkStep) -> StoredC
     stored_step = None
     if step.encoded_step is not None:
         stored_step = StoredStep(
-            digest=cache.add_pinned_chunk(step.encoded_step), base_digest=old.digest
+            digest=cache.add_pinned_chunk(step.encoded_step.content), base_digest=old.digest
         )
     return StoredChunk(digest=digest, optimizer_digests=tuple(optimizer_digests), step=stored_step)
 

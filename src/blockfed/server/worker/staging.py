@@ -16,10 +16,27 @@ from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import FrameHeader
 from blockfed.protocol.sites import Grant, SequenceId
 from blockfed.protocol.workers import StagedSummary
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
+
+
+def check_encoding(chunk: Chunk, declared: Encoding | None, header: FrameHeader) -> Encoding:
+    """Return the frame's encoding: the declared one, or an exact one that takes no more bytes."""
+    expected = chunk.select_encoding(declared or chunk.upload_encoding)
+    expected_size = expected.get_payload_size(chunk.value_count)
+    encoding = header.encoding or chunk.infer_legacy_encoding(declared, header.size)
+    is_exact = encoding.is_exact and chunk.select_encoding(encoding) is encoding
+    is_permitted = encoding is expected or (is_exact and header.size <= expected_size)
+    if is_permitted and encoding.is_payload_size(header.size, chunk.value_count):
+        return encoding
+    detail = (
+        f"chunk {chunk.index} has {header.size} bytes; expected {expected_size} "
+        f"of {expected} (declared encoding: {declared}, frame encoding: {encoding})"
+    )
+    raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
 @dataclass(frozen=True, slots=True)

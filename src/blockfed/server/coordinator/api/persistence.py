@@ -50,4 +50,6 @@ async def persist_update(
         upload_id=update.persisted_id, site=site.name, declaration=update.declaration
     )
     grant = sign_grant(claims, state_store.state.grant_key)
-    return PersistStatus(plan=UploadPlan(grant=grant, routing=context.routing, is_resumed=False))
+    level = state_store.state.feature_level
+    plan = UploadPlan(grant=grant, routing=context.routing, is_resumed=False, feature_level=level)
+    return PersistStatus(plan=plan)

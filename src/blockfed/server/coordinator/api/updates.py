@@ -98,6 +98,11 @@ def _advance_upload(context: LeaderContext, site: str, request: SubmitRequest) -
         context.driver_signal.notify()
     if upload.completion:
         return UpdateStatus(state=UpdateState.COMPLETE)
-    plan = UploadPlan(grant=upload.grant, routing=context.routing, is_resumed=upload.is_resumed)
+    plan = UploadPlan(
+        grant=upload.grant,
+        routing=context.routing,
+        is_resumed=upload.is_resumed,
+        feature_level=context.state_store.state.feature_level,
+    )
     upload.is_resumed = True
     return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
