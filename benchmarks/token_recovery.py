@@ -62,9 +62,7 @@ SETTINGS = {
     "no-threshold": Setting(3, 1024, 1, NO_THRESHOLD),
     "text-threshold": Setting(17, 1024, 30, {}),
     "head-threshold": Setting(9, 64, 30, {}, ("head",)),
-    "head-14-sites": Setting(14, 100, 1, {}, ("head",)),
-    "head-4096": Setting(9, 512, 1, {}, ("head",)),
-    "head-16384": Setting(17, 1024, 1, {}, ("head",)),
+    "head-no-threshold": Setting(3, 16, 1, NO_THRESHOLD, ("head",)),
 }
 
 

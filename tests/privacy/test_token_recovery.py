@@ -72,12 +72,12 @@ def set_threshold(cluster, threshold):
     cluster.operator.call(CHANGE_SETTINGS, change, TIMEOUT_SECONDS)
 
 
-def recover_tokens(cluster, model, sites, example_counts):
+def recover_tokens(cluster, model, sites, example_counts, common_token_count=COMMON_TOKEN_COUNT):
     """Return the steps, and the planted tokens found in the table and in the layer after it."""
 
     def create_train_function(site_index):
         def train_model():
-            tokens = torch.randint(COMMON_TOKEN_COUNT, (example_counts[site_index], 4))
+            tokens = torch.randint(common_token_count, (example_counts[site_index], 4))
             tokens[0, :2] = torch.tensor(PLANTED_TOKENS[site_index::SITE_COUNT])
             model.zero_grad()
             (model(tokens) - torch.randn(len(tokens), 1) - 1).square().mean().backward()
@@ -123,6 +123,16 @@ def test_draft_configuration_reveals_no_planted_token(model, tmp_path, caplog):
         assert not steps["lexicon.weight"].any()
         assert recovered_counts == [0, 0]
         assert not cluster.operator.get_status().alerts
+
+
+def test_threshold_does_not_protect_reports_with_fewer_tokens_than_the_width(model, tmp_path):
+    """docs/privacy.md states this limit."""
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        sites = enroll_sites(cluster, allowed_table=None)
+
+        _, recovered_counts = recover_tokens(cluster, model, sites, [8192] * 3, 40)
+
+    assert recovered_counts == [0, len(PLANTED_TOKENS)]
 
 
 def test_count_for_a_block_of_constants_changes_nothing(model, tmp_path):

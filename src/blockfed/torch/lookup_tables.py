@@ -39,7 +39,6 @@ def classify_tables(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> Lo
 def find_shared_tables(binding: ModelBinding) -> set[str]:
     """Return the shared tables of a site's module. Warns of unfrozen and unlisted ones."""
     schema, tables = binding.schema, classify_tables(binding.model, binding.shared_tensors)
-    tables = select_large_tables(tables, {name: schema.tensors[name].shape for name in tables})
     constants = [name for name in tables if schema.tensors[name].kind is TensorKind.CONSTANT]
     if names := [name for name in constants if binding.tensors[name].requires_grad]:
         logger.warning(
@@ -47,6 +46,7 @@ def find_shared_tables(binding: ModelBinding) -> set[str]:
             "them. Freeze them with requires_grad_(False)",
             format_names(names),
         )
+    tables = select_large_tables(tables, {name: schema.tensors[name].shape for name in tables})
     unlisted_names = tables.keys() - schema.lookup_tables.keys()
     if names := [name for name in unlisted_names if tables[name] is IndexSource.DATA]:
         logger.warning(
