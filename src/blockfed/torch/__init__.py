@@ -1,6 +1,7 @@
 """The PyTorch adapter: a site's training loop as a member of a federation."""
 
 from blockfed.torch.binding import ModelMismatchError
+from blockfed.torch.buffers import recompute_buffers
 from blockfed.torch.continuous import ContinuousSite, join_continuously
 from blockfed.torch.declaration import AmbiguousTrainingError
 from blockfed.torch.federation import TrainingRound, join_federation
@@ -16,6 +17,7 @@ __all__ = [
     "TrainingRound",
     "join_continuously",
     "join_federation",
+    "recompute_buffers",
     "register_load_hook",
     "write_initial_model",
 ]

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 
 from blockfed.model.dtypes import NUMPY_NAMES, get_dtype, is_bfloat16
 
+INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # by item size
+
 
 def convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
     if is_bfloat16(array.dtype):
@@ -26,6 +28,12 @@ def get_local_values(tensor: torch.Tensor) -> torch.Tensor:
     """Return a detached alias of `tensor`, or of this rank's shard if it is a DTensor."""
     values = tensor.detach()
     return values.to_local() if hasattr(values, "to_local") else values
+
+
+def compute_checksum(tensor: torch.Tensor) -> torch.Tensor:
+    """An integer sum is the same on every device."""
+    dtype = INTEGER_DTYPES.get(tensor.itemsize, torch.int64)
+    return tensor.detach().view(dtype).sum(dtype=dtype)
 
 
 def get_dtype_name(dtype: torch.dtype) -> str:

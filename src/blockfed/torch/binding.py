@@ -13,7 +13,14 @@ from blockfed.model.dtypes import TRAINABLE_DTYPES
 from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
 from blockfed.site.tensor_names import match_names, normalize_name
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
-from blockfed.torch.naming import find_block_name, find_ties, get_state_tensors
+from blockfed.torch.buffers import recompute_buffers
+from blockfed.torch.naming import (
+    find_block_name,
+    find_quantized_tensors,
+    find_ties,
+    get_state_tensors,
+)
+from blockfed.torch.quantized import validate_quantized_tensors
 from blockfed.torch.weight_copies import copy_tensors
 
 Arrays = Mapping[str, NDArray[Any]]
@@ -56,6 +63,9 @@ class ModelBinding:
         model_names = match_names(schema.tensors, state)
         alias_names = self._resolve_ties(state, model_names)
         self.tensors = {name: state[model_name] for name, model_name in model_names.items()}
+        quantized = find_quantized_tensors(model)
+        quantized_names = match_names(schema.tensors, quantized) if quantized else {}
+        self.quantized_tensors = {key: quantized[name] for key, name in quantized_names.items()}
         self.block_tensors: dict[str, dict[str, torch.Tensor]] = defaultdict(dict)
         for name, tensor in self.tensors.items():
             self.block_tensors[schema.tensors[name].block][name] = tensor
@@ -81,7 +91,19 @@ class ModelBinding:
                         f"{first_name!r} and {name!r} are tied in the module, "
                         "but have different values in the federation's model"
                     )
+        validate_quantized_tensors(self.model, self.quantized_tensors, arrays)
         copy_tensors(sources, self.shared_tensors, self.model)
+        recompute_buffers(self.model)
+
+    def find_changed_constants(self, base: Arrays) -> set[str]:
+        """Return the buffers that training has changed, although the federation never does."""
+        return {
+            name
+            for name, tensor in self.shared_tensors.items()
+            if self.schema.tensors[name].kind is TensorKind.CONSTANT
+            and not (isinstance(tensor, nn.Parameter) or name.endswith("num_batches_tracked"))
+            and not torch.equal(tensor.cpu(), convert_to_tensor(base[name]).to(tensor.dtype))
+        }
 
     def get_tensors(self, blocks: Iterable[str]) -> dict[str, torch.Tensor]:
         return {name: value for key in blocks for name, value in self.block_tensors[key].items()}
@@ -110,6 +132,7 @@ class ModelBinding:
             name
             for name, expected in self.schema.tensors.items()
             if expected.block in required_blocks and name not in self.tensors
+            if name not in self.quantized_tensors
             # Older checkpoints hold constants, such as position_ids, that modules no longer save.
             if expected.kind is not TensorKind.CONSTANT
         ]

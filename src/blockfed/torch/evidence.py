@@ -39,9 +39,13 @@ class RoundEvidence:
             is_decaying = gradient is Gradient.UNKNOWN and block in decaying_blocks
             return Gradient.ZERO_IN_PART if is_decaying else gradient
 
+        # The module has no values for the tensors that it holds quantized.
+        tensors = {
+            key: value for key, value in binding.schema.tensors.items() if key in binding.tensors
+        }
         # No closure refers to `self`: a reference cycle would keep the base version in memory.
         self.classifier = BlockClassifier(
-            binding.schema,
+            binding.schema.model_copy(update={"tensors": tensors}),
             lambda name: convert_to_array(read_reference(name)),
             lambda name: convert_to_array(binding.tensors[name]),
             get_gradient,

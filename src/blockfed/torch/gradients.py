@@ -15,8 +15,7 @@ from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from blockfed.site.block_changes import Gradient
-
-INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # by item size
+from blockfed.torch.arrays import compute_checksum
 
 
 class GradientLog:
@@ -41,7 +40,7 @@ class GradientLog:
             return Gradient.NONZERO
         if flag is None or self._has_seen_capture:
             return Gradient.UNKNOWN
-        is_intact = int(_compute_checksum(parameter)) == int(self._checksums[id(parameter)])
+        is_intact = int(compute_checksum(parameter)) == int(self._checksums[id(parameter)])
         return Gradient.ZERO if is_intact and parameter.isfinite().all() else Gradient.ZERO_IN_PART
 
     def record_step(self, optimizer: Optimizer) -> None:
@@ -59,13 +58,7 @@ class GradientLog:
                     flag = is_nonzero(gradient) | flag
                     self._flags[key] = flag = bool(flag) if is_flag_read else flag
                     if flag is not True:
-                        self._checksums[key] = _compute_checksum(parameter)
-
-
-def _compute_checksum(parameter: Tensor) -> Tensor:
-    """An integer sum is the same on every device."""
-    dtype = INTEGER_DTYPES.get(parameter.itemsize, torch.int64)
-    return parameter.detach().view(dtype).sum(dtype=dtype)
+                        self._checksums[key] = compute_checksum(parameter)
 
 
 def is_capturing_graph() -> bool:

@@ -22,8 +22,8 @@ class HostCopy:
     """Every rank must make each call. Only on rank 0 does `module` have the full values."""
 
     def __init__(self, model: nn.Module) -> None:
-        self._group = distributed.new_group(backend="gloo", timeout=GROUP_TIMEOUT)
-        self.is_leader = distributed.get_rank() == 0
+        self.group = distributed.new_group(backend="gloo", timeout=GROUP_TIMEOUT)
+        self._is_owner = distributed.get_rank() == 0
         self.module: nn.Module = object.__new__(type(model))
         self._model = model
         self._tensors: dict[str, Tensor] = {}
@@ -41,9 +41,9 @@ class HostCopy:
                 value = value.to(value.device_mesh.device_type).full_tensor()
             elif value.is_floating_point() and not isinstance(tensor, nn.Parameter):
                 value = self._average_buffer(value)
-            if self.is_leader:
+            if self._is_owner:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
-        if self.is_leader:
+        if self._is_owner:
             _copy_structure(self._model, self.module, copies)
 
     @torch.no_grad()
@@ -54,28 +54,24 @@ class HostCopy:
         names = [n for n, tensor in self._tensors.items() if tensor._version != self._versions[n]]
         targets: dict[str, Any] = self._list_tensors()
         writer = TensorWriter(self._model)
-        for name in self.broadcast_object(names):
+        message = [names]
+        distributed.broadcast_object_list(message, 0, self.group)
+        for name in message[0]:
             target = targets[name]
-            if self.is_leader:
+            if self._is_owner:
                 value, self._versions[name] = self._tensors[name], self._tensors[name]._version
             else:
                 value = torch.empty(target.shape, dtype=target.dtype, device="cpu")
             value = value.detach().clone()  # a collective counts as a write
-            distributed.broadcast(value.view(-1).view(torch.uint8), 0, self._group)
+            distributed.broadcast(value.view(-1).view(torch.uint8), 0, self.group)
             if is_sharded_tensor(target):
                 value = distribute_tensor(value, target.device_mesh, target.placements)
             writer.write_tensor(target, value)
 
-    def broadcast_object(self, value: Any) -> Any:
-        """Return the `value` of rank 0."""
-        values = [value]
-        distributed.broadcast_object_list(values, 0, self._group)
-        return values[0]
-
     def _average_buffer(self, value: Tensor) -> Tensor:
         """FSDP2 does not synchronize buffers, so each rank has the statistics of its own data."""
         total = value.to("cpu", torch.float64, copy=True).contiguous()
-        distributed.all_reduce(total, group=self._group)
+        distributed.all_reduce(total, group=self.group)
         return (total / distributed.get_world_size()).to(value.dtype)
 
     def _list_tensors(self) -> dict[str, Tensor]:

@@ -17,13 +17,14 @@ from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
+from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import Arrays
 from blockfed.torch.declaration import AmbiguousTrainingError
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.held_blocks import KeptBlocks
 from blockfed.torch.session import SiteSession, convert_metrics
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
-from blockfed.torch.transfer import BackgroundTransfer, TransferResult, run_in_background
+from blockfed.torch.transfer import BackgroundTransfer, TransferResult
 
 CARRY_FACTOR = 0.5
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
@@ -189,7 +190,11 @@ class Merger:
         session, counts = self._session, self._snapshot_counts
         explicit_blocks = list_explicit_blocks(session.binding.schema, self._example_counts)
         # The snapshot omits constants, such as a lookup table, so those compare as unchanged.
-        references = session.binding.tensors | self._snapshot.tensors
+        references = session.binding.tensors | {
+            name: values
+            for name, values in self._snapshot.tensors.items()
+            if not self._snapshot.is_frozen(name, session.binding.tensors[name])
+        }
         while True:
             try:
                 selection = session.selector.select_blocks(
@@ -207,8 +212,11 @@ class Merger:
         kept_blocks = self._kept_blocks.first_bases
         kept = select_tensors(binding, kept_blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
         carried = select_tensors(binding, carried_blocks, TensorKind.PARAMETER)
+        is_frozen = self._snapshot.is_frozen
+        carried = {name: live for name, live in carried.items() if not is_frozen(name, live)}
         for name, live in kept.items():
-            values[name].copy_(live.detach())
+            if not is_frozen(name, live):
+                values[name].copy_(live.detach())
         for name, live in carried.items():
             start = convert_to_tensor(self.base.tensors[name])
             values[name].copy_(add_change(start, live, values[name], CARRY_FACTOR))

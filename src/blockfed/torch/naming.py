@@ -11,13 +11,30 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import format_names
 from blockfed.site.tensor_names import COMPILED_COMPONENT, WRAPPER_COMPONENTS
+from blockfed.torch.quantized import is_quantized_tensor
 
 
 def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
-    """Return the parameters and persistent buffers of `model` by their state dict names."""
+    """Return the parameters and persistent buffers of `model` by their state dict names.
+
+    Quantized parameters and their scales are omitted.
+    """
     state = model.state_dict(keep_vars=True)
     tensors = {name: value for name, value in state.items() if isinstance(value, torch.Tensor)}
     registered_ids = {id(tensor) for tensor in (*model.parameters(), *model.buffers())}
+    quantized_names = find_quantized_tensors(model).keys()
+    layer_prefixes = tuple({name[: name.rfind(".") + 1] for name in quantized_names})
+    tensors = {
+        name: tensor
+        for name, tensor in tensors.items()
+        if not is_quantized_tensor(tensor)
+        and (id(tensor) in registered_ids or not name.startswith(layer_prefixes))
+    }
+    if partitioned_names := [name for name, value in tensors.items() if hasattr(value, "ds_id")]:
+        raise ConfigurationError(
+            f"DeepSpeed ZeRO stage 3 has partitioned {format_names(partitioned_names)}; "
+            "use stage 1 or 2, or FSDP2"
+        )
     # A copy into any of these would raise no error and leave the model unchanged.
     if unwritable_names := [
         name
@@ -39,6 +56,11 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
             "write_initial_model before fully_shard, and join_federation after it"
         )
     return tensors
+
+
+def find_quantized_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
+    parameters = model.named_parameters(remove_duplicate=False)
+    return {name: parameter for name, parameter in parameters if is_quantized_tensor(parameter)}
 
 
 def is_sharded_tensor(value: object) -> bool:

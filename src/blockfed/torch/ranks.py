@@ -1,21 +1,25 @@
 """Keeps the ranks of a data-parallel job in step with the first one, which owns the client."""
 
+import contextlib
+import pickle
 from collections.abc import Callable
 from concurrent.futures import wait
+from typing import Any, TypeVar
 
 import torch
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError
+from blockfed.torch.background import run_in_background
 from blockfed.torch.host_copy import HostCopy
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.optimizers import discover_optimizers
-from blockfed.torch.transfer import run_in_background
 from blockfed.torch.weight_copies import TensorWriter
 
 HEARTBEAT_SECONDS = 0.1
-FAILED = -2  # in place of the owner's result
+
+Result = TypeVar("Result")
 
 
 class RankGroup:
@@ -29,25 +33,31 @@ class RankGroup:
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
-        # A decision that travels through the host does not synchronize the accelerator.
-        if self._group and "gloo" not in distributed.get_backend(self._group):
+        if self._host_copy:
+            self._control_group = self._host_copy.group
+        elif self._group and "gloo" not in distributed.get_backend(self._group):
+            # A decision that travels through the host does not synchronize the accelerator.
             self._control_group = distributed.new_group(
                 self._ranks, backend="gloo", use_local_synchronization=True
             )
 
-    def run_on_owner(self, function: Callable[[], int | None]) -> int | None:
-        """Return the owner's non-negative result on every rank, or raise on every rank."""
+    def run_on_owner(self, function: Callable[[], Result]) -> Result:
+        """Return the owner's result on every rank, or raise its error on every rank."""
         if self._group is None:
             return function()
-        message = torch.tensor([FAILED], device="cpu")
+        result: Result
+        if not self.is_owner:
+            result = self._broadcast_object(None)
+            if isinstance(result, Exception):
+                raise result
+            return result
         try:
-            if self.is_owner:
-                message[0] = -1 if (result := function()) is None else result
-        finally:
-            distributed.broadcast(message, self._ranks[0], self._control_group)
-        if int(message) == FAILED:
-            raise BlockfedError(f"rank {self._ranks[0]}, which runs the site's client, has failed")
-        return None if message < 0 else int(message)
+            result = function()
+        except BaseException as error:
+            self._broadcast_object(_copy_error(error))
+            raise
+        self._broadcast_object(result)
+        return result
 
     def wait_on_owner(self, function: Callable[[], None]) -> None:
         """Run a `function` that waits for the cluster. No collective lasts beyond a heartbeat."""
@@ -83,6 +93,21 @@ class RankGroup:
             distributed.broadcast(content, self._ranks[0], self._group)
             if not self.is_owner:
                 writer.write_tensor(tensor, content)
+
+    def _broadcast_object(self, value: Any) -> Any:
+        """None, the result of most steps, takes a single collective."""
+        has_value, values = torch.tensor([value is not None], device="cpu"), [value]
+        distributed.broadcast(has_value, self._ranks[0], self._control_group)
+        if has_value:
+            distributed.broadcast_object_list(values, self._ranks[0], self._control_group)
+        return values[0]
+
+
+def _copy_error(error: BaseException) -> Any:
+    if isinstance(error, Exception):
+        with contextlib.suppress(pickle.PickleError, TypeError, AttributeError):
+            return pickle.loads(pickle.dumps(error))
+    return BlockfedError(f"the rank that runs the site's client raised {error!r}")
 
 
 def _find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":

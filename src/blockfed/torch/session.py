@@ -4,8 +4,9 @@ import contextlib
 import logging
 import math
 import sys
+from collections import ChainMap
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import SupportsFloat
 
 from torch import Tensor, nn
@@ -24,6 +25,7 @@ from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
+from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
 
@@ -40,11 +42,12 @@ class Update:
     metrics: dict[str, float]
     lookup_tables: set[str]
     trained_counts: dict[str, int]  # for the example threshold
+    unchanged_arrays: Arrays = field(default_factory=dict)  # of quantized parameters
 
     def start_upload(self, client: Client, arrays: Arrays, timeout: float | None) -> Submission:
         return client.start_update(
             self.base,
-            arrays,
+            ChainMap(arrays, self.unchanged_arrays),  # type: ignore[arg-type]
             self.selection.example_counts,
             metrics=self.metrics,
             step_count=self.step_count,
@@ -68,6 +71,7 @@ class SiteSession:
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)
+        self._changed_constants: set[str] = set()
         self.revert_check = RevertCheck()
         discover_optimizers()
         self._private_store = PrivateStore(client.directory, model)
@@ -122,6 +126,13 @@ class SiteSession:
         """
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
+        if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:
+            self._changed_constants |= changed
+            logger.warning(
+                "training changes the buffers %s, which cannot be averaged, so every load resets "
+                "them; put them in a private block, or set their values before write_initial_model",
+                format_names(changed),
+            )
         selection = self.selector.select_blocks(
             self.binding,
             lambda name: convert_to_tensor(base.tensors[name]),
@@ -136,9 +147,14 @@ class SiteSession:
             )
         tables = find_shared_tables(self.binding) if selection.example_counts else set()
         base = replace(base, tensors={})
-        return Update(
+        update = Update(
             base, selection, step_count, convert_metrics(metrics), tables, dict(example_counts)
         )
+        if names := self.binding.quantized_tensors.keys():
+            return replace(
+                update, unchanged_arrays=UnchangedArrays(self.binding.schema, base, names)
+            )
+        return update
 
     def report_evaluation(
         self, version: Version, metrics: dict[str, float], example_count: int | Mapping[str, int]

@@ -1,5 +1,8 @@
 """A host copy of a module's tensors, and the arithmetic that moves progress to another base."""
 
+import logging
+import mmap
+import os
 import weakref
 from collections.abc import Iterable, Mapping
 
@@ -7,9 +10,14 @@ import torch
 from torch import Tensor
 
 from blockfed.model.schema import TensorKind
+from blockfed.torch.arrays import compute_checksum
+from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import ModelBinding
 
 ALIGNMENT_BYTES = 64
+CUDA_HOST_REGISTER_PORTABLE = 1  # page-locked for every device
+
+logger = logging.getLogger(__name__)
 
 
 class Snapshot:
@@ -17,6 +25,7 @@ class Snapshot:
 
     def __init__(self) -> None:
         self.tensors: dict[str, Tensor] = {}
+        self._checksums: dict[str, Tensor] = {}  # of the frozen tensors on accelerators
         self._buffer = torch.empty(0, dtype=torch.uint8, device="cpu")
 
     @torch.no_grad()
@@ -29,13 +38,24 @@ class Snapshot:
         self.tensors = {}
         if size > len(self._buffer):
             self._buffer = self._buffer.new_empty(0)  # frees the old one first
-            self._buffer = _allocate_buffer(size, is_pinned=bool(devices))
+            self._buffer = _allocate_buffer(size, next(iter(devices), None))
+        for device in devices:
+            torch.cuda.synchronize(device)  # a step on another stream may still be writing
+        self._checksums = {
+            name: compute_checksum(source)
+            for name, source in sources.items()
+            if not (source.is_cpu or source.requires_grad)
+        }
         for name, source in sources.items():
             content = self._buffer[offsets[name] : offsets[name] + source.nbytes]
             self.tensors[name] = content.view(source.dtype).view(source.shape)
             self.tensors[name].copy_(source, non_blocking=source.is_cuda)
         for device in devices:
             torch.cuda.synchronize(device)
+
+    def is_frozen(self, name: str, live: Tensor) -> bool:
+        """Return whether `live` is known to equal its copy, without moving it to the host."""
+        return name in self._checksums and int(self._checksums[name]) == int(compute_checksum(live))
 
 
 def select_tensors(
@@ -54,16 +74,29 @@ def add_change(start: Tensor, live: Tensor, reference: Tensor, factor: float) ->
     return result.mul_(factor).add_(start.to(live.device))
 
 
-def _allocate_buffer(size: int, is_pinned: bool) -> Tensor:
+@torch.inference_mode(False)
+def _allocate_buffer(size: int, cuda_device: torch.device | None) -> Tensor:
     """`pin_memory=True` would round `size` up to a power of two."""
-    with torch.inference_mode(False):
-        buffer = torch.empty(size, dtype=torch.uint8, device="cpu")
-    if is_pinned:
-        runtime = torch.cuda.cudart()  # type: ignore[no-untyped-call]
-        portable_flag = 1  # page-locked for every device
-        torch.cuda.check_error(runtime.cudaHostRegister(buffer.data_ptr(), size, portable_flag))
-        # The alias keeps the memory allocated until it is unregistered.
-        alias = buffer.detach()
-        finalizer = weakref.finalize(buffer, lambda: runtime.cudaHostUnregister(alias.data_ptr()))
-        finalizer.atexit = False
+    if cuda_device is None:
+        return torch.empty(size, dtype=torch.uint8, device="cpu")
+    # A shared mapping has its pages to itself, and a fork does not make them copy-on-write.
+    memory = mmap.mmap(-1, size, mmap.MAP_SHARED)
+    buffer = torch.frombuffer(memory, dtype=torch.uint8)
+    runtime = torch.cuda.cudart()  # type: ignore[no-untyped-call]
+    address, process_id = buffer.data_ptr(), os.getpid()
+
+    def lock_pages() -> int:
+        torch.cuda.set_device(cuda_device)
+        return int(runtime.cudaHostRegister(address, size, CUDA_HOST_REGISTER_PORTABLE))
+
+    def unlock_pages(_memory: mmap.mmap) -> None:  # the argument keeps them mapped until now
+        if os.getpid() == process_id:  # a forked process must not call CUDA
+            runtime.cudaHostUnregister(address)
+
+    # CUDA records an error for its thread, whose next kernel launch would raise it.
+    if error_code := run_in_background(lock_pages).result():
+        message = "cannot page-lock %d bytes (CUDA error %d), so snapshots will be slower"
+        logger.warning(message, size, error_code)
+    else:
+        weakref.finalize(buffer, unlock_pages, memory).atexit = False
     return buffer

@@ -2,17 +2,14 @@
 
 import threading
 import time
-from collections.abc import Callable
-from concurrent.futures import Future
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from blockfed.client.version_cache import Version
 from blockfed.protocol.sites import Outcome
 from blockfed.site.rounds import RoundInfo
+from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import Arrays
 from blockfed.torch.session import SiteSession, Update, log_refusal, wait_for_outcome
-
-Result = TypeVar("Result")
 
 
 class TransferResult(NamedTuple):
@@ -67,17 +64,3 @@ class BackgroundTransfer:
     def _fetch_version(self, after: int | None) -> TransferResult:
         version = self._session.fetch_version(after, None)
         return TransferResult(version, self._session.client.get_round_info())
-
-
-def run_in_background(function: Callable[[], Result]) -> Future[Result]:
-    """Use a daemon thread: an executor's would block the interpreter's exit during an outage."""
-    future: Future[Result] = Future()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, name="blockfed-transfer", daemon=True).start()
-    return future
