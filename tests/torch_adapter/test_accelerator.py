@@ -8,7 +8,7 @@ import torch
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
-from blockfed.torch import join_federation
+from blockfed.torch import AmbiguousTrainingError, join_federation
 from blockfed.torch.snapshot import Snapshot
 from tests.torch_adapter.models import (
     MODALITIES,
@@ -125,7 +125,12 @@ def test_committed_values_equal_the_trained_ones(cluster, device, build_step, is
         for _ in range(12):
             run_step()
         after = get_shared_state(trainer.model)
-        assert training_round.submit(COUNTS)
+        if is_complete or build_step in (Trainer.build_autocast_step, Trainer.build_scaled_step):
+            assert training_round.submit(COUNTS)
+        else:  # no eager call shows the zeros
+            with pytest.raises(AmbiguousTrainingError, match=r"encoder\.xray"):
+                training_round.submit(COUNTS)
+            assert training_round.submit(COUNTS | {"xray": 0})
         cluster.close_round(timeout=TIMEOUT)
 
         assert training_round.declared_counts.keys() == expected_blocks

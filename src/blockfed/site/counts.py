@@ -79,7 +79,9 @@ def validate_trained_counts(schema: Schema, trained_counts: Mapping[str, int]) -
         counts[WHOLE_MODEL] = min(counts.pop(key) for key in other_keys)
     if len(counts) > MAX_TRAINED_COUNT_KEYS:
         counts = {WHOLE_MODEL: min(filter(None, counts.values()), default=0)}
-    return {key: min(count, MAX_EXAMPLE_COUNT) for key, count in counts.items()}
+    private_blocks = {block.name for block in schema.blocks if block.private}
+    private_blocks &= list_explicit_blocks(schema, counts)
+    return {k: min(n, MAX_EXAMPLE_COUNT) for k, n in counts.items() if k not in private_blocks}
 
 
 def validate_step_count(step_count: int | None) -> int | None:

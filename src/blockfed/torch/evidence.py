@@ -15,6 +15,7 @@ from blockfed.torch.inputs import InputKind, InputLog
 
 # A layer before a zero-initialized one, as in LoRA, has no gradient in the first steps.
 MIN_STEPS_WITHOUT_GRADIENT = 3
+MIN_BIAS_STEP_RATIO = 100  # to the part of its weight's step that decay does not explain
 
 ReferenceReader = Callable[[str], Tensor]  # by the schema's tensor name
 
@@ -57,33 +58,47 @@ class RoundEvidence:
     def find_exclusion(self, block: str) -> str | None:
         """Return the observation that shows that no example trained `block`, if there is one."""
         calls = self._input_log.blocks[block]
-        if not (self._input_log.is_complete(block) and calls.input_kinds):
+        if self._input_log.has_other_ranks:
             return None
-        if calls.input_kinds == {InputKind.ZERO}:
-            reason = "its input was zero"
-        elif modality := self._find_placeholder(block, InputKind.UNIFORM_ACTIVATION):
-            reason = f"every example had the same input for the modality {modality!r}"
-        elif calls.has_zero_gradient and not (calls.has_gradient or self._is_edited(block)):
-            reason = "the gradient of its output was zero"
-        else:
-            return None
-        return reason if self._is_recorded(block) else None
+        has_zero_gradient = calls.has_zero_gradient and not calls.has_gradient
+        if has_zero_gradient and self._is_recorded(block) and not self._is_edited(block):
+            return "the gradient of its output was zero"
+        return self._find_fixed_input(block)
 
     def find_ambiguity(self, block: str) -> str | None:
         """Return an indirect sign that `block` got a placeholder for one of its modalities."""
+        calls = self._input_log.blocks[block]
         if not self._modalities[block]:
             return None
-        log = self._input_log
-        highest_kind = max(log.blocks[block].input_kinds, default=InputKind.ZERO)
-        if highest_kind < InputKind.ACTIVATION:
-            return self._find_layer_without_input(block)
-        if log.is_complete(block) and (
-            modality := self._find_placeholder(block, InputKind.ACTIVATION)
-        ):
+        if (reason := self._find_fixed_input(block)) and not self._has_remote_data(block):
+            return f"had no data on this rank: {reason}"
+        if modality := self._find_placeholder(block, InputKind.ACTIVATION):
             for source in self._list_modality_blocks(modality):
-                if log.blocks[source].adds_noise:
+                if self._input_log.blocks[source].adds_noise:
                     return f"may have read only the output of {source!r} for a fixed input"
+        if not calls.has_data or max(calls.input_kinds, default=0) < InputKind.ACTIVATION:
+            return self._find_layer_without_input(block)
         return None
+
+    def _find_fixed_input(self, block: str) -> str | None:
+        kinds = self._input_log.blocks[block].input_kinds
+        if kinds == {InputKind.ZERO} and self._is_recorded(block):
+            return "its input was zero"
+        if kinds and (modality := self._find_placeholder(block, InputKind.UNIFORM_ACTIVATION)):
+            return f"every example had the same input for the modality {modality!r}"
+        return None
+
+    def _has_remote_data(self, block: str) -> bool:
+        """Return whether weights trained that zeros on every rank would have left untrained."""
+        modalities, log = self._modalities[block], self._input_log
+        blocks = {block}.union(*map(self._list_modality_blocks, modalities))
+        return all(
+            InputKind.PLACEHOLDER not in log.blocks[other].input_kinds
+            and self.classifier.has_trained([name])
+            for other in blocks
+            for name in self.classifier.list_parameters(other)
+            if self._binding.tensors[name].ndim > 1
+        )
 
     def _list_modality_blocks(self, modality: str) -> list[str]:
         return [block for block, names in self._modalities.items() if names == (modality,)]
@@ -136,15 +151,15 @@ class RoundEvidence:
                 return f"measured no variance in {variance!r}"
             if weight and self._has_zero_input(module, weight, bias):
                 weight_names.append(weight)
-        matrices = self._list_matrices(block)
-        # After a trained bias the input is not zero, so several such layers show bias tuning.
-        if not weight_names or (len(weight_names) > 1 and not classifier.has_changed(matrices)):
+        if not weight_names:
             return None
+        matrices = [name for name in classifier.list_parameters(block) if tensors[name].ndim > 1]
+        if len(weight_names) > 1 and not classifier.has_changed(matrices):
+            return None  # after a trained bias the input is not zero, so only biases were optimized
+        is_small = all(tensors[name].numel() < MIN_DECAY_BITS for name in weight_names)
+        if is_small and all(classifier.has_trained([name]) for name in matrices):
+            return None  # a short scale alone may be unchanged by chance
         return f"trained without a gradient for {weight_names[0]!r}, as with zero input"
-
-    def _list_matrices(self, block: str) -> list[str]:
-        names, tensors = self.classifier.list_parameters(block), self._binding.tensors
-        return [name for name in names if tensors[name].ndim > 1 and tensors[name].requires_grad]
 
     def _has_zero_input(self, module: nn.Module, weight: str, bias: str | None) -> bool:
         """A weight's gradient is a product with the layer's input, and a bias's gradient is not."""
@@ -156,24 +171,27 @@ class RoundEvidence:
             return has_zero_gradient and has_steps and isinstance(module, nn.Linear | _ConvNd)
         if (bias_gradient := log.get_gradient(tensors[bias])) is not Gradient.UNKNOWN:
             return has_zero_gradient and bias_gradient is Gradient.NONZERO
-        get_change, values = self.classifier.get_change, tensors[weight].detach()
-        if not tensors[weight].requires_grad or get_change(bias).kind < ChangeKind.POSSIBLE_DECAY:
-            return False
-        if values.ndim > 1 and self.classifier.has_trained([weight]):
-            return False
-        if values.ndim == 1 and not self._is_scale_untrained(weight):
-            return False
-        # Rounding may have absorbed the weight's steps, unless its smallest element resolves them.
-        bias_step = (tensors[bias].detach().cpu() - self._read_reference(bias).cpu()).abs().max()
-        return float(bias_step) > 4 * torch.finfo(values.dtype).eps * float(values.abs().min())
+        return tensors[weight].requires_grad and self._has_trained_bias_only(weight, bias)
 
-    def _is_scale_untrained(self, name: str) -> bool:
-        """A norm layer's scale starts with equal values near 1, whose decay is little evidence."""
-        scale, classifier = self._binding.tensors[name], self.classifier
-        if scale.itemsize < 4 or classifier.get_change(name).kind > ChangeKind.NORMALIZED_DECAY:
+    def _has_trained_bias_only(self, weight: str, bias: str) -> bool:
+        """Decide by values. Neither rounding nor decay may have hidden a step of the weight."""
+        classifier, tensors = self.classifier, self._binding.tensors
+        kind, is_scale = classifier.get_change(weight).kind, tensors[weight].ndim == 1
+        if not kind < ChangeKind.POSSIBLE_DECAY <= classifier.get_change(bias).kind:
             return False
-        names = self._list_matrices(self._binding.schema.tensors[name].block)
-        return len(scale) >= MIN_DECAY_BITS or not all(classifier.has_trained([n]) for n in names)
+        is_half = tensors[weight].itemsize < 4
+        if is_half if is_scale else classifier.has_trained([weight]):
+            return False  # in 16 bits, a norm layer's values near 1 resolve few steps
+        old, old_bias = (self._read_reference(name).to(tensors[name]) for name in (weight, bias))
+        old, new = old.detach().float(), tensors[weight].detach().float()
+        if kind is ChangeKind.NORMALIZED_DECAY:  # the gradient outweighed a similar decay
+            return bool(2 * old_bias.abs().mean() > old.abs().mean())
+        rate = (((old - new) * old).sum() / old.square().sum()).nan_to_num()
+        residual = (old - new - rate * old).abs().mean()
+        magnitude = 4 * old.abs().min() if is_half else MIN_BIAS_STEP_RATIO * old.abs().mean()
+        resolution = torch.finfo(tensors[weight].dtype).eps * magnitude
+        bias_step = (tensors[bias].detach() - old_bias).abs().mean()
+        return bool(bias_step > MIN_BIAS_STEP_RATIO * residual + resolution)
 
 
 def _has_zero_variance(reference: Tensor, running_variance: Tensor) -> bool:

@@ -1,7 +1,8 @@
 """Records what entered each block in its eager calls, and whether the loss depended on them.
 
 A call that is compiled, scripted, replayed from a CUDA graph or made by another rank is not
-recorded. The record therefore shows that a block had no data only if `is_complete`.
+recorded. The record therefore shows that a block had no data only if `is_complete`, and if
+there are no other ranks.
 """
 
 import threading
@@ -37,8 +38,9 @@ class InputKind(IntEnum):
 class BlockCalls:
     """The outermost calls of the modules whose tensors are all in one block."""
 
-    modules: dict[int, nn.Module] = field(default_factory=dict)  # by ID
+    modules: dict[int, nn.Module] = field(default_factory=dict)  # by key
     input_kinds: set[InputKind] = field(default_factory=set)  # the highest of each call
+    has_data: bool = False  # a layer read data, or the block read activations that varied
     adds_noise: bool = False  # an output differed between equal examples, as after dropout
     has_zero_gradient: bool = False  # an output of any of its modules had one
     has_gradient: bool = False  # likewise
@@ -58,10 +60,10 @@ class InputLog:
 
     def __init__(self) -> None:
         self.blocks: dict[str, BlockCalls] = defaultdict(BlockCalls)
-        self.has_compiled_calls = False
-        self._module_calls: dict[int, BlockCalls | None] = {}  # by ID; None for several blocks
-        self._modules: list[nn.Module] = []  # keeps their IDs in use
-        self._first_examples: dict[tuple[int, int], Tensor] = {}  # by module ID and argument index
+        self.has_compiled_calls = self.has_other_ranks = False
+        self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
+        self._modules: dict[int, nn.Module] = {}  # by key
+        self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
         self._output_kinds = WeakIdKeyDictionary()
         self._remove_hooks: Callable[[], object] | None = None
         self._thread_id = self._step_count = 0
@@ -70,7 +72,7 @@ class InputLog:
         observe_steps(self)
 
     def is_complete(self, block: str) -> bool:
-        """Return whether there were optimizer steps, and each one followed recorded calls."""
+        """Return whether this rank took optimizer steps, and each followed recorded calls."""
         calls = self.blocks[block]
         # Calls before the first step may be a warm-up for code that is not recorded.
         has_other_passes = self._step_count > 1 or self.has_compiled_calls
@@ -80,13 +82,14 @@ class InputLog:
 
     def start_round(self, binding: ModelBinding) -> None:
         self.blocks, self._module_calls, self._first_examples = defaultdict(BlockCalls), {}, {}
-        self._modules = list(binding.model.modules())
+        self._modules = {_get_key(module): module for module in binding.model.modules()}
         tensors = binding.schema.tensors
         owners = {id(tensor): tensors[name].block for name, tensor in binding.tensors.items()}
         self._index_modules(binding.model, owners)
         self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
-        self._has_unrecorded_step = is_distributed and distributed.get_world_size() > 1
+        self._has_unrecorded_step = False
+        self.has_other_ranks = is_distributed and distributed.get_world_size() > 1
         # New hooks in each round could force recompilations.
         self._remove_hooks = self._remove_hooks or observe_calls(self)
 
@@ -104,22 +107,22 @@ class InputLog:
                 self._stepped_ids.add(id(optimizer))
 
     def start_call(self, module: nn.Module) -> None:
-        if (calls := self._get_calls(module)) and calls.active_module is None:
+        if (calls := self._module_calls.get(_get_key(module))) and calls.active_module is None:
             calls.active_module = module
 
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
-        calls = self._get_calls(module)
+        calls = self._module_calls.get(key := _get_key(module))
         if module._parameters and threading.get_ident() == self._thread_id:
             # A step after the call of another model, such as a copy, may have trained that one.
-            self._stepped_ids = set() if id(module) in self._module_calls else None
+            self._stepped_ids = set() if key in self._modules else None
         self.has_compiled_calls |= COMPILED_COMPONENT in module._modules
         if calls is None:
             return
         if is_outermost := calls.active_module is module:
-            calls.active_module, calls.modules[id(module)] = None, module
+            calls.active_module, calls.modules[key] = None, self._modules[key]
             calls.is_called_after_step = self._step_count > 0
         is_input_read = is_outermost and max(calls.input_kinds, default=0) < InputKind.ACTIVATION
-        if calls.has_gradient and not is_input_read:
+        if calls.has_gradient and calls.has_data and not is_input_read:
             return
         if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other inputs
@@ -129,29 +132,33 @@ class InputLog:
             calls.has_gradient |= not _is_readable(value)
             if not calls.has_gradient and value.grad_fn is not None:
                 value.register_hook(calls.record_gradient)
+        inputs = list(_flatten_values([args, kwargs]))
         if is_input_read:
-            self._record_input(calls, module, list(_flatten_values([args, kwargs])), outputs)
-
-    def _get_calls(self, module: nn.Module) -> BlockCalls | None:
-        is_wrapper = COMPILED_COMPONENT in module._modules
-        return self._module_calls.get(id(module._orig_mod if is_wrapper else module))
+            self._record_input(calls, key, inputs, outputs)
+        # A block may receive a whole batch, and select only a placeholder from it.
+        may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
+        if may_have_data and module._parameters and not (module._modules or calls.has_data):
+            calls.has_data = any(map(_is_data, inputs))
 
     def _index_modules(self, module: nn.Module, owners: Mapping[int, str]) -> set[str]:
         """Return the blocks of the tensors of `module` and its submodules."""
         tensors = (*module.parameters(recurse=False), *module.buffers(recurse=False))
         blocks = {owners[id(tensor)] for tensor in tensors if id(tensor) in owners}
         blocks.update(*(self._index_modules(child, owners) for child in module.children()))
-        self._module_calls[id(module)] = self.blocks[min(blocks)] if len(blocks) == 1 else None
+        self._module_calls[_get_key(module)] = (
+            self.blocks[min(blocks)] if len(blocks) == 1 else None
+        )
         return blocks
 
     def _record_input(
-        self, calls: BlockCalls, module: nn.Module, inputs: list[Any], outputs: list[Any]
+        self, calls: BlockCalls, key: int, inputs: list[Any], outputs: list[Any]
     ) -> None:
-        kinds = [self._classify_value(x, (id(module), index)) for index, x in enumerate(inputs)]
+        kinds = [self._classify_value(x, (key, index)) for index, x in enumerate(inputs)]
         kind = max(kinds, default=InputKind.DATA)
         if kind is InputKind.PLACEHOLDER and kinds[0] is InputKind.ZERO:
             kind = InputKind.ZERO  # with a fixed mask
         calls.input_kinds.add(kind)
+        calls.has_data |= InputKind.ACTIVATION in kinds
         if kind < InputKind.ACTIVATION:
             for value in filter(_is_readable, outputs):
                 calls.adds_noise |= not _is_uniform(value)
@@ -172,6 +179,18 @@ class InputLog:
         first_example = self._first_examples.setdefault(key, value[0].clone())
         is_fixed = torch.equal(first_example.to(value), value[0])
         return InputKind.PLACEHOLDER if is_fixed else InputKind.DATA
+
+
+def _get_key(module: nn.Module) -> int:
+    """A module has the key of its compiled wrapper, and of a shallow copy such as FSDP2's."""
+    original: Any = module._orig_mod if COMPILED_COMPONENT in module._modules else module
+    return id(original._forward_hooks)
+
+
+def _is_data(value: Any) -> bool:
+    return not _is_readable(value) or not (
+        value.requires_grad or _is_uniform(value) or not value.any()
+    )
 
 
 def _get_base(value: Tensor) -> Tensor:

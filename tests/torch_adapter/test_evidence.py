@@ -1,0 +1,228 @@
+"""Right counts keep real training. Wrong ones exclude a block, or raise on indirect evidence."""
+
+import copy
+
+import pytest
+import torch
+from torch import nn
+from torch._dynamo.testing import CompileCounter
+from torch.utils.checkpoint import checkpoint
+
+from blockfed.torch import AmbiguousTrainingError, inputs
+from blockfed.torch.declaration import BlockSelector
+from tests.torch_adapter.models import ONE_BLOCK_CONFIG, observe_round
+
+PLACEHOLDER = torch.full((16, 8), -2.1)
+
+
+@pytest.fixture
+def selector():
+    selector = BlockSelector()
+    yield selector
+    selector.close()
+
+
+@pytest.fixture
+def declare_blocks(selector):
+    """Each child of the model is a block. Those whose names start with xray need that modality."""
+
+    def run_round(model, compute_outputs, compute_penalty=lambda: 0, optimizer=None):
+        def train_model(model):
+            run_steps(model, compute_outputs, compute_penalty, optimizer)
+
+        config = 'name = "test"\n' + "".join(
+            f'[[blocks]]\nname = "{name}"\ntensors = ["{name}.*"]\n'
+            + 'modalities = ["xray"]\n' * name.startswith("xray")
+            for name in model
+        )
+        return observe_round(model, train_model, config, selector=selector)
+
+    return run_round
+
+
+def run_steps(model, compute_outputs, compute_penalty=lambda: 0, optimizer=None):
+    optimizer = optimizer or torch.optim.AdamW(model.parameters())
+    for _ in range(4):
+        ((compute_outputs() - torch.randn(16, 8)).square().mean() + compute_penalty()).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def build_model(*names, **modules):
+    return nn.ModuleDict({name: nn.Linear(8, 8) for name in names} | modules)
+
+
+def generate_batch():
+    return torch.randn(16, 8)
+
+
+class Branches(nn.ModuleDict):
+    def forward(self, batch):
+        return sum(layer(batch[name]) for name, layer in self.items())
+
+
+@pytest.mark.parametrize("is_called", [False, True])
+@pytest.mark.parametrize("block", ["fusion", "xray"])
+@pytest.mark.parametrize("names", [("absent", "present"), ("present", "absent")])
+def test_block_with_one_zero_input_is_declared(declare_blocks, names, block, is_called):
+    branches = Branches(build_model(*names))
+    forward = branches if is_called else branches.forward
+
+    def compute_outputs():
+        return forward({"absent": torch.zeros(16, 8), "present": generate_batch()})
+
+    assert declare_blocks(build_model(**{block: branches}), compute_outputs) == {block}
+
+
+@pytest.mark.parametrize("reader", ["xray", "backbone"])
+def test_learned_vector_with_a_fixed_index_is_declared(declare_blocks, reader):
+    model = build_model(reader, xray_view=nn.Embedding(3, 8))
+
+    def compute_outputs():
+        return model[reader](generate_batch() + model.xray_view(torch.zeros(16).long()))
+
+    assert declare_blocks(model, compute_outputs) == set(model)
+
+
+def test_input_that_differs_only_between_batches_is_data(declare_blocks):
+    model = build_model("xray", "xray_head")
+
+    def compute_outputs():
+        return model.xray_head(model.xray(torch.randn(8).expand(16, 8)))
+
+    assert declare_blocks(model, compute_outputs) == set(model)
+
+
+def test_submodule_that_is_also_called_on_data_is_declared(declare_blocks):
+    model = build_model(xray=nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8)))
+
+    def compute_outputs():
+        return model.xray[1](generate_batch()) + model.xray(torch.zeros(16, 8))
+
+    assert declare_blocks(model, compute_outputs) == {"xray"}
+
+
+def test_modality_with_a_nonzero_placeholder_is_excluded(declare_blocks, caplog):
+    model = build_model("xray", "xray_projection", "other")
+
+    def compute_outputs():
+        return model.xray_projection(model.xray(PLACEHOLDER).relu()) + model.other(generate_batch())
+
+    assert declare_blocks(model, compute_outputs) == {"other"}
+    assert "the same input for the modality 'xray'" in caplog.text
+
+
+def test_block_after_dropout_on_a_placeholder_raises(declare_blocks):
+    model = build_model("xray_projection", xray=nn.Sequential(nn.Linear(8, 8), nn.Dropout()))
+
+    with pytest.raises(AmbiguousTrainingError) as error:
+        declare_blocks(model, lambda: model.xray_projection(model.xray(PLACEHOLDER).relu()))
+
+    assert error.value.blocks == ["xray", "xray_projection"]
+
+
+def test_encoder_that_selects_zeros_from_a_batch_raises(declare_blocks):
+    model = build_model(xray=Branches(build_model("image")))
+
+    with pytest.raises(AmbiguousTrainingError, match=r"xray\.image\.weight"):
+        declare_blocks(
+            model, lambda: model.xray({"image": 0 * PLACEHOLDER, "ecg": generate_batch()})
+        )
+
+
+def test_compiled_zero_input_raises_until_the_block_has_trained_on_data(declare_blocks):
+    model = build_model("xray", "head")
+    forward = torch.compile(lambda batch: model.head(model.xray(batch)), backend="eager")
+
+    with pytest.raises(AmbiguousTrainingError) as error:
+        declare_blocks(model, lambda: forward(torch.zeros(16, 8)))
+
+    assert error.value.blocks == ["xray"]
+    assert declare_blocks(model, lambda: forward(generate_batch())) == set(model)
+    assert declare_blocks(model, lambda: forward(torch.zeros(16, 8))) == set(model)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_zeros_on_one_of_several_ranks_exclude_nothing(declare_blocks, monkeypatch, is_frozen):
+    """The functional call stands for another rank, whose data only a trained weight shows."""
+    monkeypatch.setattr(inputs.distributed, "is_initialized", lambda: True)
+    monkeypatch.setattr(inputs.distributed, "get_world_size", lambda: 2)
+    stem = nn.Linear(8, 8).requires_grad_(not is_frozen)
+    model = build_model(xray=nn.Sequential(stem, nn.Linear(8, 8)))
+
+    def compute_outputs():
+        return model.xray(torch.zeros(16, 8)) + generate_batch() @ stem.weight
+
+    if is_frozen:
+        with pytest.raises(AmbiguousTrainingError, match="no data on this rank"):
+            declare_blocks(model, compute_outputs)
+    else:
+        assert declare_blocks(model, compute_outputs) == {"xray"}
+
+
+@pytest.mark.parametrize(
+    ("is_called", "is_proximal"), [(True, False), (True, True), (False, False)], ids=str
+)
+def test_head_with_only_a_penalty_is_excluded(declare_blocks, is_called, is_proximal):
+    model = build_model("labeled", unlabeled=nn.Linear(8, 32))
+    centers = [value.detach() * is_proximal for value in model.parameters()]
+
+    def compute_outputs():
+        batch = generate_batch()
+        return model.labeled(batch) + (0 * model.unlabeled(batch).sum() if is_called else 0)
+
+    def compute_penalty():
+        pairs = zip(model.parameters(), centers, strict=True)
+        return 0.01 * sum((value - center).square().sum() for value, center in pairs)
+
+    assert declare_blocks(model, compute_outputs, compute_penalty) == {"labeled"}
+
+
+def test_parameters_that_are_used_without_a_call_are_declared(declare_blocks):
+    model = build_model("xray", "head")
+
+    def compute_outputs():
+        return model.xray(generate_batch()) @ model.head.weight
+
+    assert declare_blocks(model, compute_outputs) == set(model)
+
+
+def test_momentum_from_a_checkpoint_is_excluded_without_recorded_calls(declare_blocks):
+    model = build_model("labeled", "unlabeled")
+    earlier_optimizer, optimizer = (torch.optim.AdamW(model.parameters()) for _ in range(2))
+
+    def compute_outputs(label_mask=0):
+        return generate_batch() @ (model.labeled.weight + label_mask * model.unlabeled.weight)
+
+    run_steps(model, lambda: compute_outputs(label_mask=1), optimizer=earlier_optimizer)
+    optimizer.load_state_dict(copy.deepcopy(earlier_optimizer.state_dict()))
+
+    assert declare_blocks(model, compute_outputs, optimizer=optimizer) == {"labeled"}
+
+
+class CheckpointedModel(nn.Sequential):
+    has_graph_break = False
+
+    def forward(self, batch):
+        features = checkpoint(self[0], batch, use_reentrant=False).relu()
+        if self.has_graph_break:
+            torch._dynamo.graph_break()
+        return self[1](features)
+
+
+@pytest.mark.parametrize("has_graph_break", [False, True])
+def test_hooks_do_not_change_the_compiled_graphs(selector, has_graph_break):
+    model, results = CheckpointedModel(nn.Linear(8, 8), nn.Linear(8, 8)), []
+    model.has_graph_break = has_graph_break
+
+    def train_compiled(model):
+        torch.compiler.reset()
+        counter = CompileCounter()
+        forward = torch.compile(model, backend=counter, fullgraph=not has_graph_break)
+        run_steps(model, lambda: forward(generate_batch()))
+        results.append((counter.frame_count, counter.op_count))
+
+    train_compiled(model)
+
+    assert observe_round(model, train_compiled, ONE_BLOCK_CONFIG, selector=selector) == {"all"}
+    assert results[0] == results[1] > (0, 0)
