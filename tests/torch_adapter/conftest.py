@@ -6,6 +6,7 @@ import torch
 from blockfed.testing import LocalCluster
 from blockfed.torch import write_initial_model
 from tests.torch_adapter.models import CONFIG, MODALITIES, MultimodalModel
+from tests.torch_adapter.step_model import TIMEOUT, StepFederation
 
 
 @pytest.fixture(autouse=True)
@@ -25,6 +26,20 @@ def cluster(tmp_path_factory):
         config_path, model_path, directory / "cluster", replica_count=1, worker_count=1
     ) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def shared_federation(tmp_path_factory):
+    with StepFederation(tmp_path_factory.mktemp("steps")) as federation:
+        yield federation
+
+
+@pytest.fixture
+def federation(shared_federation):
+    """Every value is zero, and the open round is empty."""
+    shared_federation.cluster.close_round(TIMEOUT)
+    shared_federation.operator.roll_back(0, TIMEOUT)
+    return shared_federation
 
 
 @pytest.fixture

@@ -24,27 +24,12 @@ from tests.torch_adapter.models import (
 from tests.torch_adapter.step_model import (
     COUNTS,
     TIMEOUT,
-    StepFederation,
     StepModel,
     train_step,
     train_steps,
     wait_for_merge,
 )
 from tests.torch_adapter.test_federation import fetch_state
-
-
-@pytest.fixture(scope="module")
-def shared_federation(tmp_path_factory):
-    with StepFederation(tmp_path_factory.mktemp("steps")) as federation:
-        yield federation
-
-
-@pytest.fixture
-def federation(shared_federation):
-    """Every value is zero, and the open round is empty."""
-    shared_federation.cluster.close_round(TIMEOUT)
-    shared_federation.operator.roll_back(0, TIMEOUT)
-    return shared_federation
 
 
 def join_site(model, site_directory, counts=COUNTS, **options):
@@ -100,7 +85,7 @@ def test_exit_reports_the_steps_that_follow_a_pending_update(federation, caplog)
         train_steps(site, model, range(5))
     federation.commit_updates()
 
-    assert "the last 3 steps are not submitted" in caplog.text
+    assert "the last 3 steps are in no update yet" in caplog.text
     assert federation.fetch_values("common", 3) == [1, 1, 0]
 
 

@@ -66,8 +66,11 @@ class Client(Session):
     Closing it, or the interpreter's exit, persists an accepted update in the cluster.
     """
 
-    def __init__(self, site_directory: str | os.PathLike[str]) -> None:
+    def __init__(
+        self, site_directory: str | os.PathLike[str], *, exit_timeout: float | None = None
+    ) -> None:
         super().__init__(site_directory)
+        self._exit_timeout = exit_timeout  # limits the persistence at the interpreter's exit
         self._site = Site(self.directory, self._leader, self._start_threads)
         self._close_lock = threading.RLock()
         self.run_coroutine(self._site.resume_updates(), None)
@@ -101,8 +104,11 @@ class Client(Session):
             future = asyncio.run_coroutine_threadsafe(self._site.persist_updates(), self._loop)
 
         def wait_until_persisted() -> None:
-            with contextlib.suppress(CancelledError):  # by a concurrent `close`, which persists too
-                future.result()
+            try:
+                with contextlib.suppress(CancelledError):  # by a concurrent `close`, which persists
+                    future.result(self._exit_timeout)
+            except TimeoutError:
+                logger.warning("an update is not persisted in time, and stays in the outbox")
 
         return wait_until_persisted
 

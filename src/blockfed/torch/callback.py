@@ -12,6 +12,9 @@ from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
 from blockfed.torch.continuous import ContinuousSite, join_continuously
 from blockfed.torch.examples import BatchCounter
 
+# By site directory. A trainer without an exception hook leaves its block open when it raises.
+_open_callbacks: dict[Path, "ContinuousCallback"] = {}
+
 
 class ContinuousCallback:
     """`options` go to `join_continuously`. It can be pickled until training starts.
@@ -31,7 +34,8 @@ class ContinuousCallback:
     ) -> None:
         super().__init__()
         self.site: ContinuousSite | None = None  # while training runs
-        self._arguments, self._options = (site_directory, example_counts), options
+        self._site_directory = Path(site_directory).resolve()
+        self._arguments, self._options = (self._site_directory, example_counts), options
         self._select_module = select_module
         patterns = [metric_names] if isinstance(metric_names, str) else metric_names
         self._metric_patterns = [pattern.lower() for pattern in patterns]
@@ -41,12 +45,14 @@ class ContinuousCallback:
 
     def start_training(self, model: nn.Module, data_loader: object = None) -> None:
         """Call it after the trainer has restored its checkpoint, which the version replaces."""
-        self.end_training(InterruptedError("the previous training run did not end"))
+        if previous := _open_callbacks.get(self._site_directory):
+            previous.end_training(InterruptedError("the previous training run did not end"))
         self.batch_counter = BatchCounter(data_loader)
         module = self._select_module(model) if self._select_module else model
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
             self.site = self._block.enter_context(block)
+        _open_callbacks[self._site_directory] = self
 
     def record_metrics(self, logged_values: Mapping[str, Any]) -> None:
         """Pass the selected scalars to the next update, as far as its limits allow."""
@@ -69,7 +75,9 @@ class ContinuousCallback:
             self.site.finish_step(example_count=example_count)
 
     def end_training(self, error: BaseException | None = None) -> None:
-        """Leave the block. After `error`, the remaining progress is not submitted."""
+        """Leave the block. It ends as it would with `error` raised in it."""
+        if _open_callbacks.get(self._site_directory) is self:
+            del _open_callbacks[self._site_directory]
         self.site = None
         if error is None:
             self._block.close()

@@ -1,6 +1,8 @@
 """The loop in which a site trains through the whole round."""
 
 import contextlib
+import logging
+import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
 from enum import IntEnum
@@ -17,13 +19,17 @@ from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SiteSession
+from blockfed.torch.termination import termination
 
 VersionCallback = Callable[["ContinuousSite"], object]
+
+logger = logging.getLogger(__name__)
 
 
 class _Action(IntEnum):
     SNAPSHOT = 1
     MERGE = 2
+    EXIT = 3
 
 
 @contextlib.contextmanager
@@ -42,8 +48,9 @@ def join_continuously(
     sooner. `on_version(site)` is called with each new version loaded whole, without the site's own
     progress. Every rank of a process group must enter the block and call `finish_step`.
 
-    Leaving the block without an exception submits the remaining progress, unless an update is
-    pending, and waits until it is accepted. `timeout` limits that wait and those on entry.
+    Leaving the block normally, by `sys.exit(0)` or after SIGTERM submits the remaining progress, or
+    saves it for the site's next job if an update is pending. `timeout` limits each wait on entry,
+    and the waits of the exit in total.
     """
     if steps_per_round is not None and not validate_count("steps_per_round", steps_per_round):
         raise ValueError(f"{steps_per_round=} must be positive")
@@ -51,11 +58,19 @@ def join_continuously(
         raise ConfigurationError(
             "FullyShardedDataParallel is not supported; shard the module with fully_shard (FSDP2)"
         )
-    site = ContinuousSite(model, example_counts, steps_per_round, on_version)
-    with site._resources:
-        site._start(site_directory, timeout)
-        yield site
-        site._finish()
+    site = ContinuousSite(model, example_counts, steps_per_round, on_version, timeout)
+
+    def end_at_exit() -> None:
+        site._end_early(InterruptedError("the interpreter exited inside the block"))
+
+    with termination.watch_loop(end_at_exit, site._ranks.has_peers), site._resources:
+        site._start(site_directory)
+        try:
+            yield site
+            site._finish()
+        except BaseException as error:
+            site._end_early(error)
+            raise
 
 
 class ContinuousSite:
@@ -69,6 +84,7 @@ class ContinuousSite:
         example_counts: Mapping[str, int],
         steps_per_round: int | None,
         on_version: VersionCallback | None,
+        timeout: float | None,
     ) -> None:
         self.example_counts = dict(example_counts)  # may change between steps
         self.base_version = 0  # the last version that was merged
@@ -76,13 +92,18 @@ class ContinuousSite:
         self._model = model
         self._steps_per_round = steps_per_round
         self._on_version = on_version
+        self._timeout = timeout
         self._ranks = RankGroup(model)
         self._resources = contextlib.ExitStack()
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
         self._is_ready = False  # False in a call, after its failure, and after the exit
+        self._is_running = False  # from the end of the entry until the last submission
+        self._is_merging = False  # stays True after a failure
         self._holds_whole_version = False
+        self._exit_started_at: float | None = None
 
+    @termination.defer_exit()
     def finish_step(
         self,
         metrics: Mapping[str, SupportsFloat] | None = None,
@@ -95,6 +116,7 @@ class ContinuousSite:
         `example_count` gives this step's examples on all ranks, for the example threshold: one
         number for every modality, or a mapping by modality or block. It is not the update's weight.
         After `AmbiguousTrainingError`, training can continue with other `example_counts`.
+        After a SIGTERM that the program does not handle, it raises `SystemExit` on every rank.
         """
         if not self._is_ready:
             raise BlockfedError(
@@ -106,6 +128,8 @@ class ContinuousSite:
         self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
+        if action == _Action.EXIT:
+            termination.raise_exit()
         if action is not None:
             self._ranks.gather_state()
         if action == _Action.SNAPSHOT:
@@ -136,40 +160,88 @@ class ContinuousSite:
         if self._ranks.is_owner:
             self._merger.start_report(metrics, example_count)
 
-    def _start(self, site_directory: str | Path, timeout: float | None) -> None:
+    def _start(self, site_directory: str | Path) -> None:
         def connect_to_cluster() -> None:
-            client = self._resources.enter_context(Client(site_directory))
+            client = Client(site_directory)
+            self._resources.callback(self._close_client, client)
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
-            session = SiteSession(self._ranks.module, client, selector, timeout)
+            session = SiteSession(self._ranks.module, client, selector, self._timeout)
+            self._resources.callback(session.progress_store.release_progress)
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
             self._resources.callback(session.save_after_interruption)
 
         self._resources.callback(setattr, self, "_is_ready", False)
+        self._resources.callback(setattr, self, "_holds_whole_version", False)
         self._ranks.wait_on_owner(connect_to_cluster)
         self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
         self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
         self._step_started_at, self._is_ready = time.monotonic(), True
+        self._is_running = True
 
+    @termination.defer_exit()
     def _finish(self) -> None:
-        def submit_progress() -> None:
-            if self._merger.has_unsubmitted_progress:
-                self._start_update()
+        if not self._is_ready:
+            self._end_early(BlockfedError("finish_step has failed"))
+            return
+        self._is_ready, timeout = False, self._compute_exit_timeout()
+        # The other half of the timeout remains for the upload that follows the merge.
+        self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
+        self._ranks.gather_state()
+        if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
+            self._merge_version()
+        self._ranks.run_on_owner(self._submit_progress)
+        self._is_running = False
+        self._ranks.wait_on_owner(self._save_and_close)
 
-        def close_client() -> None:
-            self._merger.wait_for_uploads()
-            self._resources.close()
+    @termination.defer_exit()
+    def _end_early(self, error: BaseException) -> None:
+        """The other ranks may be anywhere, so the owner submits and saves without a merge."""
+        was_running, self._is_running = self._is_running, False
+        with self._resources:
+            if not was_running:
+                return
+            is_consistent = self._holds_whole_version or not self._is_merging
+            if not (is_consistent and termination.is_orderly(error)):
+                if self._ranks.is_owner:
+                    self._merger.log_dropped_steps(f"the job ended with {error!r}")
+                return
+            try:
+                if not self._holds_whole_version:
+                    self._ranks.gather_after_interruption()
+                if self._ranks.is_owner:
+                    if self._holds_whole_version:
+                        self._merger.load_base(with_progress=True)
+                    self._submit_progress()
+                    self._save_and_close()
+            except (BlockfedError, OSError) as exit_error:  # must not replace `error`
+                logger.error("the training since the last update is dropped: %s", exit_error)
 
-        if self._is_ready:  # otherwise a merge may be incomplete
-            self._is_ready = False
-            self._ranks.gather_state()
-            if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
-                self._merge_version()
-            self._ranks.run_on_owner(submit_progress)
-            self._ranks.wait_on_owner(close_client)
+    def _submit_progress(self) -> None:
+        if self._merger.has_unsubmitted_progress:
+            self._start_update()
+
+    def _save_and_close(self) -> None:
+        try:
+            self._merger.save_progress()  # first, because a scheduler may kill the job in the wait
+        finally:
+            self._merger.wait_for_uploads(self._compute_exit_timeout())
+        self._resources.close()
+
+    def _close_client(self, client: Client) -> None:
+        if not sys.is_finalizing():  # the client's thread no longer runs then
+            client.close(timeout=self._compute_exit_timeout())
+
+    def _compute_exit_timeout(self) -> float | None:
+        """Return what remains of `timeout` since the first call."""
+        self._exit_started_at = self._exit_started_at or time.monotonic()
+        elapsed_seconds = time.monotonic() - self._exit_started_at
+        return None if self._timeout is None else max(0, self._timeout - elapsed_seconds)
 
     def _select_action(self, step_seconds: float, step_counts: dict[str, int]) -> _Action | None:
         self._merger.count_step(step_counts)
+        if termination.is_exit_due:
+            return _Action.EXIT
         if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
             return _Action.SNAPSHOT
         return _Action.MERGE if self._merger.is_merge_due else None
@@ -179,9 +251,11 @@ class ContinuousSite:
         self._metrics = {}
 
     def _merge_version(self) -> None:
+        self._is_merging = True
         number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
         if number is not None:
             self._load_version(number)
+        self._is_merging = False
 
     def _load_version(self, number: int) -> None:
         self.base_version = number
@@ -190,9 +264,12 @@ class ContinuousSite:
             training_modes = [(module, module.training) for module in self._model.modules()]
             self._holds_whole_version = True
             try:
-                self._on_version(self)
-            finally:
+                with termination.defer_exit(
+                    False
+                ):  # an evaluation may outlast the scheduler's wait
+                    self._on_version(self)
                 self._holds_whole_version = False
+            finally:
                 for module, is_training in training_modes:
                     module.training = is_training
         self._load_base(with_progress=True)

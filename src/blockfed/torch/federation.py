@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import logging
 import sys
 import threading
 import time
@@ -14,23 +15,34 @@ from torch import nn
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
+from blockfed.model.manifest import VersionId
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.rounds import RoundStatus
+from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.counts import validate_step_count
 from blockfed.site.rounds import UploadTimer
+from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks
+from blockfed.torch.gradients import is_capturing_graph, observe_steps
+from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_reason
 from blockfed.torch.naming import is_sharded_module
+from blockfed.torch.progress import ProgressRecord, SavedProgress
+from blockfed.torch.resume import Resumption
 from blockfed.torch.session import (
     SiteSession,
-    Update,
     convert_metrics,
     log_refusal,
     wait_for_outcome,
 )
 from blockfed.torch.sharding import run_sharded_rounds
+from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.steps import StepCounter
-from blockfed.torch.unsubmitted import save_unsubmitted_training
+from blockfed.torch.termination import termination
+from blockfed.torch.unsubmitted import find_changed_blocks, save_unsubmitted_training
+
+logger = logging.getLogger(__name__)
 
 
 def join_federation(
@@ -45,6 +57,7 @@ def join_federation(
     After `round_count` rounds, the loop waits for the outcome of the last update, loads the latest
     version and ends. Leaving the loop earlier does not wait: an update that is not yet final is
     resent on request while the process lives, and after that from the outbox at the next start.
+    The site's next job resumes held blocks, and a round's training that SIGTERM interrupted.
 
     Each wait for the cluster retries through outages, and raises TimeoutError after `timeout`
     seconds. That includes the wait for a round to close.
@@ -59,33 +72,29 @@ def join_federation(
         )
         yield from run_sharded_rounds(model, run_rounds)
         return
-    client, selector = Client(site_directory), BlockSelector()
-    try:
+    resources = contextlib.ExitStack()
+    with termination.watch_loop(resources.close), resources:
+        client = Client(site_directory, exit_timeout=timeout)
+        resources.callback(_close_when_final, client, timeout)
+        selector = resources.enter_context(contextlib.closing(BlockSelector()))
         session = SiteSession(model, client, selector, timeout)
-        for submission in session.resumed_submissions:
-            wait_for_outcome(submission, timeout)
-        training_round = None
+        resources.callback(session.progress_store.release_progress)
+        training_round: TrainingRound | None = None
+        resources.callback(lambda: training_round and training_round._save_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):
             training_round = TrainingRound(session, previous=training_round)
-            try:
-                yield training_round
-            except GeneratorExit:  # `break`, or an exception in the body
-                session.save_after_interruption()
-                raise
-            finally:
-                base = training_round._end_round()
+            yield training_round
             session.save_private_blocks(is_submitted=False)
-            if not training_round._has_completed_submit:
-                save_unsubmitted_training(session.binding, base, client.directory)
-            del base  # frees the version before the next one is fetched
-        if training_round and training_round._submission:
-            wait_for_outcome(training_round._submission, timeout)
+            training_round._end_round()
+        for submission in session.resumed_submissions:  # remain only if `round_count` is 0
+            wait_for_outcome(submission, timeout)
+        outcome = training_round._wait_for_outcome() if training_round else None
         version = session.fetch_version(None, timeout)
         session.save_private_blocks(is_submitted=False)
+        if training_round:
+            training_round._record_outcome(outcome, version, client.get_round_info(timeout).status)
+            training_round._save_progress(version.id)
         session.load_version(version)
-    finally:
-        selector.close()
-        _close_when_final(client, timeout)
 
 
 class TrainingRound:
@@ -93,31 +102,43 @@ class TrainingRound:
 
     def __init__(self, session: SiteSession, previous: "TrainingRound | None") -> None:
         """A counted update is in a version above its base, so no base is trained twice."""
-        outcome, timeout = None, session.timeout
-        if previous and previous._submission:
-            outcome = wait_for_outcome(previous._submission, timeout)
+        timeout = session.timeout
+        outcome = previous._wait_for_outcome() if previous else None
+        resumption = None if previous else Resumption(session, is_blocking=True)
         started_at = time.monotonic()
         base = session.fetch_version(previous.base_version if previous else None, timeout)
         self.base_version: int = base.number
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._session = session
+        self._base_id = base.id
         self._base: Version | None = base  # None once the round has ended
         self._timer: UploadTimer = (
             previous._timer if previous else UploadTimer(time.monotonic() - started_at)
         )
         self._info = session.client.get_round_info(timeout)
-        self._kept_blocks: KeptBlocks = previous._kept_blocks if previous else KeptBlocks()
-        self._update: Update | None = None
-        self._submission: Submission | None = None
-        self._has_completed_submit = False
-        if previous:
-            self._kept_blocks.record_outcome(previous._update, outcome, base, self._info.status)
-            previous._update = previous._submission = None  # closes their files
+        self._upload: Submission | None = None  # from its encoding until its outcome is recorded
+        self._submission: Submission | None = None  # once accepted
+        self._has_offered_training = self._has_completed_submit = False
+        saved_values = {}
+        if resumption:
+            blocks = session.binding.permitted_blocks
+            saved_values = resumption.compute_values(base, self._info.status, blocks)
+            self._kept_blocks: KeptBlocks = resumption.kept_blocks
+            blocks, self._earlier_step_count = resumption.blocks, resumption.step_count
+        else:
+            assert previous is not None
+            previous._record_outcome(outcome, base, self._info.status)
+            self._kept_blocks = previous._kept_blocks
+            blocks, self._earlier_step_count = (
+                set(self._kept_blocks.blocks),
+                self._kept_blocks.step_count,
+            )
         session.save_private_blocks(is_submitted=False)
-        self._progress = DeferredProgress(session.binding, self._kept_blocks, base.tensors)
+        self._progress = DeferredProgress(session, blocks, base.tensors, saved_values)
         session.load_version(base)
         self._step_counter = StepCounter(session.binding.model)
         session.selector.start_round(session.binding)
+        self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
 
     @property
     def seconds_left(self) -> float:
@@ -145,21 +166,28 @@ class TrainingRound:
         step_count = self._step_counter.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
         self._progress.restore_progress(skip_changed_blocks=step_count > 0)
-        step_count += self._kept_blocks.step_count
-        kept_blocks = self._kept_blocks.first_bases
+        step_count += self._earlier_step_count
+        kept_blocks = self._kept_blocks.blocks
         update = session.prepare_update(
             base, example_counts, metrics or {}, step_count, kept_blocks
         )
         self.declared_counts = update.selection.example_counts
         if not self.declared_counts:
-            self._has_completed_submit = True
+            self._has_offered_training = self._has_completed_submit = True
             return None
         with log_refusal(base.number):
             arrays = TrainedArrays(session.binding, self.declared_counts, base.tensors)
-            submission = update.start_upload(session.client, arrays, session.timeout)
+            with termination.defer_exit():
+                session.progress_store.delete_progress()
+                self._has_offered_training = True
+                submission = update.start_upload(session.client, arrays, session.timeout)
+                self._upload = submission
+                self._kept_blocks.record_offer(update)
             submission.wait_until_accepted(session.timeout)
             self._timer.record_upload(time.monotonic() - started_at, self._info)
-            self._update, self._submission, self._has_completed_submit = update, submission, True
+            self._submission, self._has_completed_submit = submission, True
+        if not self._submission:
+            self._upload = None
         return self._submission
 
     def report_evaluation(
@@ -168,10 +196,76 @@ class TrainingRound:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
         self._session.report_evaluation(self._get_base(), convert_metrics(metrics), example_count)
 
-    def _end_round(self) -> Version:
-        base, self._base = self._get_base(), None
+    def _end_round(self) -> None:
+        session, base, self._base = self._session, self._get_base(), None
+        if not self._progress.values:  # the resumed progress is in the module
+            session.progress_store.delete_progress()
+        session.progress_store.release_progress()
         self._progress.discard_progress()
-        return base
+        self._private_steps = None
+        if not self._upload:
+            self._kept_blocks.record_offer(None)
+        if not (self._has_completed_submit or self._upload):
+            save_unsubmitted_training(session.binding, base, session.client.directory)
+
+    def _wait_for_outcome(self) -> Outcome | None:
+        return (
+            wait_for_outcome(self._submission, self._session.timeout) if self._submission else None
+        )
+
+    def _record_outcome(
+        self, outcome: Outcome | None, version: Version, status: RoundStatus
+    ) -> None:
+        drop_reason = find_drop_reason(self.base_version, outcome is None, version, status)
+        self._kept_blocks.record_outcome(outcome, drop_reason, version, status)
+        self._upload = self._submission = None  # closes its file
+
+    @termination.defer_exit()
+    def _save_after_interruption(self) -> None:
+        """After `break`, an exception or SIGTERM. It does not raise over another error."""
+        session, base = self._session, self._base
+        if sys.is_finalizing() or not (base or self._upload):
+            return
+        session.save_after_interruption()
+        try:
+            if self._upload:  # a block of the update may be held
+                self._save_progress(self._base_id)
+            elif base and termination.is_requested and not self._has_offered_training:
+                self._progress.restore_progress(skip_changed_blocks=True)
+                self._save_progress(self._base_id, trained_base=base)
+            elif base and self._progress.values and not find_changed_blocks(session.binding, base):
+                if not session.progress_store.is_claimed():
+                    self._save_progress(self._base_id)
+            else:
+                self._end_round()
+        except (BlockfedError, OSError, RuntimeError) as error:
+            logger.error("the training that has not counted yet was not saved: %s", error)
+        finally:
+            self._base = self._private_steps = None
+            self._progress.discard_progress()
+
+    def _save_progress(self, base_id: VersionId, trained_base: Version | None = None) -> None:
+        """Save the kept blocks for the site's next job, and any training since `trained_base`."""
+        session, kept, kind = self._session, self._kept_blocks, TensorKind.PARAMETER
+        trained_blocks, snapshot, step_count = set(), {}, 0
+        if trained_base:
+            trained_blocks = find_changed_blocks(session.binding, trained_base)
+            names = select_tensors(session.binding, trained_blocks, kind)
+            snapshot = {name: convert_to_tensor(trained_base.tensors[name]) for name in names}
+            step_count = self._earlier_step_count - kept.step_count + self._step_counter.step_count
+        if not (blocks := trained_blocks.union(kept.blocks)):
+            return
+        session.revert_check.verify(session.binding)
+        record = ProgressRecord(
+            base=base_id,
+            update_id=self._upload.update_id if self._upload else None,
+            kept_blocks=kept.blocks,
+            kept_step_count=kept.step_count,
+            trained_blocks=frozenset(trained_blocks),
+            step_count=step_count,
+        )
+        values = self._progress.values or select_tensors(session.binding, blocks, kind)
+        session.progress_store.save_progress(SavedProgress(record, values, snapshot))
 
     def _get_base(self) -> Version:
         if self._base is None:
@@ -182,11 +276,24 @@ class TrainingRound:
         return self._base
 
 
+class _PrivateStepObserver:
+    """Records the private blocks after each optimizer step, for as long as it exists."""
+
+    def __init__(self, session: SiteSession) -> None:
+        self._session, self._thread_id = session, threading.get_ident()
+        observe_steps(self)
+
+    def record_step(self, optimizer: object) -> None:
+        if threading.get_ident() == self._thread_id and not is_capturing_graph():
+            self._session.record_private_step()
+
+
 def _close_when_final(client: Client, timeout: float | None) -> None:
     """Close `client` without blocking, after its pending updates can no longer need a resend."""
 
     def wait_and_close() -> None:
-        with client, contextlib.suppress(TimeoutError):
+        with contextlib.ExitStack() as stack, contextlib.suppress(TimeoutError):
+            stack.callback(client.close, timeout=timeout)
             for submission in client.pending_submissions:
                 with log_refusal(submission.base_version):
                     submission.wait(timeout)
@@ -196,4 +303,4 @@ def _close_when_final(client: Client, timeout: float | None) -> None:
     if client.pending_submissions:
         threading.Thread(target=wait_and_close, name="blockfed-resend", daemon=True).start()
     else:
-        client.close()
+        client.close(timeout=timeout)

@@ -1,6 +1,8 @@
 """An unsharded copy, in host memory on rank 0, of a module whose tensors are sharded over ranks."""
 
 import copy
+import logging
+import sys
 from datetime import timedelta
 from typing import Any
 
@@ -14,6 +16,10 @@ from blockfed.torch.weight_copies import TensorWriter
 
 # The other ranks wait for rank 0 while it waits for a round, far beyond a default group's timeout.
 GROUP_TIMEOUT = timedelta(days=365)
+# After an exception on some ranks, the others never arrive.
+INTERRUPTION_TIMEOUT = timedelta(seconds=30)
+
+logger = logging.getLogger(__name__)
 
 _trained_tensors: Any = WeakTensorKeyDictionary()  # by host tensor
 
@@ -24,6 +30,9 @@ class HostCopy:
     def __init__(self, model: nn.Module) -> None:
         self.group = distributed.new_group(backend="gloo", timeout=GROUP_TIMEOUT)
         self._is_owner = distributed.get_rank() == 0
+        self._interruption_group = distributed.new_group(
+            backend="gloo", timeout=INTERRUPTION_TIMEOUT
+        )
         self.module: nn.Module = object.__new__(type(model))
         self._model = model
         self._tensors: dict[str, Tensor] = {}
@@ -45,6 +54,16 @@ class HostCopy:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
         if self._is_owner:
             _copy_structure(self._model, self.module, copies)
+
+    def gather_after_interruption(self) -> None:
+        """Gather the tensors for the last save, if every rank has left the loop."""
+        if sys.is_finalizing() or not distributed.is_initialized():
+            return
+        try:
+            distributed.barrier(self._interruption_group)
+            self.gather_tensors()
+        except RuntimeError as error:
+            logger.error("the training since the last update or merge was not saved: %s", error)
 
     @torch.no_grad()
     def scatter_changes(self) -> None:

@@ -8,7 +8,7 @@ remains in a block that may have counted. See journal/continuous-training.md.
 import logging
 import time
 from collections.abc import Mapping
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import replace
 from typing import SupportsFloat
 
@@ -21,27 +21,32 @@ from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import Arrays
 from blockfed.torch.declaration import AmbiguousTrainingError
 from blockfed.torch.examples import ExampleCounter
-from blockfed.torch.held_blocks import KeptBlocks
+from blockfed.torch.held_blocks import CARRY_FACTOR, KeptBlocks, find_drop_reason
+from blockfed.torch.progress import ProgressRecord, SavedProgress
+from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession, convert_metrics
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
-from blockfed.torch.transfer import BackgroundTransfer, TransferResult
+from blockfed.torch.termination import termination
+from blockfed.torch.transfer import BackgroundTransfer
 
-CARRY_FACTOR = 0.5
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
 EXIT_SILENCE_SECONDS = 30
 EXIT_POLL_SECONDS = 1
+EXIT_EARLY_CLOSE_SECONDS = 10  # the exit's wait for a round that closes once all sites are accepted
 
 logger = logging.getLogger(__name__)
 
 
 class Merger:
-    """Only the constructor and `wait_for_uploads` wait for the network."""
+    """Only the constructor and the `wait_for` methods wait for the network."""
 
     def __init__(self, session: SiteSession, example_counts: Mapping[str, int]) -> None:
         compute_block_counts(session.binding.schema, example_counts)  # fails before any training
+        resumption = Resumption(session, is_blocking=False)
         started_at = time.monotonic()
         self.base = session.fetch_version(None, session.timeout)  # B; without tensors in a transfer
-        self._timer = UploadTimer(download_seconds=time.monotonic() - started_at)
+        self._download_seconds = time.monotonic() - started_at
+        self._timer = UploadTimer(self._download_seconds)
         self._info = session.client.get_round_info(session.timeout)
         self._poll = session.client.start_round_poll(self._info.status.latest_version)
         self._session = session
@@ -56,6 +61,9 @@ class Merger:
         self._step_count = 0  # since the last snapshot or merge
         self._earlier_step_count = 0  # of the kept and carried progress
         self._reports: list[Future[None]] = []
+        self._resumed_blocks: set[str] = set()  # an earlier job trained them after the snapshot
+        self._saved_progress: SavedProgress | None = None  # until `await_resumed_updates`
+        self._resume_progress(resumption)
 
     @property
     def has_unsubmitted_progress(self) -> bool:
@@ -68,6 +76,7 @@ class Merger:
     def count_step(self, step_counts: dict[str, int]) -> None:
         self._example_counter.count_step(step_counts)
         self._session.revert_check.finish_step()
+        self._session.record_private_step()
         self._step_count += 1
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -97,19 +106,30 @@ class Merger:
         self._example_counts = dict(example_counts)
         self._take_snapshot()
         arrays = {name: convert_to_array(value) for name, value in self._snapshot.tensors.items()}
-        self._transfer = BackgroundTransfer(self._session, update, arrays)
+        self._kept_blocks.record_offer(update)
+        self._session.progress_store.delete_progress()
+        self._transfer = BackgroundTransfer(self._session, self.base.id, update, arrays)
 
     def await_resumed_updates(self) -> None:
         """Train on while an earlier process's update is pending. Call it after the first load."""
-        if self._session.resumed_submissions:
-            self._take_snapshot()
-            self._transfer = BackgroundTransfer(self._session, None, {})
+        saved, self._saved_progress = self._saved_progress, None
+        if not self._session.resumed_submissions:
+            return
+        self._take_snapshot()
+        record = saved.record if saved else ProgressRecord(base=self.base.id)
+        if saved:
+            blocks = self._resumed_blocks = self._progress_blocks & record.trained_blocks
+            for name in select_tensors(self._session.binding, blocks, TensorKind.PARAMETER):
+                self._snapshot.tensors[name].copy_(saved.snapshot[name])
+            self._step_count = record.step_count
+            self._restore_example_counts(record)
+        self._transfer = BackgroundTransfer(self._session, record.base, None, {}, record.update_id)
 
     def prepare_merge(self) -> int | None:
         """Compute the merged values, and return the next version's number if there is one."""
         assert self._transfer is not None
         transfer, result = self._transfer, self._transfer.result.result()
-        base_number, self.base, self._transfer = self.base.number, result.version, None
+        base_number, self.base, self._transfer = transfer.base.number, result.version, None
         self._record_info(result.info)
         if transfer.upload_seconds is not None:
             self._timer.record_upload(transfer.upload_seconds, result.info)
@@ -117,11 +137,14 @@ class Merger:
             return None
         self._session.save_private_blocks(is_submitted=False)
         self._session.revert_check.verify(self._session.binding)
-        self._kept_blocks.record_outcome(
-            transfer.update, result.outcome, result.version, result.info.status
-        )
-        carried_blocks = self._find_carried_blocks() if _can_carry(result, base_number) else set()
-        self._merge_blocks(carried_blocks.difference(self._kept_blocks.first_bases))
+        status = result.info.status
+        drop_reason = find_drop_reason(base_number, transfer.is_refused, self.base, status)
+        self._kept_blocks.record_outcome(result.outcome, drop_reason, self.base, status)
+        if drop_reason:
+            self._session.progress_store.delete_progress()
+            self.log_dropped_steps(drop_reason)
+        carried_blocks = set() if drop_reason else self._find_carried_blocks()
+        self._merge_blocks(carried_blocks.difference(self._kept_blocks.blocks))
         return self.base.number
 
     def load_base(self, with_progress: bool) -> None:
@@ -144,28 +167,98 @@ class Merger:
                 )
             )
 
-    def wait_for_uploads(self) -> None:
+    def log_dropped_steps(self, reason: str) -> None:
+        if self._step_count:
+            logger.warning("the last %d steps are dropped: %s", self._step_count, reason)
+
+    def save_progress(self) -> None:
+        """Leave what the next merge would need to the site's next job."""
+        session, transfer, counter = self._session, self._transfer, self._example_counter
+        session.save_after_interruption()
+        if transfer is None:
+            return
+        transfer.encoded.wait()
+        session.revert_check.verify(session.binding)
+        trained_blocks = self._find_carried_blocks()
+        blocks = trained_blocks.union(self._kept_blocks.blocks)
+        record = ProgressRecord(
+            base=transfer.base,
+            update_id=transfer.update_id,
+            kept_blocks=self._kept_blocks.blocks,
+            kept_step_count=self._kept_blocks.step_count,
+            trained_blocks=frozenset(trained_blocks),
+            step_count=self._step_count,
+            kept_examples=counter.snapshot_counts,
+            trained_examples={block: counter.get_block_counts(block) for block in blocks},
+        )
+        values = select_tensors(session.binding, blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
+        names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
+        snapshot = {name: self._snapshot.tensors[name] for name in names}
+        session.progress_store.save_progress(SavedProgress(record, values, snapshot))
+
+    def wait_for_version(self, timeout: float | None) -> None:
+        """Wait for a round that is about to close, if steps follow the pending update."""
+        info, transfer = self._info, self._transfer
+        if transfer is None or not self._step_count or info.status.is_paused:
+            return
+        seconds: float = EXIT_EARLY_CLOSE_SECONDS if info.status.close_when_complete else 0
+        if not self._timer.compute_seconds_left(info, transfer.base.number):
+            seconds = EXIT_SILENCE_SECONDS + self._download_seconds
+            if info.status.latest_version == transfer.base.number:
+                seconds += info.seconds_to_deadline
+        deadline = time.monotonic() + (seconds if timeout is None else min(seconds, timeout))
+        while not (self.is_merge_due or termination.is_requested):
+            if (seconds_left := deadline - time.monotonic()) <= 0:
+                return
+            wait([transfer.result], min(seconds_left, EXIT_POLL_SECONDS))
+
+    def wait_for_uploads(self, timeout: float | None) -> None:
         """Wait until the last update is accepted, unless that takes a round or an outage begins."""
-        transfer, timeout = self._transfer, self._session.timeout
+        transfer = self._transfer
         if timeout is None:
             timeout = self._info.status.duration_seconds + EXIT_SILENCE_SECONDS
-        if transfer:
-            transfer.encoded.wait()
-            if self._step_count:
-                message = "the last %d steps are not submitted, because an update is not yet final"
-                logger.warning(message, self._step_count)
         deadline = time.monotonic() + timeout
+
+        def limit_wait(seconds: float) -> float:
+            return max(0, min(seconds, deadline - time.monotonic()))
+
         try:
-            while transfer and not transfer.accepted.wait(EXIT_POLL_SECONDS):
-                if (seconds_left := deadline - time.monotonic()) <= 0:
-                    raise TimeoutError(f"the last update was not accepted in {timeout} s")
-                self._session.client.get_round_info(min(seconds_left, EXIT_SILENCE_SECONDS))
+            while transfer and not transfer.accepted.wait(limit_wait(EXIT_POLL_SECONDS)):
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"the last update was not accepted in {timeout:.0f} s")
+                self._session.client.get_round_info(limit_wait(EXIT_SILENCE_SECONDS))
             for report in self._reports:
-                report.result(min(timeout, EXIT_SILENCE_SECONDS))
+                report.result(limit_wait(EXIT_SILENCE_SECONDS))
         except TimeoutError as error:
             logger.warning("exiting; the next start resends an update from the outbox: %s", error)
+        if transfer and (transfer.error or transfer.is_refused):
+            self._session.progress_store.delete_progress()
+            self.log_dropped_steps("the update before them failed")
         if transfer and transfer.error:
             raise transfer.error
+
+    def _resume_progress(self, resumption: Resumption) -> None:
+        values = resumption.compute_values(self.base, self._info.status, self._compute_counts())
+        self._merged_arrays = {name: convert_to_array(value) for name, value in values.items()}
+        self._saved_progress, self._kept_blocks = resumption.saved, resumption.kept_blocks
+        self._progress_blocks = resumption.blocks
+        self._earlier_step_count = resumption.step_count
+        if resumption.saved:
+            self._restore_example_counts(resumption.saved.record)
+            self._example_counter.record_merge(self._kept_blocks.blocks, resumption.blocks)
+
+    def _restore_example_counts(self, record: ProgressRecord) -> None:
+        self._example_counter.snapshot_counts = dict(record.kept_examples)
+        self._example_counter.counts = dict(record.trained_examples)
+
+    def _compute_counts(self) -> dict[str, int]:
+        """Return the example count of each block that may train."""
+        binding = self._session.binding
+        return {
+            block: count
+            for block, count in compute_block_counts(binding.schema, self._example_counts).items()
+            if count and block in binding.permitted_blocks
+        }
 
     def _record_info(self, info: RoundInfo) -> None:
         self._info = max(self._info, info, key=lambda i: (i.status.latest_version, i.received_at))
@@ -173,11 +266,7 @@ class Merger:
     def _take_snapshot(self) -> None:
         """Copy every block that may train, and release B, whose memory G will need."""
         binding = self._session.binding
-        self._snapshot_counts = {
-            block: count
-            for block, count in compute_block_counts(binding.schema, self._example_counts).items()
-            if count and block in binding.permitted_blocks
-        }
+        self._snapshot_counts, self._resumed_blocks = self._compute_counts(), set()
         self._snapshot.capture_tensors(
             select_tensors(binding, self._snapshot_counts, TensorKind.PARAMETER, TensorKind.BUFFER)
         )
@@ -189,6 +278,7 @@ class Merger:
         """Return the blocks whose parameters have trained since the snapshot."""
         session, counts = self._session, self._snapshot_counts
         explicit_blocks = list_explicit_blocks(session.binding.schema, self._example_counts)
+        explicit_blocks |= self._resumed_blocks
         # The snapshot omits constants, such as a lookup table, so those compare as unchanged.
         references = session.binding.tensors | {
             name: values
@@ -209,7 +299,7 @@ class Merger:
     def _merge_blocks(self, carried_blocks: set[str]) -> None:
         """Overwrite the snapshot, not the module, in which a tied tensor would merge twice."""
         binding, values = self._session.binding, self._snapshot.tensors
-        kept_blocks = self._kept_blocks.first_bases
+        kept_blocks = self._kept_blocks.blocks
         kept = select_tensors(binding, kept_blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
         carried = select_tensors(binding, carried_blocks, TensorKind.PARAMETER)
         is_frozen = self._snapshot.is_frozen
@@ -223,13 +313,5 @@ class Merger:
         self._merged_arrays = {name: convert_to_array(values[name]) for name in kept | carried}
         self._progress_blocks = carried_blocks.union(kept_blocks)
         self._example_counter.record_merge(kept_blocks, carried_blocks)
-        factor = 1 if kept else CARRY_FACTOR if carried else 0
-        self._earlier_step_count = self._kept_blocks.step_count + round(factor * self._step_count)
+        self._earlier_step_count = self._kept_blocks.count_steps(carried_blocks, self._step_count)
         self._step_count = 0
-
-
-def _can_carry(result: TransferResult, base_number: int) -> bool:
-    """Training that continued from a refused, rolled-back or expired state is discarded."""
-    status = result.info.status
-    is_expired = result.version.number - base_number > status.max_staleness + 1
-    return not (result.is_refused or is_expired or status.min_base_version > base_number)

@@ -30,6 +30,7 @@ class RankGroup:
         self.module = self._host_copy.module if self._host_copy else model  # whole on the owner
         self._group = self._control_group = _find_process_group(model)
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
+        self.has_peers = bool(self._ranks)
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
@@ -80,6 +81,11 @@ class RankGroup:
         """Update the owner's `module` from the shards, if the model has any."""
         if self._host_copy:
             self._host_copy.gather_tensors()
+
+    def gather_after_interruption(self) -> None:
+        """Like `gather_state`, but some ranks may never call it."""
+        if self._host_copy:
+            self._host_copy.gather_after_interruption()
 
     def broadcast_state(self) -> None:
         """Copy the owner's `module` to every rank's model, one tensor at a time."""

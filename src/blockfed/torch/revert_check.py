@@ -87,6 +87,11 @@ class RevertCheck:
                 sampler.record_step(is_gradient_step)
             sampler.may_have_trained = True  # perhaps in a copy of the module
 
+    def record_progress(self, blocks: set[str]) -> None:
+        """The site's own uncounted training has returned to `blocks`, which undoes no version."""
+        for block in blocks.intersection(self._samplers):
+            self._samplers[block].record_step(is_gradient_step=True)
+
     def finish_step(self) -> None:
         for sampler in self._samplers.values():
             sampler.may_have_trained = True

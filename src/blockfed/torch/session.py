@@ -25,6 +25,8 @@ from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
+from blockfed.torch.private_history import PrivateHistory
+from blockfed.torch.progress import ProgressStore
 from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
@@ -75,14 +77,19 @@ class SiteSession:
         self.revert_check = RevertCheck()
         discover_optimizers()
         self._private_store = PrivateStore(client.directory, model)
-        self._private_store.restore_tensors(self.binding.private_tensors)
+        self._private_history = PrivateHistory(client.directory)
+        self.progress_store = ProgressStore(client.directory)
+        self._restore_private_blocks()
+
+    def record_private_step(self) -> None:
+        self._private_history.record_step(self.binding.private_tensors.values())
 
     def save_private_blocks(self, is_submitted: bool) -> None:
         """Also loads what another process has saved. Does not use the network."""
         # A move to another device replaces buffers, and an operator can change modalities.
         modalities = self.client.get_modalities(self.timeout)
         self.binding = ModelBinding(self.binding.model, self.binding.schema, modalities)
-        self._private_store.save_tensors(self.binding.private_tensors, is_submitted)
+        self._save_private_tensors(self.binding, is_submitted)
 
     def save_after_interruption(self) -> None:
         """Save the private blocks without the client, and without raising over another error."""
@@ -90,7 +97,7 @@ class SiteSession:
             return
         try:
             binding = ModelBinding(self.binding.model, self.binding.schema, ())
-            self._private_store.save_tensors(binding.private_tensors, is_submitted=False)
+            self._save_private_tensors(binding, is_submitted=False)
         except (BlockfedError, OSError, RuntimeError) as error:
             logger.error("the private blocks were not saved: %s", error)
 
@@ -166,12 +173,30 @@ class SiteSession:
         except UpdateRefusedError as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
 
+    def _restore_private_blocks(self) -> None:
+        tensors, history = self.binding.private_tensors, self._private_history
+        are_newer = history.has_step(tensors.values())
+        if tensors and history.has_unsaved_steps():
+            logger.warning(
+                "%s lacks the last steps of a job that was killed or still runs; %s",
+                self._private_store.path,
+                "the module's newer values are kept" if are_newer else "so does the module",
+            )
+        self._private_store.restore_tensors(tensors, are_newer)
+        if not are_newer:
+            history.record_save(tensors.values())
+
+    def _save_private_tensors(self, binding: ModelBinding, is_submitted: bool) -> None:
+        self._private_store.save_tensors(binding.private_tensors, is_submitted)
+        self._private_history.record_save(binding.private_tensors.values())
+
 
 def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome | None:
     """Log the final outcome. Returns None if the update was refused."""
     with log_refusal(submission.base_version):
         outcome = submission.wait(timeout=timeout)
-        logger.info(
+        logger.log(
+            logging.WARNING if outcome.held_blocks else logging.INFO,
             "version %d counted blocks %s of this site's update; held blocks: %s",
             outcome.version_number,
             sorted(outcome.counted_blocks),

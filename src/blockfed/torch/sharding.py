@@ -5,22 +5,15 @@ and each error with the others, so that all ranks take the same branches.
 """
 
 import contextlib
-import logging
-import sys
 from collections.abc import Callable, Generator, Mapping
-from datetime import timedelta
 from typing import Any, SupportsFloat
 
-from torch import distributed, nn
+from torch import nn
 
 from blockfed.site.client import Submission
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.steps import StepCounter
-
-# After an exception in the loop's body on some ranks, the others never arrive.
-INTERRUPTION_TIMEOUT = timedelta(seconds=30)
-
-logger = logging.getLogger(__name__)
+from blockfed.torch.termination import termination
 
 
 def run_sharded_rounds(
@@ -28,7 +21,6 @@ def run_sharded_rounds(
 ) -> Generator[Any, None, None]:
     """Yield a `ShardedRound` on every rank for each round that `run_rounds` yields on rank 0."""
     ranks = RankGroup(model)
-    interruption_group = distributed.new_group(backend="gloo", timeout=INTERRUPTION_TIMEOUT)
     owner_round = None
 
     def start_round() -> int | None:
@@ -36,12 +28,16 @@ def run_sharded_rounds(
         owner_round = next(rounds, None)
         return owner_round.base_version if owner_round else None
 
-    with contextlib.closing(run_rounds(ranks.module)) as rounds:
+    # Rank 0's own loop saves its state, but every rank must survive SIGTERM until it is gathered.
+    with (
+        termination.watch_loop(lambda: None),
+        contextlib.closing(run_rounds(ranks.module)) as rounds,
+    ):
         while (base_version := _run_and_scatter(ranks, start_round)) is not None:
             try:
                 yield ShardedRound(ranks, owner_round, base_version, StepCounter(model))
             except GeneratorExit:
-                _gather_after_interruption(ranks, interruption_group)
+                ranks.gather_after_interruption()
                 raise
             ranks.gather_state()
 
@@ -99,14 +95,3 @@ def _run_and_scatter(ranks: RankGroup, function: Callable[[], Any]) -> Any:
         raise
     ranks.broadcast_state()
     return result
-
-
-def _gather_after_interruption(ranks: RankGroup, group: Any) -> None:
-    """Gather the private blocks' training for the last save, if every rank has left the loop."""
-    if sys.is_finalizing() or not distributed.is_initialized():
-        return
-    try:
-        distributed.barrier(group)
-        ranks.gather_state()
-    except RuntimeError as error:
-        logger.error("private training since the last submit was not saved: %s", error)

@@ -54,10 +54,17 @@ class PrivateStore:
             for abandoned in site_directory.glob(f".{self.path.stem}.*{TEMPORARY_SUFFIX}"):
                 shutil.rmtree(abandoned)
 
-    def restore_tensors(self, tensors: Tensors) -> None:
-        """Copy the saved values into `tensors`. A tensor that was never saved keeps its value."""
+    def restore_tensors(self, tensors: Tensors, are_newer: bool = False) -> None:
+        """Copy the saved values into `tensors`. A tensor that was never saved keeps its value.
+
+        If `tensors` are newer than the file, they stay, and the next save writes them.
+        """
         with self._lock_file():
-            self._load_tensors(self._read_tensors(), tensors)
+            saved = self._read_tensors()
+            if are_newer:
+                self._baseline = saved
+            else:
+                self._load_tensors(saved, tensors)
 
     def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
         """Save what this process changed, or else load what another process has saved.

@@ -5,6 +5,7 @@ import time
 from typing import NamedTuple
 
 from blockfed.client.version_cache import Version
+from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Outcome
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch.background import run_in_background
@@ -16,14 +17,22 @@ class TransferResult(NamedTuple):
     version: Version  # contains the update, if that counted
     info: RoundInfo  # read after `version`
     outcome: Outcome | None = None
-    is_refused: bool = False
 
 
 class BackgroundTransfer:
     """Sends `update`, or else awaits the resumed ones, and then fetches the latest version."""
 
-    def __init__(self, session: SiteSession, update: Update | None, arrays: Arrays) -> None:
-        self.update = update
+    def __init__(
+        self,
+        session: SiteSession,
+        base: VersionId,
+        update: Update | None,
+        arrays: Arrays,
+        resumed_update_id: str | None = None,
+    ) -> None:
+        self.base = base  # from which the snapshot was trained
+        self.update_id = resumed_update_id  # of the snapshot's update; set before `encoded`
+        self.is_refused = False
         self.upload_seconds: float | None = None
         self.error: BaseException | None = None  # of the upload; set before the events
         self.encoded = threading.Event()  # in the outbox, or never to be sent
@@ -35,31 +44,34 @@ class BackgroundTransfer:
 
     def _send_update(self, update: Update, arrays: Arrays) -> TransferResult:
         started_at, outcome = time.monotonic(), None
-        has_blocks = bool(update.selection.example_counts)
         try:
-            if has_blocks:
+            if update.selection.example_counts:
                 with log_refusal(update.base.number):
                     submission = update.start_upload(self._session.client, arrays, None)
+                    self.update_id = submission.update_id
                     self.encoded.set()
                     submission.wait_until_accepted()
                     self.upload_seconds = time.monotonic() - started_at
                     self.accepted.set()
                     outcome = wait_for_outcome(submission, None)
+                self.is_refused = outcome is None
         except BaseException as error:
             self.error = error
             raise
         finally:
             self.encoded.set()
             self.accepted.set()
-        result = self._fetch_version(after=update.base.number)
-        return result._replace(outcome=outcome, is_refused=has_blocks and outcome is None)
+        return self._fetch_version(after=self.base.number)._replace(outcome=outcome)
 
     def _await_resumed_updates(self) -> TransferResult:
         self.encoded.set()
         self.accepted.set()  # closing the client persists them
+        after = outcome = None
         for submission in self._session.resumed_submissions:
-            wait_for_outcome(submission, None)
-        return self._fetch_version(after=None)
+            result = wait_for_outcome(submission, None)
+            if submission.update_id == self.update_id:
+                after, outcome, self.is_refused = self.base.number, result, result is None
+        return self._fetch_version(after)._replace(outcome=outcome)
 
     def _fetch_version(self, after: int | None) -> TransferResult:
         version = self._session.fetch_version(after, None)

@@ -1,0 +1,146 @@
+"""Lets a training loop end in order at SIGTERM, and when the interpreter exits inside it."""
+
+import contextlib
+import logging
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any, NoReturn
+
+import blockfed.site.exit_hook  # noqa: F401  # its hook must be older, so that it runs later
+
+EXIT_STATUS = 128 + signal.SIGTERM  # as a shell reports a process that SIGTERM killed
+# The wait for the end of a step. A scheduler sends SIGKILL 10 to 30 s after SIGTERM.
+STEP_WAIT_SECONDS = 1
+RANK_STEP_WAIT_SECONDS = 10  # a rank that leaves a step alone blocks the others' collectives
+
+logger = logging.getLogger(__name__)
+
+
+class Termination:
+    """Turns SIGTERM into `SystemExit` while a loop runs, unless the program handles the signal."""
+
+    def __init__(self) -> None:
+        self._previous_handlers: dict[int, Any] = {}  # by signal
+        self._exit_callbacks: list[Callable[[], object]] = []  # one for each running loop
+        self._wait_seconds: float = STEP_WAIT_SECONDS
+        self._timer: threading.Timer | None = None  # exists once an exit is due
+        self._is_deferred = self._is_overdue = self._has_raised = False
+        self.is_requested = False
+
+    @property
+    def is_exit_due(self) -> bool:
+        return self._timer is not None
+
+    def is_orderly(self, error: BaseException) -> bool:
+        """After SIGTERM, any exception may be its effect, such as a dead DataLoader worker."""
+        return self.is_requested or (isinstance(error, SystemExit) and not error.code)
+
+    def raise_exit(self) -> NoReturn:
+        self.is_requested = self._has_raised = True
+        raise SystemExit(EXIT_STATUS)
+
+    @contextlib.contextmanager
+    def watch_loop(self, end_loop: Callable[[], object], has_ranks: bool = False) -> Iterator[None]:
+        """Handle SIGTERM in the block, and call `end_loop` if the interpreter exits in it."""
+        if not _is_main_thread():  # only that receives signals, and other threads may outlive it
+            yield
+            return
+        is_ignored = signal.getsignal(signal.SIGTERM) in (None, signal.SIG_IGN)
+        if not self._exit_callbacks and not is_ignored:
+            self.reset_state()
+            self._replace_handler(signal.SIGTERM, self._handle_signal)
+        self._exit_callbacks.append(end_loop)
+        self._wait_seconds = RANK_STEP_WAIT_SECONDS if has_ranks else STEP_WAIT_SECONDS
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ValueError):  # after a fork
+                self._exit_callbacks.remove(end_loop)
+            if not self._exit_callbacks and _is_main_thread():
+                is_signal_pending = self.is_exit_due and not self._has_raised
+                self.reset_state()
+                if is_signal_pending:
+                    signal.raise_signal(signal.SIGTERM)
+
+    @contextlib.contextmanager
+    def defer_exit(self, is_deferred: bool = True) -> Iterator[None]:
+        """Raise no `SystemExit` in the block, or with `is_deferred=False`, allow it again."""
+        if not _is_main_thread():
+            yield
+            return
+        was_deferred, self._is_deferred = self._is_deferred, is_deferred
+        try:
+            self._raise_if_overdue()
+            yield
+        finally:
+            self._is_deferred = was_deferred
+        self._raise_if_overdue()
+
+    def end_loops(self) -> None:
+        for end_loop in self._exit_callbacks[::-1]:
+            try:
+                end_loop()
+            except Exception:
+                logger.exception("a training loop failed to end at the interpreter's exit")
+
+    def reset_state(self) -> None:
+        """Restore each signal handler, unless the program has replaced it since."""
+        for number, handler in self._previous_handlers.items():
+            if signal.getsignal(number) in (self._handle_signal, _ignore_signal):
+                signal.signal(number, handler)
+        if self._timer:
+            self._timer.cancel()
+        self._exit_callbacks, self._timer = [], None
+        self.is_requested = self._is_overdue = self._has_raised = False
+
+    def _replace_handler(self, number: int, handler: Callable[[int, Any], None]) -> None:
+        if signal.getsignal(number) != handler:
+            self._previous_handlers[number] = signal.getsignal(number)
+            signal.signal(number, handler)
+
+    def _handle_signal(self, number: int, frame: FrameType | None) -> None:
+        self.is_requested = bool(self._exit_callbacks)
+        # A scheduler signals DataLoader workers too, and PyTorch's handler would raise at any line.
+        if self.is_requested and callable(signal.getsignal(signal.SIGCHLD)):
+            self._replace_handler(signal.SIGCHLD, _ignore_signal)
+        if callable(previous_handler := self._previous_handlers[number]):
+            self._previous_handlers[number] = _ignore_signal  # it may call this handler in turn
+            try:
+                previous_handler(number, frame)
+            finally:
+                self._previous_handlers[number] = previous_handler
+        elif signal.getsignal(number) != self._handle_signal:
+            pass  # the program's newer handler has called this one, and ends the job itself
+        elif not self.is_requested:  # the last loop ended on another thread
+            self.reset_state()
+            signal.raise_signal(number)
+        elif self._timer is None:
+            self._timer = threading.Timer(self._wait_seconds, self._interrupt_main_thread)
+            self._timer.daemon = True
+            self._timer.start()
+        else:
+            self._raise_if_overdue()
+
+    def _interrupt_main_thread(self) -> None:
+        self._is_overdue = True
+        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGTERM)
+
+    def _raise_if_overdue(self) -> None:
+        if self._is_overdue and not (self._is_deferred or self._has_raised):
+            self.raise_exit()
+
+
+def _is_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()
+
+
+def _ignore_signal(_number: int, _frame: FrameType | None) -> None:
+    """Unlike SIG_IGN for SIGCHLD, this keeps the children's exit statuses."""
+
+
+termination = Termination()
+os.register_at_fork(after_in_child=termination.reset_state)
+threading._register_atexit(termination.end_loops)  # type: ignore[attr-defined]
