@@ -1,10 +1,12 @@
 import numpy as np
 import pytest
 from ml_dtypes import bfloat16
+from safetensors.numpy import save_file
 
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.site.block_changes import BlockChange, BlockClassifier
+from blockfed.site.exchange import TrainedFile
 
 GENERATOR = np.random.default_rng(0)
 BASE = {
@@ -44,6 +46,7 @@ def decay_parameters(rate, step_count, dtype=np.float32):
         (decay_parameters(1e-6, 1000), BlockChange.DECAY),
         (decay_parameters(1e-5, 1), BlockChange.DECAY),
         (decay_parameters(0.01, 10, bfloat16), BlockChange.DECAY),
+        ({"weight": BASE["weight"] - np.sign(BASE["weight"]) / 1000}, BlockChange.DECAY),
         ({"running_mean": BASE["running_mean"] + 1}, BlockChange.BUFFERS),
         (
             decay_parameters(0.01, 1) | {"running_mean": BASE["running_mean"] / 2},
@@ -65,3 +68,16 @@ def test_explicit_count_declares_a_decayed_block():
     trained = BASE | decay_parameters(0.01, 1)
 
     assert classify_block(trained, is_explicit=True) is BlockChange.TRAINED
+
+
+@pytest.mark.parametrize("prefix", ["", "module.", "_orig_mod.", "module._orig_mod."])
+def test_file_names_lose_their_wrapper_prefixes(tmp_path, prefix):
+    tensors = BASE | {"tied": BASE["weight"], "unknown": BASE["scale"]}
+    save_file(
+        {prefix + name: array for name, array in tensors.items()},
+        path := tmp_path / "trained.safetensors",
+    )
+
+    file = TrainedFile(path, SCHEMA.replace(file_metadata={"tied": "weight"}))
+
+    np.testing.assert_equal(dict(file), BASE | {f"{prefix}unknown": BASE["scale"]})

@@ -66,6 +66,7 @@ def test_trainer_submits_its_lora_adapters(tmp_path):
         state = fetch_state(cluster.enroll_site("reader"))
 
     assert update.step_count == 6
+    assert update.trained_counts == {"*": 16}
     assert_close(state, dict(model.state_dict()))
     changed_names = {name for name in state if not torch.equal(state[name], initial_state[name])}
     assert changed_names

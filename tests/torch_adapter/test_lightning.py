@@ -45,7 +45,9 @@ def test_resumed_checkpoint_does_not_count_again(tmp_path):
         trainer = fit_module(site_directory, [0, 1, 2, 3], accumulate_grad_batches=2)
         trainer.save_checkpoint(checkpoint_path)
         federation.commit_updates()
-        assert federation.operator.get_record(1).ledger.updates[0].step_count == 2
+        (update,) = federation.operator.get_record(1).ledger.updates
+        assert update.step_count == 2
+        assert max(update.trained_counts.values()) == 4
         assert federation.fetch_values("common", 5) == [0.5] * 4 + [0]
         federation.operator.roll_back(0, TIMEOUT)
 
@@ -60,4 +62,6 @@ def test_ddp_spawn_submits_the_training_of_both_ranks(tmp_path):
         fit_module(federation.enroll_site(), [0, 1, 2, 3], strategy="ddp_spawn", devices=2)
         federation.commit_updates()
 
+        (update,) = federation.operator.get_record(1).ledger.updates
+        assert max(update.trained_counts.values()) == 4
         assert federation.fetch_values("common", 5) == [0.5] * 4 + [0]

@@ -12,7 +12,7 @@ from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
 from blockfed.site.block_changes import BlockChange
 from blockfed.torch.binding import ModelBinding
-from blockfed.torch.evidence import ReferenceReader, RoundEvidence
+from blockfed.torch.evidence import MIN_STEPS_WITHOUT_GRADIENT, ReferenceReader, RoundEvidence
 from blockfed.torch.gradients import GradientLog
 from blockfed.torch.inputs import InputLog
 
@@ -103,7 +103,8 @@ class BlockSelector:
         new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
         if reasons := {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}:
             raise AmbiguousTrainingError(reasons)
-        self._confirmed_blocks |= new_blocks
+        if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:
+            self._confirmed_blocks |= new_blocks
         self._decaying_blocks = decaying_blocks
         return BlockSelection(counts, tuple(buffer_only_blocks))
 

@@ -191,6 +191,8 @@ class RoundEvidence:
         magnitude = 4 * old.abs().min() if is_half else MIN_BIAS_STEP_RATIO * old.abs().mean()
         resolution = torch.finfo(tensors[weight].dtype).eps * magnitude
         bias_step = (tensors[bias].detach() - old_bias).abs().mean()
+        if is_scale and (old - new).abs().mean() > bias_step:
+            return False  # equal values decay proportionally under Adam with L2, too
         return bool(bias_step > MIN_BIAS_STEP_RATIO * residual + resolution)
 
 
