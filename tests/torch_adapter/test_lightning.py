@@ -3,7 +3,7 @@ import operator
 import pytest
 import torch
 
-from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepFederation, StepModel
+from tests.torch_adapter.step_model import TIMEOUT, StepFederation, StepModel
 
 lightning = pytest.importorskip("lightning")
 
@@ -24,7 +24,7 @@ def fit_module(site_directory, indexes, checkpoint_path=None, **options):
     from blockfed.torch.lightning import FederationCallback
 
     callback = FederationCallback(
-        site_directory, COUNTS, select_module=operator.attrgetter("network"), timeout=TIMEOUT
+        site_directory, {"rare": 100}, select_module=operator.attrgetter("network"), timeout=TIMEOUT
     )
     trainer = lightning.Trainer(
         accelerator="cpu",
@@ -47,7 +47,7 @@ def test_resumed_checkpoint_does_not_count_again(tmp_path):
         federation.commit_updates()
         (update,) = federation.operator.get_record(1).ledger.updates
         assert update.step_count == 2
-        assert max(update.trained_counts.values()) == 4
+        assert update.trained_counts == {"rare": 4}
         assert federation.fetch_values("common", 5) == [0.5] * 4 + [0]
         federation.operator.roll_back(0, TIMEOUT)
 
@@ -63,5 +63,5 @@ def test_ddp_spawn_submits_the_training_of_both_ranks(tmp_path):
         federation.commit_updates()
 
         (update,) = federation.operator.get_record(1).ledger.updates
-        assert max(update.trained_counts.values()) == 4
+        assert update.trained_counts == {"rare": 4}
         assert federation.fetch_values("common", 5) == [0.5] * 4 + [0]

@@ -17,6 +17,12 @@ from tests.torch_adapter.architectures import (
 from tests.torch_adapter.models import select_blocks
 
 SHAPE = (6,)
+# Only a norm layer's scale shows the zero input, and these optimizers move it alike on real data.
+HIDDEN_FROM_VALUES = {
+    ("group_norm", "adam_l2"),
+    ("input_norm", "adam_l2"),
+    ("input_norm", "rmsprop_l2"),
+}
 
 
 def select_encoder(model, run_training, are_steps_visible=False, **options):
@@ -58,8 +64,9 @@ def test_only_a_gradient_from_data_declares_parameters(encoder_name, optimizer_n
     assert not decide(loss_scale=0)
     assert not decide(torch.bfloat16, loss_scale=0)
     assert not decide(input_scale=0, are_steps_visible=True)
-    with pytest.raises(AmbiguousTrainingError, match="'encoder'"):
-        decide(input_scale=0)
+    if (encoder_name, optimizer_name) not in HIDDEN_FROM_VALUES:
+        with pytest.raises(AmbiguousTrainingError, match="'encoder'"):
+            decide(input_scale=0)
 
 
 @pytest.mark.parametrize("optimizer_name", ["adamw", "adam_l2", "nesterov_l2"])
