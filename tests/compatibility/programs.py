@@ -12,6 +12,7 @@ from blockfed import Client
 
 TIMEOUT = 120
 ELEMENT_COUNT = 500_000
+BATCH_SIZE = 1024  # so that one round's 32 steps reach the default example threshold
 SCALES = {"old": 1, "old-batch": 2, "new": 4, "new-batch": 9}  # of each site's delta
 
 
@@ -57,8 +58,8 @@ def build_text_model():
     import torch
 
     torch.manual_seed(0)
-    table = torch.nn.Embedding(50, 256).requires_grad_(False)
-    return torch.nn.Sequential(table, torch.nn.Linear(256, 256), torch.nn.BatchNorm1d(256))
+    table = torch.nn.Embedding(256, 64).requires_grad_(False)
+    return torch.nn.Sequential(table, torch.nn.Linear(64, 100), torch.nn.BatchNorm1d(100))
 
 
 def train_continuously(directory):
@@ -69,20 +70,21 @@ def train_continuously(directory):
 
     model = build_text_model()
     optimizer = torch.optim.SGD(model[1:].parameters(), lr=0.1)
+    tokens, targets = torch.arange(BATCH_SIZE) % 256, torch.randn(256, 100)
 
     def compute_loss():
-        return (model(torch.arange(200) % 50) - 1).square().mean()
+        return (model(tokens) - targets[tokens]).square().mean()
 
     def print_loss(site):
         with torch.no_grad():
             print(compute_loss().item(), flush=True)
 
-    with join_continuously(model, directory, {"shared": 5000}, on_version=print_loss) as site:
+    with join_continuously(model, directory, {"shared": 50_000}, on_version=print_loss) as site:
         while True:
             optimizer.zero_grad()
             compute_loss().backward()
             optimizer.step()
-            site.finish_step(example_count=200)
+            site.finish_step(example_count=BATCH_SIZE)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Checks a record of what sites sent and received against the promises P1-P9. No I/O."""
+"""Checks a record of what sites sent and received against the promises P1-P10. No I/O."""
 
 from blockfed.testing.history.checker import check_history
 from blockfed.testing.history.events import Event
