@@ -81,7 +81,31 @@ class Experiment:
 
         wait_until(has_progressed, f"{version_count} versions with new updates")
 
-    def wait_for_continuous_sites(self) -> None:
+    def wait_for_continuous_updates(self) -> None:
+        """Wait until each continuous site has committed an update whose base is a future version.
+
+        While a fault slows the sites, they may miss each other's rounds, which holds their block.
+        """
+        if not (absent_names := set(self.plan.probe.continuous_site_names)):
+            return
+        number = initial_number = self.get_status().latest.number
+
+        def are_committed() -> bool:
+            nonlocal number
+            latest_number = self.get_status().latest.number
+            while number < latest_number:
+                number += 1
+                ledger = self.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).ledger
+                absent_names.difference_update(
+                    update.site for update in ledger.updates if update.base_version > initial_number
+                )
+            return not absent_names
+
+        if not poll_until(are_committed, RECOVERY_TIMEOUT_SECONDS, self.plan.round_seconds):
+            detail = f"new updates of {sorted(absent_names)} within {RECOVERY_TIMEOUT_SECONDS} s"
+            raise TimeoutError(f"expected {detail}")
+
+    def wait_for_continuous_steps(self) -> None:
         """Wait until a version holds, of each continuous site, a step that it took from now on."""
         started_at, names = time.monotonic(), self.plan.probe.continuous_site_names
         first_indexes: dict[str, int] = {}

@@ -64,7 +64,7 @@ def run_faults(
             experiment = Experiment(run_directory, cluster, load)
             try:
                 experiment.wait_for_progress(1)
-                experiment.wait_for_continuous_sites()
+                experiment.wait_for_continuous_steps()
                 for index, (name, mode) in enumerate(schedule):
                     experiment.random.seed(f"{plan.seed}/{index}")
                     _run_fault(experiment, name, mode)
@@ -85,7 +85,7 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
     with _inject_fault(experiment, name, mode):
         if is_progress_required:
             experiment.wait_for_progress(SUSTAINED_VERSION_COUNT)
-            experiment.wait_for_continuous_sites()
+            experiment.wait_for_continuous_updates()
         elif mode == "nested":
             time.sleep(experiment.random.uniform(0, OUTAGE_SECONDS / 2))
             with _inject_fault(experiment, experiment.random.choice([*NESTED_FAULT_TYPES]), mode):
@@ -94,7 +94,7 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
             time.sleep(OUTAGE_SECONDS if mode == "sustained" else experiment.random.uniform(0, 2))
     undone_at = time.monotonic()
     experiment.wait_for_progress(1)
-    experiment.wait_for_continuous_sites()
+    experiment.wait_for_continuous_steps()
     logger.info("recovered %.1f s after the fault ended", time.monotonic() - undone_at)
 
 
