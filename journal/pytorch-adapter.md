@@ -5,7 +5,7 @@
 A block that a site declares without having trained it pulls the average toward a zero delta, or
 toward weight decay. That is the failure that block-wise aggregation exists to prevent. The example
 counts are the first guard, but a site can state them wrongly, so the adapter also looks at what
-training did.
+training did. The third and current design is in [declared-counts.md](declared-counts.md).
 
 ### First design: hooks on the module
 

@@ -112,13 +112,24 @@ def test_modality_with_a_nonzero_placeholder_is_excluded(declare_blocks, caplog)
     assert "the same input for the modality 'xray'" in caplog.text
 
 
-def test_block_after_dropout_on_a_placeholder_raises(declare_blocks):
-    model = build_model("xray_projection", xray=nn.Sequential(nn.Linear(8, 8), nn.Dropout()))
+def test_fixed_input_without_any_other_data_is_declared(declare_blocks):
+    model = build_model("xray", "head")
+
+    assert declare_blocks(model, lambda: model.head(model.xray(PLACEHOLDER))) == set(model)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_block_after_dropout_on_a_placeholder_raises(declare_blocks, is_frozen):
+    encoder = nn.Sequential(nn.Linear(8, 8), nn.Dropout()).requires_grad_(not is_frozen)
+    model = build_model("xray_projection", "other", xray=encoder)
+
+    def compute_outputs():
+        return model.xray_projection(model.xray(PLACEHOLDER).relu()) + model.other(generate_batch())
 
     with pytest.raises(AmbiguousTrainingError) as error:
-        declare_blocks(model, lambda: model.xray_projection(model.xray(PLACEHOLDER).relu()))
+        declare_blocks(model, compute_outputs)
 
-    assert error.value.blocks == ["xray", "xray_projection"]
+    assert error.value.blocks == ["xray"] * (not is_frozen) + ["xray_projection"]
 
 
 def test_encoder_that_selects_zeros_from_a_batch_raises(declare_blocks):

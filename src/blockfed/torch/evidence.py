@@ -72,10 +72,8 @@ class RoundEvidence:
             return None
         if (reason := self._find_fixed_input(block)) and not self._has_remote_data(block):
             return f"had no data on this rank: {reason}"
-        if modality := self._find_placeholder(block, InputKind.ACTIVATION):
-            for source in self._list_modality_blocks(modality):
-                if self._input_log.blocks[source].adds_noise:
-                    return f"may have read only the output of {source!r} for a fixed input"
+        if source := self._find_noise_source(block):
+            return f"may have read only the output of {source!r} for a fixed input"
         if not calls.has_data or max(calls.input_kinds, default=0) < InputKind.ACTIVATION:
             return self._find_layer_without_input(block)
         return None
@@ -88,12 +86,26 @@ class RoundEvidence:
             return f"every example had the same input for the modality {modality!r}"
         return None
 
+    def _find_noise_source(self, block: str) -> str | None:
+        """Return a block whose dropout may explain all variation in a modality of `block`."""
+        modality = self._find_placeholder(block, InputKind.DATA)
+        for source in self._list_modality_blocks(modality) if modality else ():
+            calls, tensors = self._input_log.blocks[source], self._binding.block_tensors
+            if calls.adds_noise and max(calls.input_kinds) < InputKind.ACTIVATION:
+                # A frozen block's output has no gradient function, and so looks like data.
+                is_frozen = not any(tensor.requires_grad for tensor in tensors[source].values())
+                if is_frozen or self._find_placeholder(block, InputKind.ACTIVATION):
+                    return source
+        return None
+
     def _has_remote_data(self, block: str) -> bool:
         """Return whether weights trained that zeros on every rank would have left untrained."""
         modalities, log = self._modalities[block], self._input_log
         blocks = {block}.union(*map(self._list_modality_blocks, modalities))
         return all(
-            InputKind.PLACEHOLDER not in log.blocks[other].input_kinds
+            log.blocks[other].input_kinds.isdisjoint(
+                {InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER}
+            )
             and self.classifier.has_trained([name])
             for other in blocks
             for name in self.classifier.list_parameters(other)
@@ -105,6 +117,9 @@ class RoundEvidence:
 
     def _find_placeholder(self, block: str, max_kind: InputKind) -> str | None:
         """Return a modality of `block` that had a fixed input, and no input above `max_kind`."""
+        # A fixed input that is not zero stands for a missing one only beside another's data.
+        has_data = any(InputKind.DATA in x.input_kinds for x in self._input_log.blocks.values())
+        max_fixed_kind = InputKind.PLACEHOLDER if has_data else InputKind.ZERO_INDEXES
         for modality in self._modalities[block]:
             blocks = self._list_modality_blocks(modality)
             records = [self._input_log.blocks[name] for name in blocks]
@@ -112,7 +127,7 @@ class RoundEvidence:
             modules = (module for calls in records for module in calls.modules.values())
             if (
                 kinds
-                and min(kinds) <= InputKind.PLACEHOLDER
+                and min(kinds) <= max_fixed_kind
                 and max(kinds) <= max_kind
                 # A table alone, with a fixed index, is a learned vector such as a modality token.
                 and not all(isinstance(module, nn.Embedding) for module in modules)

@@ -28,10 +28,11 @@ class InputKind(IntEnum):
     """In increasing order of the evidence of data."""
 
     ZERO = 0  # floating-point zeros, or the output of a call on them
-    PLACEHOLDER = 1  # the same for each example of each batch, or the output of a call on that
-    UNIFORM_ACTIVATION = 2  # computed from parameters, and the same for each example of a batch
-    ACTIVATION = 3  # computed from parameters
-    DATA = 4  # anything else
+    ZERO_INDEXES = 1  # likewise, for integers
+    PLACEHOLDER = 2  # the same for each example of each batch, or the output of a call on that
+    UNIFORM_ACTIVATION = 3  # computed from parameters, and the same for each example of a batch
+    ACTIVATION = 4  # computed from parameters
+    DATA = 5  # anything else
 
 
 @dataclass
@@ -155,8 +156,8 @@ class InputLog:
     ) -> None:
         kinds = [self._classify_value(x, (key, index)) for index, x in enumerate(inputs)]
         kind = max(kinds, default=InputKind.DATA)
-        if kind is InputKind.PLACEHOLDER and kinds[0] is InputKind.ZERO:
-            kind = InputKind.ZERO  # with a fixed mask
+        if kind <= InputKind.PLACEHOLDER:
+            kind = kinds[0]  # the other arguments are fixed, such as a mask
         calls.input_kinds.add(kind)
         calls.has_data |= InputKind.ACTIVATION in kinds
         if kind < InputKind.ACTIVATION:
@@ -173,7 +174,7 @@ class InputLog:
         if value.requires_grad:
             return InputKind.UNIFORM_ACTIVATION if _is_uniform(value) else InputKind.ACTIVATION
         if not value.any():
-            return InputKind.ZERO if value.is_floating_point() else InputKind.PLACEHOLDER
+            return InputKind.ZERO if value.is_floating_point() else InputKind.ZERO_INDEXES
         if not _is_uniform(value):
             return InputKind.DATA
         first_example = self._first_examples.setdefault(key, value[0].clone())
