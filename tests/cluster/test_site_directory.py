@@ -61,6 +61,18 @@ def test_check_names_an_unusable_directory(
     assert set(directory.iterdir()) == paths
 
 
+def test_check_names_an_invalid_policy(federation, monkeypatch):
+    directory = federation.enroll_site(["xray"])
+    (directory / "policy.toml").write_text("allowed_lookup_table = []")
+    monkeypatch.setattr("blockfed.site.diagnosis.PROBE_SECONDS", 0.01)
+
+    findings = asyncio.run(Diagnosis(directory).run_checks())
+
+    [finding] = [finding for finding in findings if finding.remedy]
+    assert finding.subject == "policy"
+    assert "allowed_lookup_table" in finding.result
+
+
 def test_file_is_written_where_chmod_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "chmod", build_failing_function(errno.EPERM))
 

@@ -7,10 +7,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import torch
+from torch.testing import assert_close
 
 from blockfed import Client, ConfigurationError
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.torch import join_continuously, join_federation
+from tests.torch_adapter.models import MultimodalModel, copy_state, make_inputs, train_model
 from tests.torch_adapter.step_model import (
     COUNTS,
     TIMEOUT,
@@ -21,6 +24,7 @@ from tests.torch_adapter.step_model import (
     wait_for_merge,
 )
 from tests.torch_adapter.test_continuous import join_site
+from tests.torch_adapter.test_federation import fetch_state, select_floats
 
 
 def run_job(site_directory, indexes=()):
@@ -76,6 +80,26 @@ def test_jobs_of_one_round_continue_each_other(federation):
 
     assert federation.fetch_values("common", 3) == [1, 0.5, 0]
     assert federation.fetch_values("rare", 3) == [0.5, 0.5, 0]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_model_with_buffers_resumes_exactly(cluster, enroll_site, dtype):
+    site_directory, counts, states = enroll_site(), {"report": 16, "xray": 16}, []
+    for job_index in range(4):
+        if job_index == 3:
+            cluster.close_round(TIMEOUT)
+        model = MultimodalModel().to(dtype)
+        with join_continuously(model, site_directory, counts, timeout=TIMEOUT) as site:
+            states.append(select_floats(copy_state(model)))
+            train_model(model, make_inputs(dtype=dtype))
+            site.finish_step()
+        states.append(select_floats(copy_state(model)))
+    version, name = fetch_state(enroll_site()), "fusion.0.weight"
+    cluster.close_round(TIMEOUT)
+
+    assert_close([states[2], states[4]], [states[1], states[3]], rtol=0, atol=0)
+    carry = (states[5][name].float() - states[1][name].float()) / 2
+    assert_close(states[6][name], (version[name] + carry).to(dtype))
 
 
 def test_random_sequence_of_jobs_counts_each_step_once(federation):

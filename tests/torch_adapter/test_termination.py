@@ -166,18 +166,24 @@ def terminate_rank(rank, directory, site_directory, is_sharded):
     else:
         model = torch.nn.parallel.DistributedDataParallel(StepModel())
     with join_continuously(model, site_directory, COUNTS) as site:
+        train_steps(site, model, [rank])
+    with join_continuously(model, site_directory, COUNTS) as site:
         signal.raise_signal(signal.SIGTERM)
-        train_steps(site, model, [rank, 2])
+        train_steps(site, model, [2, 3])
 
 
 @pytest.mark.parametrize("is_sharded", [False, True], ids=["ddp", "fsdp2"])
-def test_ranks_exit_at_the_same_step(federation, start_process, tmp_path, is_sharded):
+def test_ranks_resume_and_exit_at_the_same_step(federation, start_process, tmp_path, is_sharded):
     arguments = tmp_path, federation.enroll_site(), is_sharded
     processes = [start_process(terminate_rank, rank, *arguments) for rank in range(2)]
     assert list(map(wait_for_exit_code, processes)) == [EXIT_STATUS] * 2
     federation.commit_updates()
+    run_job(arguments[1])
+    federation.submit_rare_update()
+    federation.commit_updates(2)
 
-    assert federation.fetch_values("common", 3) == [0.5, 0.5, 0]
+    assert federation.fetch_values("common", 4) == [0.5, 0.5, 0.5, 0]
+    assert federation.fetch_values("rare", 4) == [0.25, 0.25, 0.5, 0]
 
 
 def test_failed_trainer_exits_and_saves_private_blocks(federation, start_process):

@@ -101,6 +101,7 @@ class ContinuousSite:
         self._is_running = False  # from the end of the entry until the last submission
         self._is_merging = False  # stays True after a failure
         self._holds_whole_version = False
+        self._is_exit_shared = False  # every rank leaves the block after the same step
         self._exit_started_at: float | None = None
 
     @termination.defer_exit()
@@ -129,6 +130,7 @@ class ContinuousSite:
         step_seconds = started_at - self._step_started_at
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
         if action == _Action.EXIT:
+            self._is_exit_shared = True
             termination.raise_exit()
         if action is not None:
             self._ranks.gather_state()
@@ -209,17 +211,22 @@ class ContinuousSite:
             try:
                 if not self._holds_whole_version:
                     self._ranks.gather_after_interruption()
-                if self._ranks.is_owner:
-                    if self._holds_whole_version:
-                        self._merger.load_base(with_progress=True)
-                    self._submit_progress()
-                    self._save_and_close()
-            except (BlockfedError, OSError) as exit_error:  # must not replace `error`
-                logger.error("the training since the last update is dropped: %s", exit_error)
+                if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
+                    self._ranks.wait_on_owner(self._submit_and_close)
+                elif self._ranks.is_owner:
+                    self._submit_and_close()
+            except (BlockfedError, OSError, RuntimeError) as exit_error:  # must not replace `error`
+                logger.error("the training since the last update may be lost: %s", exit_error)
 
     def _submit_progress(self) -> None:
         if self._merger.has_unsubmitted_progress:
             self._start_update()
+
+    def _submit_and_close(self) -> None:
+        if self._holds_whole_version:
+            self._merger.load_base(with_progress=True)
+        self._submit_progress()
+        self._save_and_close()
 
     def _save_and_close(self) -> None:
         try:

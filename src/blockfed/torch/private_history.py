@@ -12,7 +12,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor
 
-from blockfed.torch.arrays import get_local_values
+from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.host_copy import get_trained_tensor
 
 HISTORY_FILE_NAME = "private.steps"
@@ -52,11 +52,11 @@ class PrivateHistory:
 
 
 def _compute_fingerprint(parameters: Iterable[Tensor]) -> bytes | None:
-    """Hash the integer sum of each trainable tensor's bits, which is equal on every device."""
+    """Hash a 32-bit checksum of each trainable tensor."""
     sums = []
     for parameter in (value for value in parameters if value.requires_grad):
         value = get_local_values(get_trained_tensor(parameter))  # a shard, under FSDP2
-        sums.append(value.real.float().view(torch.int32).sum())
+        sums.append(compute_checksum(value.real.float()))
     if not sums:
         return None
     content = torch.stack([value.to(sums[0].device) for value in sums]).cpu().numpy().tobytes()

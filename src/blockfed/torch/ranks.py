@@ -18,6 +18,7 @@ from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.weight_copies import TensorWriter
 
 HEARTBEAT_SECONDS = 0.1
+LAST_WAIT_SECONDS = 60
 
 Result = TypeVar("Result")
 
@@ -74,8 +75,12 @@ class RankGroup:
                 future.result()
             return is_done
 
-        while not self.run_on_owner(poll_function):
-            pass
+        try:
+            while not self.run_on_owner(poll_function):
+                pass
+        except RuntimeError:  # another rank has died, which must not cut off the last upload
+            wait([future] if future else [], LAST_WAIT_SECONDS)
+            raise
 
     def gather_state(self) -> None:
         """Update the owner's `module` from the shards, if the model has any."""

@@ -1,0 +1,115 @@
+"""The Lightning callback's steps, metrics, nested runs and termination."""
+
+import copy
+import gc
+import operator
+import signal
+
+import pytest
+import torch
+
+from blockfed import BlockfedError
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT
+from tests.torch_adapter.test_lightning import StepModule, lightning
+
+
+class LoggingModule(StepModule):
+    def training_step(self, batch, batch_index):
+        self.log_dict({"train/Loss": float(batch_index), "accuracy": 0.5})
+        return super().training_step(batch, batch_index)
+
+    def validation_step(self, batch, batch_index):
+        self.log("total", self.network.common.sum())
+
+
+class ManualModule(StepModule):
+    def __init__(self, has_optimizer):
+        super().__init__()
+        self.automatic_optimization, self.has_optimizer = False, has_optimizer
+
+    def training_step(self, batch, batch_index):
+        self.zero_grad()
+        self.manual_backward(super().training_step(batch, batch_index))
+        if self.has_optimizer:
+            self.optimizers(use_pl_optimizer=False).step()
+        else:
+            self.network.common.data -= self.network.common.grad
+
+
+class TerminatedModule(StepModule):
+    def on_train_batch_start(self, batch, batch_index):
+        if batch_index == 1:
+            signal.raise_signal(signal.SIGTERM)  # Lightning's handler receives it
+
+
+def build_trainer(site_directory=None, **options):
+    from blockfed.torch.lightning import FederationCallback
+
+    options |= {"select_module": operator.attrgetter("network"), "timeout": TIMEOUT}
+    return lightning.Trainer(
+        accelerator="cpu",
+        callbacks=[FederationCallback(site_directory, COUNTS, **options)] if site_directory else [],
+        logger=False,
+        enable_checkpointing=False,
+        enable_progress_bar=False,
+        max_epochs=1,
+    )
+
+
+@pytest.fixture
+def loader():
+    return torch.utils.data.DataLoader(range(3))
+
+
+@pytest.mark.parametrize("has_optimizer", [False, True])
+def test_manual_steps_are_submitted(federation, loader, has_optimizer):
+    build_trainer(federation.enroll_site()).fit(ManualModule(has_optimizer), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.step_count == 3
+    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_metrics"),
+    [({}, {"train/Loss": 2}), ({"metric_names": ["acc*"]}, {"accuracy": 0.5})],
+)
+def test_only_selected_metrics_are_reported(federation, loader, options, expected_metrics):
+    build_trainer(federation.enroll_site(), **options).fit(LoggingModule(), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.metrics == expected_metrics
+
+
+@pytest.mark.parametrize("is_same_trainer", [False, True])
+def test_nested_validation_names_the_alternatives(federation, loader, is_same_trainer):
+    def validate_module(site):
+        (trainer if is_same_trainer else build_trainer()).validate(module, loader)
+
+    module = LoggingModule()
+    trainer = build_trainer(federation.enroll_site(), on_version=validate_module)
+    with pytest.raises(BlockfedError, match="deepcopy"):
+        trainer.fit(module, loader)
+
+
+def test_another_trainer_validates_a_copy(federation, loader):
+    def validate_copy(site):
+        results.extend(build_trainer().validate(copy.deepcopy(module), loader, verbose=False))
+
+    module, results = LoggingModule(), []
+    build_trainer(federation.enroll_site(), on_version=validate_copy).fit(module, loader)
+    federation.commit_updates()
+
+    assert results == [{"total": 0}]
+    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
+
+
+def test_sigterm_submits_the_progress_and_restores_the_handler(federation, loader):
+    gc.collect()  # ends the loops that earlier tests left open, which would keep the request
+    handler = signal.getsignal(signal.SIGTERM)
+    with pytest.raises(SystemExit):
+        build_trainer(federation.enroll_site()).fit(TerminatedModule(), loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 3) == [1, 1, 0]
+    assert signal.getsignal(signal.SIGTERM) == handler
