@@ -1,5 +1,9 @@
 """How a site that is about to exit leaves its update with the cluster, which can then replay it."""
 
+import operator
+
+from pydantic import Field
+
 from blockfed.model.record import Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.sites import (
@@ -24,14 +28,19 @@ class PersistRequest(Record):
 
 class PersistStatus(Record):
     is_durable: bool = False  # the update is persisted or final, so the site may exit
-    plan: UploadPlan | None = None  # otherwise, unless no worker is available
+    plan: UploadPlan | None = None  # if the site must send the chunks now
+    is_waiting: bool = False  # for admission or for the workers' listings; poll again at once
 
 
-class ListPersisted(Command):
+class _PersistedCommand(Command):
     persisted_id: SequenceId  # the upload ID of the grant under which the chunks were written
 
 
-class ReadPersisted(ListPersisted):
+class ListPersisted(_PersistedCommand):
+    verify_checksums: bool = Field(default=False, exclude_if=operator.not_)  # from feature level 2
+
+
+class ReadPersisted(_PersistedCommand):
     chunk_indexes: tuple[int, ...]
 
 

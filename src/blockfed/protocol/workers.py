@@ -56,6 +56,7 @@ class WorkerReport(Record):
     staged_disk_bytes: int
     is_disk_usable: bool = True  # for staging
     disk_alert: str | None = None
+    pending_disk_accesses: int = 0  # for persisted updates
 
 
 class ListAccumulators(Command):

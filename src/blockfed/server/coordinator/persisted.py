@@ -1,18 +1,23 @@
-"""The updates that exiting sites have left on the workers' disks."""
+"""The updates that exiting sites have left on the workers' disks, or are sending there."""
 
 import asyncio
+import itertools
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 from typing import Self
 
-from blockfed.concurrency import run_to_completion
+from blockfed.concurrency import Signal, run_to_completion
 from blockfed.model.layout import Layout
 from blockfed.model.record import Record
 from blockfed.protocol.sites import Declaration, SequenceId
 from blockfed.server.coordinator.state import PERSISTED_PREFIX
+from blockfed.server.coordinator.uploads import limit_batch
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
 
-MAX_DELETES_PER_TRANSACTION = 100  # etcd allows 128 operations
+MAX_KEYS_PER_TRANSACTION = 100  # etcd allows 128 operations
+MAX_FAST_TRANSFERS = 64
+MAX_PARALLEL_LISTINGS = 16  # each has a connection to every worker
 
 
 class PersistedUpdate(Record):
@@ -20,23 +25,35 @@ class PersistedUpdate(Record):
     credential_id: str  # a site that is enrolled again does not inherit the update
     declaration: Declaration
     persisted_id: SequenceId  # names the workers' files
-    checksum: int | None = None  # None: the site is still sending, and etcd has no record
+    checksum: int | None = None  # None: the site is still sending
 
     @property
     def key(self) -> str:
         return f"{PERSISTED_PREFIX}{self.site}/{self.declaration.update_id}"
 
     def list_chunk_indexes(self, layout: Layout) -> list[int]:
-        blocks, buffer_only_blocks = (
-            self.declaration.example_counts,
-            self.declaration.buffer_only_blocks,
-        )
+        declaration = self.declaration
+        blocks, buffer_only_blocks = declaration.example_counts, declaration.buffer_only_blocks
         return [chunk.index for chunk in layout.get_trainable_chunks(blocks, buffer_only_blocks)]
+
+
+@dataclass(eq=False)
+class Transfer:
+    """One attempt to persist an update. Soft state."""
+
+    update: PersistedUpdate
+    is_sending: bool = False  # admitted, and not reported complete
+    changed: Signal = field(default_factory=Signal)
+    task: asyncio.Task[bool] = field(init=False)  # returns whether the update is persisted
 
 
 class PersistedTable:
     def __init__(self, leadership: Leadership, updates: Iterable[PersistedUpdate]) -> None:
-        self.updates = {update.key: update for update in updates}
+        self.updates = {update.key: update for update in updates}  # as in etcd
+        self.transfers: dict[str, Transfer] = {}  # by key
+        self.transfer_slots = asyncio.Semaphore(MAX_FAST_TRANSFERS)
+        self.listing_slots = asyncio.Semaphore(MAX_PARALLEL_LISTINGS)
+        self._unsaved_updates: dict[str, PersistedUpdate] = {}
         self._leadership = leadership
         self._lock = asyncio.Lock()
 
@@ -45,26 +62,33 @@ class PersistedTable:
         values = (await store.get_prefix(PERSISTED_PREFIX)).values()
         return cls(leadership, map(PersistedUpdate.decode, values))
 
+    def list_updates(self) -> list[PersistedUpdate]:
+        """Return every update whose files the workers must keep."""
+        return [*self.updates.values(), *(transfer.update for transfer in self.transfers.values())]
+
     def list_ids(self) -> tuple[SequenceId, ...]:
-        return tuple(update.persisted_id for update in self.updates.values())
+        return tuple(update.persisted_id for update in self.list_updates())
 
-    async def record_checksum(self, update: PersistedUpdate, checksum: int) -> None:
-        """Make `update` durable, unless it was removed or recorded meanwhile."""
-
-        async def write_record() -> None:
-            async with self._lock:
-                if self.updates.get(update.key) is update:
-                    record = update.replace(checksum=checksum)
-                    transaction = Transaction(puts={record.key: record.encode()})
-                    await self._leadership.write_transaction(transaction)
-                    self.updates[record.key] = record
-
-        await run_to_completion(write_record())  # a cancelled write would end the term
+    async def save_update(self, update: PersistedUpdate) -> None:
+        """Record `update`, unless it is removed first. Concurrent calls share a transaction."""
+        self._unsaved_updates[update.key] = update
+        await run_to_completion(self._save_oldest_updates())  # a cancelled write would end the term
 
     async def remove_updates(self, keys: Sequence[str]) -> None:
-        for start in range(0, len(keys), MAX_DELETES_PER_TRANSACTION):
-            part = keys[start : start + MAX_DELETES_PER_TRANSACTION]
+        for start in range(0, len(keys), MAX_KEYS_PER_TRANSACTION):
+            part = keys[start : start + MAX_KEYS_PER_TRANSACTION]
             async with self._lock:
                 await self._leadership.write_transaction(Transaction(deletes=part))
                 for key in part:
-                    del self.updates[key]
+                    self.updates.pop(key, None)
+                    self._unsaved_updates.pop(key, None)
+                    if transfer := self.transfers.get(key):
+                        transfer.task.cancel()
+
+    async def _save_oldest_updates(self) -> None:
+        async with self._lock:
+            oldest = itertools.islice(self._unsaved_updates.values(), MAX_KEYS_PER_TRANSACTION)
+            if batch := {update.key: update for update in limit_batch(list(oldest))}:
+                puts = {key: self._unsaved_updates.pop(key).encode() for key in batch}
+                await self._leadership.write_transaction(Transaction(puts=puts))
+                self.updates |= batch

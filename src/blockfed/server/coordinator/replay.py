@@ -12,14 +12,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import run_all
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.persistence import (
-    LIST_PERSISTED,
-    RESTAGE,
-    ListPersisted,
-    PersistedSource,
-    ReadPersisted,
-    Restage,
-)
+from blockfed.protocol.persistence import RESTAGE, PersistedSource, ReadPersisted, Restage
 from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.updates import advance_update
@@ -28,40 +21,41 @@ from blockfed.server.coordinator.context import (
     MIN_COMMAND_BYTES_PER_SECOND,
     LeaderContext,
 )
+from blockfed.server.coordinator.inventory import Inventory, locate_chunks
 from blockfed.server.coordinator.persisted import PersistedUpdate
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
 SCAN_INTERVAL_SECONDS = 0.5
 MAX_RETRY_SECONDS = 8  # below the shortest extension of a voided round
-
-Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can read
+MAX_PARALLEL_REPLAYS = 64
 
 logger = logging.getLogger(__name__)
 
 
 async def run_replays(context: LeaderContext) -> NoReturn:
     """Remove the persisted updates that can no longer count, and replay the missing ones."""
+    table, slots = context.persisted, asyncio.Semaphore(MAX_PARALLEL_REPLAYS)
     replays: dict[str, asyncio.Task[None]] = {}  # by key
     try:
         while True:
             await asyncio.sleep(SCAN_INTERVAL_SECONDS)
-            obsolete_keys = []
-            for key, update in list(context.persisted.updates.items()):
-                if key in replays and replays[key].done():
+            obsolete_keys = set()
+            for update in table.list_updates():
+                if (key := update.key) in replays and replays[key].done():
                     replays.pop(key).result()
                 with contextlib.suppress(RequestError):  # an old ledger is unavailable
                     if await _is_obsolete(context, update):
-                        obsolete_keys.append(key)
+                        obsolete_keys.add(key)
                     elif key not in replays and _is_replayable(context, update):
-                        replays[key] = asyncio.create_task(_replay_with_retries(context, update))
-            for key in obsolete_keys:
-                if replay := replays.pop(key, None):
-                    replay.cancel()
-            await context.persisted.remove_updates(obsolete_keys)
+                        replay = _replay_with_retries(context, update, slots)
+                        replays[key] = asyncio.create_task(replay)
+            for key in sorted(obsolete_keys & replays.keys()):
+                replays.pop(key).cancel()
+            await table.remove_updates(sorted(obsolete_keys))
     finally:
-        for replay in replays.values():
-            replay.cancel()
+        for task in (*replays.values(), *(transfer.task for transfer in table.transfers.values())):
+            task.cancel()
 
 
 async def _is_obsolete(context: LeaderContext, update: PersistedUpdate) -> bool:
@@ -77,7 +71,7 @@ async def _is_obsolete(context: LeaderContext, update: PersistedUpdate) -> bool:
 def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
     site = context.state_store.sites.get(update.site)
     return (
-        update.checksum is not None
+        context.persisted.updates.get(update.key) is update
         and site is not None
         and site.credential_id == update.credential_id
         and update.site not in context.state_store.round.updates
@@ -85,11 +79,12 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
     )
 
 
-async def _replay_with_retries(context: LeaderContext, update: PersistedUpdate) -> None:
+async def _replay_with_retries(context: LeaderContext, update: PersistedUpdate, slots: asyncio.Semaphore) -> None:
     backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
     while _is_replayable(context, update):
         try:
-            await _replay_update(context, update)
+            async with slots:
+                await _replay_update(context, update)
         except LeadershipLostError:
             return
         except RequestError as error:
@@ -103,7 +98,7 @@ async def _replay_with_retries(context: LeaderContext, update: PersistedUpdate) 
 
 async def _replay_update(context: LeaderContext, update: PersistedUpdate) -> None:
     """Return once the update is accepted or final, or no longer replayable."""
-    inventory = await _locate_chunks(context, update)
+    inventory = await locate_chunks(context, update)
     request, is_staged = SubmitRequest(declaration=update.declaration), False
     while _is_replayable(context, update):
         status = await advance_update(context, context.state_store.sites[update.site], request)
@@ -118,30 +113,6 @@ async def _replay_update(context: LeaderContext, update: PersistedUpdate) -> Non
             await context.site_signals[update.site].wait(SCAN_INTERVAL_SECONDS)
         else:
             return
-
-
-async def _locate_chunks(context: LeaderContext, update: PersistedUpdate) -> Inventory:
-    """Return the chunks that each worker can read, or raise unless they cover the update."""
-    missing_indexes = set(update.list_chunk_indexes(context.layout))
-    inventory: Inventory = {}
-
-    async def list_chunks(worker: WorkerInfo) -> None:
-        command = ListPersisted(
-            stamp=context.issue_stamp(),
-            worker_id=worker.worker_id,
-            persisted_id=update.persisted_id,
-        )
-        timeout = context.federation.cluster.worker_timeout_seconds
-        with contextlib.suppress(RequestError):
-            reply = await context.network.call(worker.address, LIST_PERSISTED, command, timeout)
-            inventory[worker] = frozenset(reply.chunk_indexes)
-            missing_indexes.difference_update(reply.chunk_indexes)
-
-    await run_all(list_chunks(member.info) for member in context.pool.list_responsive_members())
-    if missing_indexes:
-        detail = f"no worker has its persisted chunk {min(missing_indexes)}"
-        raise RequestError(ErrorCode.MISSING_STATE, detail)
-    return inventory
 
 
 async def _restage_chunks(

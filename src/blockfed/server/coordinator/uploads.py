@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Protocol, TypeVar
 
 from blockfed.model.config import ClusterConfig
 from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
@@ -99,7 +100,15 @@ class UploadTable:
         )
 
 
-def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
+class _Declared(Protocol):
+    @property
+    def declaration(self) -> Declaration: ...
+
+
+Declared = TypeVar("Declared", bound=_Declared)
+
+
+def limit_batch(uploads: list[Declared]) -> list[Declared]:
     """Return the longest prefix of `uploads` that fits in one transaction."""
     size = 0
     for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):

@@ -130,7 +130,6 @@ def _describe_rebuild(context: LeaderContext, revoked_site: str) -> RevocationRe
     persisted_ids = {
         (update.site, update.declaration.update_id)
         for update in context.persisted.updates.values()
-        if update.checksum is not None
     }
     other_sites = sorted(updates.keys() - {revoked_site})
     resending_sites = [s for s in other_sites if (s, updates[s].update_id) not in persisted_ids]

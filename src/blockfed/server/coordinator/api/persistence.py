@@ -1,55 +1,153 @@
 """The handler with which an exiting site persists its update on the workers."""
 
+import asyncio
+import contextlib
+
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
-from blockfed.protocol.sites import GrantClaims, UpdateState, UploadPlan
+from blockfed.protocol.sites import POLL_SECONDS, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.persisted import PersistedUpdate
+from blockfed.server.coordinator.inventory import locate_chunks
+from blockfed.server.coordinator.persisted import PersistedUpdate, Transfer
+from blockfed.server.metadata.leadership import LeadershipLostError
+from blockfed.transport.leader import Backoff
 
 MAX_UNACCEPTED_UPDATES_PER_SITE = 2
+FIRST_POLL_SECONDS = 2  # a site with an unaccepted update waits only 5 s for its first reply
+SLOW_TRANSFER_SECONDS = 2  # two reports of each worker
+MAX_PENDING_DISK_ACCESSES = 8  # of a worker whose disk keeps up
+PROTOCOL_1_QUEUE_SECONDS = 20  # such a site exits unpersisted after 30 s without a plan
 
 
 async def persist_update(
     context: LeaderContext, peer: Peer, request: PersistRequest
 ) -> PersistStatus:
-    site, state_store, table = (
-        await context.get_enrolled_site(peer),
-        context.state_store,
-        context.persisted,
-    )
+    """Advance the update's transfer, and reply once the site must act or the poll ends."""
+    site, state_store = await context.get_enrolled_site(peer), context.state_store
     declaration, completion = request.declaration, request.completion
     status = await state_store.look_up_update(site.name, declaration)
     if status and status.state is not UpdateState.ACCEPTED:
         return PersistStatus(is_durable=True)
     if status is None and state_store.check_declaration(site, declaration):
         return PersistStatus()  # the site's own request makes the refusal final
+    if context.leadership.is_lost:
+        raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
 
-    new_update = PersistedUpdate(
+    update = PersistedUpdate(
         site=site.name,
         credential_id=site.credential_id,
         declaration=declaration,
         persisted_id=context.issue_stamp(),
     )
-    if status is None and new_update.key not in table.updates:
-        update_count = sum(other.site == site.name for other in table.updates.values())
-        if update_count >= MAX_UNACCEPTED_UPDATES_PER_SITE:
-            detail = f"site {site.name!r} already has {update_count} persisted updates"
-            raise RequestError(ErrorCode.TOO_LARGE, detail)
-    update = table.updates.setdefault(new_update.key, new_update)
-    if update.checksum is None and update.declaration.encoding != declaration.encoding:
-        update = table.updates[update.key] = new_update  # a retry's payloads need their own files
-    if completion and completion.upload_id == update.persisted_id and update.checksum is None:
-        await table.record_checksum(update, completion.checksum)
-        recorded = table.updates.get(update.key)
-        return PersistStatus(is_durable=recorded is not None and recorded.checksum is not None)
-    if update.checksum is not None or context.routing is None:
-        return PersistStatus(is_durable=update.checksum is not None)
-    claims = GrantClaims(
-        upload_id=update.persisted_id, site=site.name, declaration=update.declaration
+    transfer, poll_seconds = context.persisted.transfers.get(update.key), POLL_SECONDS
+    if transfer is None:
+        if status is None:
+            _check_update_count(context, update)
+        transfer, poll_seconds = _start_transfer(context, peer, update), FIRST_POLL_SECONDS
+    elif transfer.update.declaration.encoding != declaration.encoding:
+        transfer.task.cancel()  # a retry's payloads need their own files
+        return PersistStatus()
+    elif (
+        transfer.is_sending and completion and completion.upload_id == transfer.update.persisted_id
+    ):
+        transfer.update = transfer.update.replace(checksum=completion.checksum)
+        transfer.is_sending = False
+        transfer.changed.notify()
+    await transfer.changed.wait_until(
+        lambda: transfer.is_sending or transfer.task.done(), poll_seconds
     )
-    grant = sign_grant(claims, state_store.state.grant_key)
-    level = state_store.state.feature_level
-    plan = UploadPlan(grant=grant, routing=context.routing, is_resumed=False, feature_level=level)
+    return _build_status(context, transfer)
+
+
+def _check_update_count(context: LeaderContext, update: PersistedUpdate) -> None:
+    keys = {other.key for other in context.persisted.list_updates() if other.site == update.site}
+    if update.key not in keys and len(keys) >= MAX_UNACCEPTED_UPDATES_PER_SITE:
+        detail = f"site {update.site!r} already has {len(keys)} persisted updates"
+        raise RequestError(ErrorCode.TOO_LARGE, detail)
+
+
+def _build_status(context: LeaderContext, transfer: Transfer) -> PersistStatus:
+    if transfer.task.done():
+        return PersistStatus(is_durable=not transfer.task.cancelled() and transfer.task.result())
+    if context.routing is None or not transfer.is_sending:
+        return PersistStatus(is_waiting=context.routing is not None)
+    update, state = transfer.update, context.state_store.state
+    claims = GrantClaims(
+        upload_id=update.persisted_id, site=update.site, declaration=update.declaration
+    )
+    plan = UploadPlan(
+        grant=sign_grant(claims, state.grant_key),
+        routing=context.routing,
+        is_resumed=False,
+        feature_level=state.feature_level,
+    )
     return PersistStatus(plan=plan)
+
+
+def _start_transfer(context: LeaderContext, peer: Peer, update: PersistedUpdate) -> Transfer:
+    context.completion_limiter.acquire_units(update.site)
+    transfer = context.persisted.transfers[update.key] = Transfer(update)
+
+    def finish_transfer(_: asyncio.Task[bool]) -> None:
+        del context.persisted.transfers[update.key]
+        transfer.changed.notify()
+
+    queue_timeout = PROTOCOL_1_QUEUE_SECONDS if peer.protocol_version < 2 else None
+    transfer.task = asyncio.create_task(_run_transfer(context, transfer, queue_timeout))
+    transfer.task.add_done_callback(finish_transfer)
+    return transfer
+
+
+async def _run_transfer(
+    context: LeaderContext, transfer: Transfer, queue_timeout: float | None
+) -> bool:
+    """Return whether the update is persisted. Only the workers' disks count as evidence."""
+    table = context.persisted
+    async with contextlib.AsyncExitStack() as slot:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(queue_timeout):
+                await slot.enter_async_context(table.transfer_slots)
+        recorded = table.updates.get(transfer.update.key)
+        if recorded and await _is_stored(context, recorded, verify_checksums=True):
+            return True
+        transfer.is_sending = True
+        transfer.changed.notify()
+        while transfer.is_sending:
+            await transfer.changed.wait(SLOW_TRANSFER_SECONDS)
+            if transfer.is_sending and not _has_disk_backlog(context):
+                await slot.aclose()  # the site's link limits it, so another one may start
+        if not await _is_stored(context, transfer.update, verify_checksums=False):
+            return False
+    try:
+        await table.save_update(transfer.update)
+    except LeadershipLostError:
+        return False
+    return True
+
+
+def _has_disk_backlog(context: LeaderContext) -> bool:
+    worker_ids = context.assignment.placement.worker_ids if context.assignment else ()
+    return any(
+        member.report and member.report.pending_disk_accesses > MAX_PENDING_DISK_ACCESSES
+        for worker_id, member in context.pool.members.items()
+        if worker_id in worker_ids
+    )
+
+
+async def _is_stored(
+    context: LeaderContext, update: PersistedUpdate, *, verify_checksums: bool
+) -> bool:
+    backoff = Backoff()
+    while True:
+        try:
+            await locate_chunks(
+                context, update, require_mirror=True, verify_checksums=verify_checksums
+            )
+        except RequestError as error:
+            if error.code is ErrorCode.MISSING_STATE:
+                return False
+            await backoff.sleep()
+        else:
+            return True

@@ -1,0 +1,79 @@
+"""Asks the workers which chunks of a persisted update their disks hold."""
+
+import contextlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from blockfed.concurrency import run_all, run_until_first
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import LIST_PERSISTED, ListPersisted
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, LeaderContext
+from blockfed.server.coordinator.persisted import PersistedUpdate
+from blockfed.server.coordinator.workers import Member
+
+Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can read
+
+
+async def locate_chunks(
+    context: LeaderContext,
+    update: PersistedUpdate,
+    *,
+    require_mirror: bool = False,
+    verify_checksums: bool = False,
+) -> Inventory:
+    """Return an inventory with every chunk; with `require_mirror`, on two machines if two serve.
+
+    Raises `missing_state` if there is none, and `unavailable` if that is not known yet.
+    """
+    if context.assignment is None:
+        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
+    placement, indexes = context.assignment.placement, update.list_chunk_indexes(context.layout)
+    expected_holders = {
+        worker
+        for owner in {placement.owners[index] for index in indexes}
+        for worker in (placement.workers[owner], placement.select_mirror(owner))
+        if worker
+    }
+    expected_ids = {worker.worker_id for worker in expected_holders}
+    copy_count = min(2, len({w.machine for w in expected_holders})) if require_mirror else 1
+    verify_checksums &= context.state_store.state.feature_level >= 2
+    timeout = context.federation.cluster.worker_timeout_seconds
+    timeout += verify_checksums * context.layout.size / MIN_COMMAND_BYTES_PER_SECOND
+    inventory: Inventory = {}
+
+    async def list_chunks(worker: WorkerInfo) -> None:
+        command = ListPersisted(
+            stamp=context.issue_stamp(),
+            worker_id=worker.worker_id,
+            persisted_id=update.persisted_id,
+            verify_checksums=verify_checksums,
+        )
+        with contextlib.suppress(RequestError):
+            reply = await context.network.call(worker.address, LIST_PERSISTED, command, timeout)
+            inventory[worker] = frozenset(reply.chunk_indexes)
+
+    async def ask_member(member: Member) -> None:
+        await run_until_first(list_chunks(member.info), member.lost.wait())
+
+    async with context.persisted.listing_slots:
+        for is_expected in (True, False):  # the others hold chunks from an earlier placement
+            await run_all(
+                ask_member(member)
+                for member in context.pool.list_responsive_members()
+                if (member.info.worker_id in expected_ids) == is_expected
+            )
+            if _has_copies(inventory, indexes, copy_count):
+                return inventory
+    if expected_ids - {worker.worker_id for worker in inventory}:
+        raise RequestError(ErrorCode.UNAVAILABLE, "a worker did not list its persisted chunks")
+    detail = f"a persisted chunk has fewer than {copy_count} copies on the workers"
+    raise RequestError(ErrorCode.MISSING_STATE, detail)
+
+
+def _has_copies(inventory: Inventory, indexes: Iterable[int], copy_count: int) -> bool:
+    indexes_by_machine: dict[str, set[int]] = defaultdict(set)
+    for worker, held_indexes in inventory.items():
+        indexes_by_machine[worker.machine] |= held_indexes
+    counts = Counter(index for held in indexes_by_machine.values() for index in held)
+    return all(counts[index] >= copy_count for index in indexes)
