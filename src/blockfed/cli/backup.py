@@ -55,7 +55,9 @@ def restore_replica(
     ] = None,
     revoke: Annotated[
         list[str] | None,
-        typer.Option(metavar="SITE", help="A site that was revoked since the backup. Repeatable."),
+        typer.Option(
+            metavar="SITE", help="A further site to revoke. Repeatable."
+        ),
     ] = None,
     data_directory: DataOption = None,
 ) -> None:
@@ -71,9 +73,7 @@ def restore_replica(
     )
     print(
         f"Version {new_number} has the content of version {restored_number}.\n"
-        f"A site that was revoked after version {restored_number} can fetch as soon as the nodes "
-        "start. If --revoke did not name each one, delete the new data directory and restore "
-        "again with `--revoke SITE`.\n"
-        "Then start every node, repeat the lost node revocations, enrollments and settings, and "
-        "run `blockfed round resume`."
+        "The revocations in each replica's revocations.json stay in force.\n"
+        "Start every node, repeat the lost enrollments and settings, check `blockfed site list`, "
+        "and run `blockfed round resume`."
     )

@@ -30,6 +30,7 @@ from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities,
 from blockfed.protocol import membership
 from blockfed.protocol.membership import Registry, SiteChange, SiteName, SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty
+from blockfed.server.cluster.expansion import record_revocations
 from blockfed.storage.files import create_directory, write_file_durably
 
 COLUMNS = ("name", "state", "modalities", "weight_multiplier")
@@ -130,6 +131,8 @@ def revoke_site(
     request = SiteName(name=build_entry(name, (), 1).name)
     with Operator(directory) as operator:
         result = operator.call(membership.REVOKE_SITE, request, timeout)
+        sites = operator.call(membership.LIST_SITES, Empty(), timeout).sites
+    record_revocations(directory, (s.credential_id for s in sites if s.state is SiteState.REVOKED))
     print(f"Revoked {name!r}. No later version counts it.")
     if result.is_update_dropped:
         print("Its accepted update is dropped, and the open round is rebuilt without it.")

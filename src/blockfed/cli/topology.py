@@ -1,5 +1,6 @@
 """Commands that change a federation's machines after `blockfed init`."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -18,6 +19,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
 from blockfed.protocol.rpc import Role
+from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster import expansion
 from blockfed.server.cluster.initialize import get_listen_host
 from blockfed.server.deployment import nodes
@@ -26,6 +28,7 @@ from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import write_record
 from blockfed.transport.tls import Credentials
 
+REISSUE_TIMEOUT_SECONDS = 5  # the cluster may be down until the new machine starts
 GATEWAY_PORT = 443
 GATEWAY_CONFIG_FILE_NAME = "haproxy.cfg"
 
@@ -47,10 +50,14 @@ def reissue_node(
         str | None, typer.Option("--host", metavar="HOST[:PORT]", help="Default: the old address.")
     ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = REISSUE_TIMEOUT_SECONDS,
 ) -> None:
-    """Give a node's directory new keys, for a replacement machine."""
+    """Give a node's directory new keys, for a replacement machine, and revoke its old key."""
     host, port = parse_host_and_port(address) if address else (None, None)
-    changed_paths, old_data_directory = expansion.reissue_node(directory, name, host, port)
+    changed_paths, old_data_directory, previous_ids = expansion.reissue_node(
+        directory, name, host, port
+    )
+    print(_revoke_previous_keys(directory, name, previous_ids, timeout))
     if old_data_directory:
         print(
             f"Moved the node's data/ to {old_data_directory}, so that no old disk is copied. Move "
@@ -65,6 +72,34 @@ def reissue_node(
         _print_gateway_reminder(directory)
 
 
+def _revoke_previous_keys(
+    directory: Path, name: str, credential_ids: Sequence[str], timeout: float
+) -> str:
+    """Return the message for the operator. A node that still serves may be needed for a quorum."""
+    if not credential_ids:
+        return "The old credential.pem was missing or invalid, so the old key is not revoked."
+    deferred = "Its old key is revoked when the new machine starts."
+    try:
+        with Operator(directory) as operator:
+            status = operator.get_status(timeout)
+            if status.replicas.get(name) or any(w.address.node == name for w in status.workers):
+                return f"{name} still runs. {deferred}"
+            _revoke_credentials(operator, name, credential_ids, timeout)
+    except TimeoutError:
+        return f"The cluster of {name} does not answer. {deferred}"
+    return "Revoked the old key."
+
+
+def _revoke_credentials(
+    operator: Operator, name: str, credential_ids: Sequence[str], timeout: float
+) -> None:
+    for credential_id in credential_ids:
+        operator.call(
+            REVOKE_CREDENTIAL, Revocation(name=name, credential_id=credential_id), timeout
+        )
+    expansion.record_revocations(operator.directory, credential_ids)
+
+
 def revoke_node(
     node_directory: Annotated[Path, typer.Argument(help="Such as federation/nodes/worker-1.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
@@ -77,9 +112,9 @@ def revoke_node(
             f"{node_directory} belongs to {peer.role} {peer.name!r}. Use `blockfed site revoke` "
             "for a site; replicas and the operator hold the signing key and cannot be revoked"
         )
-    revocation = Revocation(name=peer.name, credential_id=peer.credential_id)
+    credential_ids = (*list_previous_ids(peer.credential_id), peer.credential_id)
     with Operator(directory) as operator:
-        operator.call(REVOKE_CREDENTIAL, revocation, timeout)
+        _revoke_credentials(operator, peer.name, credential_ids, timeout)
     print(f"Revoked {peer.name!r}.")
 
 

@@ -1,7 +1,7 @@
 """The registry of sites, enrollment, certificate renewal and the connection test."""
 
 from enum import StrEnum
-from typing import Annotated
+from typing import Annotated, Self
 
 from pydantic import Field, FiniteFloat, StringConstraints
 
@@ -11,6 +11,7 @@ from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 MAX_SITES_PER_REQUEST = 100
 PROBE_FRAME_BYTES = 128 << 10
 MAX_PROBE_FRAME_COUNT = 128
+EXPIRED_KEY_SECONDS = 86_400  # for which a replaced key stays listed after its expiry
 
 WeightMultiplier = Annotated[float, Field(ge=1e-6, le=1e6)]
 
@@ -64,6 +65,23 @@ class Revocation(Record):
     credential_id: str
 
 
+class RevocationList(Record):
+    """The fields of the cluster's state that no restore may undo."""
+
+    revoked_credentials: tuple[str, ...] = ()
+    key_replacements: dict[str, tuple[str, int]] = {}
+
+    def merge_list(self, other: "RevocationList", now: float) -> Self:
+        """Return the union, without the replaced keys that had expired at the Unix time `now`."""
+        replacements = other.key_replacements | self.key_replacements
+        expired_ids = {i for i, (_, end) in replacements.items() if end + EXPIRED_KEY_SECONDS < now}
+        revoked_ids = dict.fromkeys([*self.revoked_credentials, *other.revoked_credentials])
+        return self.replace(
+            revoked_credentials=tuple(i for i in revoked_ids if i not in expired_ids),
+            key_replacements={i: new for i, new in replacements.items() if i not in expired_ids},
+        )
+
+
 class SigningRequest(Record):
     public_key_pem: Annotated[str, StringConstraints(max_length=1000)]
 
@@ -94,6 +112,13 @@ LIST_SITES = Call("/v1/operator/sites/list", _OPERATORS, Empty, Registry)
 UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteRecord)
 REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, RevocationResult)
 REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
+REPEAT_REVOCATIONS = Call(
+    "/v1/replica/revocations/repeat",
+    {Role.REPLICA},
+    RevocationList,
+    Empty,
+    max_request_bytes=2 << 20,
+)
 JOIN = Call("/v1/join", {Role.INVITEE}, SigningRequest, Certificate, max_request_bytes=2000)
 RENEW_CERTIFICATE = Call(
     "/v1/renew",
@@ -105,6 +130,7 @@ RENEW_CERTIFICATE = Call(
 )
 GET_REQUIREMENTS = Call("/v1/check/requirements", _SITES, Empty, RoundRequirements)
 # Served by every replica.
+GET_REVOCATIONS = Call("/v1/replica/revocations", {Role.REPLICA}, Empty, RevocationList)
 GET_TIME = Call("/v1/check/time", _SITES, Empty, NodeTime)
 PROBE_UPLOAD = Upload("/v1/check/upload", _SITES, Empty, Empty)
 PROBE_DOWNLOAD = Download("/v1/check/download", _SITES, Empty)

@@ -3,6 +3,8 @@
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, ReplacedKeyError, Role
 
+MAX_LIST_AGE_SECONDS = 30  # after which a node that is cut off from the cluster serves no site
+
 
 class _SetCache:
     """Converts a tuple once, because every request searches the same one."""
@@ -18,15 +20,30 @@ class _SetCache:
 _revoked_ids = _SetCache()
 
 
-def check_revocation(peer: Peer, revoked_credentials: tuple[str, ...] | None) -> None:
-    """Refuse a revoked peer. A node that does not know the list yet (None) serves no site."""
-    if revoked_credentials is None:
-        if peer.role is Role.SITE:
-            raise RequestError(ErrorCode.NO_QUORUM, "this node has not reached the cluster yet")
-    elif peer.credential_id in (revoked_ids := _revoked_ids.get_set(revoked_credentials)):
+def check_revocation(
+    peer: Peer, revoked_credentials: tuple[str, ...] | None, age_seconds: float
+) -> None:
+    """Refuse a revoked peer. A node without a list (None), or with an old one, serves no site."""
+    revoked_ids = _revoked_ids.get_set(revoked_credentials or ())
+    if peer.credential_id in revoked_ids:
         raise RequestError(ErrorCode.FORBIDDEN, f"the certificate of {peer.name!r} is revoked")
-    elif peer.key_id in revoked_ids:
+    if peer.key_id in revoked_ids:
         raise build_replaced_key_error(peer)
+    is_current = revoked_credentials is not None and age_seconds <= MAX_LIST_AGE_SECONDS
+    if peer.role is Role.SITE and not is_current:
+        raise RequestError(ErrorCode.NO_QUORUM, "this node has no contact with a majority")
+
+
+def build_next_id(credential_id: str) -> str:
+    """Return the ID of a node's next reissue: the ID from its first issue, a dot, and a count."""
+    first_id, _, count = credential_id.partition(".")
+    return f"{first_id}.{int(count or 0) + 1}"
+
+
+def list_previous_ids(credential_id: str) -> tuple[str, ...]:
+    """Return the IDs that a node had before `credential_id`, which its certificate thus proves."""
+    first_id, _, count = credential_id.partition(".")
+    return tuple(f"{first_id}.{index}" if index else first_id for index in range(int(count or 0)))
 
 
 def build_replaced_key_error(peer: Peer) -> ReplacedKeyError:

@@ -1,12 +1,15 @@
 """Adds and replaces nodes in a federation's directory, after `blockfed init`."""
 
 import itertools
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.errors import ConfigurationError
+from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.rpc import Address
+from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster.data_directory import move_data_directory
 from blockfed.server.cluster.initialize import get_listen_host, write_worker_directory
 from blockfed.server.cluster.keys import issue_node_credentials
@@ -14,7 +17,9 @@ from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.server.metadata.peers import MemberSpec
+from blockfed.server.replica.revocations import store_revocations
 from blockfed.storage.records import read_record, write_record
+from blockfed.transport.tls import Credentials
 
 OLD_DATA_DIRECTORY_NAME = "old-data"
 
@@ -22,6 +27,7 @@ OLD_DATA_DIRECTORY_NAME = "old-data"
 class ReissueResult(NamedTuple):
     changed_paths: list[Path]  # the files of the other nodes and of the operator
     old_data_directory: Path | None
+    previous_ids: tuple[str, ...]  # of the node's credentials; empty if the old one was unreadable
 
 
 def read_worker_configs(directory: Path) -> dict[Path, WorkerConfig]:
@@ -32,6 +38,13 @@ def read_worker_configs(directory: Path) -> dict[Path, WorkerConfig]:
 def read_replica_configs(directory: Path) -> dict[Path, ReplicaConfig]:
     paths = directory.glob(f"{nodes.NODES_DIRECTORY_NAME}/*/{nodes.REPLICA_FILE_NAME}")
     return {path: read_record(path, ReplicaConfig) for path in sorted(paths)}
+
+
+def record_revocations(directory: Path, credential_ids: Iterable[str]) -> None:
+    """Add `credential_ids` to the replicas' directories, from which new machines would start."""
+    revocations = RevocationList(revoked_credentials=tuple(credential_ids))
+    for path in read_replica_configs(directory):
+        store_revocations(path.parent, revocations)
 
 
 def add_worker(directory: Path, host: str, port: int) -> Path:
@@ -72,7 +85,9 @@ def reissue_node(directory: Path, name: str, host: str | None, port: int | None)
     if (replicas := _replace_address(connection.replicas, address)) != connection.replicas:
         write_record(directory / CONNECTION_FILE_NAME, connection.replace(replicas=replicas))
         changed_paths.append(directory / CONNECTION_FILE_NAME)
-    return ReissueResult([other for other in changed_paths if other != path], old_data_directory)
+    previous_ids = list_previous_ids(Credentials(path.parent).peer.credential_id)
+    other_paths = [other for other in changed_paths if other != path]
+    return ReissueResult(other_paths, old_data_directory, previous_ids)
 
 
 def _check_address(directory: Path, address: Address) -> None:

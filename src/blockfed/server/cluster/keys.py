@@ -12,6 +12,7 @@ from blockfed.security.authority import (
     generate_credential_id,
 )
 from blockfed.security.renewal import Renewer
+from blockfed.security.revocation import build_next_id
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.transport.tls import Credentials
@@ -23,8 +24,8 @@ def issue_node_credentials(
     """Write a node's keys, from the authorities in the federation's `directory`."""
     role = Role.REPLICA if isinstance(config, ReplicaConfig) else Role.WORKER
     authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
-    try:  # a reissue keeps the ID; otherwise no directory would remain to revoke the old key by
-        credential_id = Credentials(node_directory).peer.credential_id
+    try:
+        credential_id = build_next_id(Credentials(node_directory).peer.credential_id)
     except ConfigurationError:
         credential_id = generate_credential_id()
     peer = Peer(role, config.address.node, credential_id)

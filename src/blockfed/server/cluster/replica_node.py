@@ -21,10 +21,12 @@ from blockfed.server.metadata.prefix import PrefixedStore
 from blockfed.server.metadata.store import MetadataStore
 from blockfed.server.monitoring.metrics import monitor_replica
 from blockfed.server.replica.enrollment import add_enrollment_routes
+from blockfed.server.replica.revocations import RevocationSynchronizer
 from blockfed.server.replica.service import Replica
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import tune_process
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
@@ -83,6 +85,8 @@ async def _serve_replica(
             supervisor or None,
         )
         add_enrollment_routes(replica.router, replica.coordinator, authority)
+        leader = LeaderClient(network, config.replicas)
+        revocations = RevocationSynchronizer(directory, credentials.peer, replica, leader)
         monitor_replica(replica, credentials)
         add_dashboard(replica, config.replicas, network)
         if supervisor:
@@ -93,7 +97,9 @@ async def _serve_replica(
         )
         logger.info("serving as %s", config.address)
         services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]
-        await run_until_first(*services, *(renewer.run() for renewer in renewers))
+        await run_until_first(
+            *services, revocations.run(), *(renewer.run() for renewer in renewers)
+        )
 
 
 async def _run_until_shutdown(replica: Replica) -> None:

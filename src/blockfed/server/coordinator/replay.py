@@ -79,7 +79,9 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
     )
 
 
-async def _replay_with_retries(context: LeaderContext, update: PersistedUpdate, slots: asyncio.Semaphore) -> None:
+async def _replay_with_retries(
+    context: LeaderContext, update: PersistedUpdate, slots: asyncio.Semaphore
+) -> None:
     backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
     while _is_replayable(context, update):
         try:

@@ -7,6 +7,8 @@ from blockfed.model.evaluation import Evaluations
 from blockfed.model.ledger import Action, Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import GET_REVOCATIONS
 from blockfed.protocol.rpc import Address, Empty, Network
 from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.state import STATE_KEY, ClusterState
@@ -15,6 +17,10 @@ from blockfed.server.metadata.store import Transaction
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
 KEYS_PER_TRANSACTION = 100
+# The workers' files have the epochs of the lost history in their names, and a worker deletes only
+# what is older than the leader's epoch. So a restored cluster's epochs start at the Unix time in
+# microseconds, which also exceeds those after an earlier restore.
+MIN_RESTORED_EPOCH = 10**15
 
 
 async def load_restore_point(
@@ -27,12 +33,32 @@ async def load_restore_point(
     for address in replicas:
         snapshot = await network.call(address, GET_RESTORE_POINT, Empty(), CALL_TIMEOUT_SECONDS)
         if snapshot.values:
+            if leadership.epoch < MIN_RESTORED_EPOCH:
+                skipped_epoch_count = max(MIN_RESTORED_EPOCH, time.time_ns() // 1000)
+                await leadership.end_term(Transaction(), skipped_epoch_count)
             puts = [(k, value.encode()) for k, value in snapshot.values.items() if k != STATE_KEY]
             for start in range(0, len(puts), KEYS_PER_TRANSACTION):
                 batch = dict(puts[start : start + KEYS_PER_TRANSACTION])
                 await leadership.write_transaction(Transaction(puts=batch))
-            return ClusterState.decode(snapshot.values[STATE_KEY])
+            state = ClusterState.decode(snapshot.values[STATE_KEY])
+            return await _add_later_revocations(network, replicas, state)
     return None
+
+
+async def _add_later_revocations(
+    network: Network, replicas: Sequence[Address], state: ClusterState
+) -> ClusterState:
+    for address in replicas:
+        try:
+            revocations = await network.call(
+                address, GET_REVOCATIONS, Empty(), CALL_TIMEOUT_SECONDS
+            )
+        except RequestError as error:
+            if error.code is not ErrorCode.NOT_FOUND:  # else release 0.2.0, which stores none
+                raise
+        else:
+            state = state.add_revocations(revocations, time.time())
+    return state
 
 
 def build_successor(

@@ -92,6 +92,7 @@ class Coordinator:
         self.add_route(router, membership.UPDATE_SITE, api.membership.update_site)
         self.add_route(router, membership.REVOKE_SITE, api.membership.revoke_site)
         self.add_route(router, membership.REVOKE_CREDENTIAL, api.membership.revoke_credential)
+        self.add_route(router, membership.REPEAT_REVOCATIONS, api.membership.repeat_revocations)
         self.add_route(router, membership.GET_REQUIREMENTS, api.membership.get_requirements)
 
     def add_route(
@@ -241,5 +242,6 @@ async def _register_worker(context: LeaderContext, peer: Peer, worker: workers.W
         release=peer.release,
         protocol_version=peer.protocol_version,
     )
+    await api.membership.revoke_previous_keys(context, peer)
     context.pool.register_workers([worker])
     return Empty()

@@ -9,6 +9,7 @@ from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.sites import Refusal, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 from blockfed.server.coordinator.schedule import MIN_ROUND_FRACTION
@@ -112,24 +113,28 @@ class ClusterState(_StateHeader):
             detail = f"version {number} {problem}; the latest is {self.latest.number}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
 
+    @property
+    def revocations(self) -> RevocationList:
+        return RevocationList(
+            revoked_credentials=self.revoked_credentials, key_replacements=self.key_replacements
+        )
+
+    def add_revocations(self, revocations: RevocationList, now: float) -> Self:
+        return self.replace(**dict(self.revocations.merge_list(revocations, now)))
+
     def add_key_replacement(
         self, key_id: str, new_key_id: str, expires_at: int, now: float
     ) -> Self:
         """Return the state that refuses `key_id`, without the keys that expired a day ago."""
-        replacements = self.key_replacements | {key_id: (new_key_id, expires_at)}
-        expired_ids = {i for i, (_, end) in replacements.items() if end + SECONDS_PER_DAY < now}
-        revoked_ids = dict.fromkeys([*self.revoked_credentials, key_id])
-        return self.replace(
-            revoked_credentials=tuple(i for i in revoked_ids if i not in expired_ids),
-            key_replacements={
-                i: entry for i, entry in replacements.items() if i not in expired_ids
-            },
+        revocations = RevocationList(
+            revoked_credentials=(key_id,), key_replacements={key_id: (new_key_id, expires_at)}
         )
+        return self.add_revocations(revocations, now)
 
     def mark_lost_versions(self, first_number: int, last_number: int) -> Self:
         """Return the paused state that skips the numbers up to `last_number`."""
         return self.replace(
-            is_paused=True,  # until the operator has repeated the lost revocations
+            is_paused=True,  # until the operator has repeated the lost changes
             lost_versions=(*self.lost_versions, (first_number, last_number)),
             versions_before_loss=tuple(sorted(self.recent_versions)),
         )

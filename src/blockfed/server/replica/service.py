@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-from blockfed.concurrency import Signal, cancel_tasks, run_until_first
+from blockfed.concurrency import Signal, cancel_tasks, get_monotonic_time, run_until_first
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import Chain, ChainRequest, ReplicaStatus, Vote, VoteRequest
@@ -67,6 +67,7 @@ class Replica:
     ) -> None:
         self.name = name
         self.state: ClusterState | None = None  # as last read from etcd
+        self._state_read_at = get_monotonic_time()
         self.disk = DiskMonitor(data_directory)
         self._supervisor = supervisor  # None with an external etcd
         self._replicas = replicas
@@ -130,6 +131,7 @@ class Replica:
                 pass
             else:
                 state = ClusterState.decode(value) if value else None
+                self._state_read_at = get_monotonic_time()
                 old_numbers, numbers = (s and s.retained_versions for s in (self.state, state))
                 if numbers != old_numbers or not self._is_registered:  # not for each lease
                     self._request_maintenance()
@@ -309,7 +311,8 @@ class Replica:
         state = (
             self.coordinator.context.state_store.state if self.coordinator.context else self.state
         )
-        check_revocation(peer, state.revoked_credentials if state else None)
+        age_seconds = get_monotonic_time() - self._state_read_at
+        check_revocation(peer, state.revoked_credentials if state else None, age_seconds)
 
     def _raise_alert(self, activity: str, message: str) -> None:
         logger.error("%s", message)

@@ -160,7 +160,8 @@ class Worker:
     # Requests from sites.
 
     def _check_peer(self, peer: Peer) -> None:
-        check_revocation(peer, self._reconcile.revoked_credentials if self._reconcile else None)
+        revoked_credentials = self._reconcile.revoked_credentials if self._reconcile else None
+        check_revocation(peer, revoked_credentials, get_monotonic_time() - self._reconciled_at)
 
     async def _stage_chunks(self, peer: Peer, grant: Grant, frames: FrameReader) -> Empty:
         upload = self._open_upload(peer, grant)

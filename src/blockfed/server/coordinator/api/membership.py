@@ -1,5 +1,6 @@
 """The handlers for the registry of sites, and for revocations."""
 
+import time
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -10,6 +11,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
     Registry,
     Revocation,
+    RevocationList,
     RevocationResult,
     RoundRequirements,
     SiteBatch,
@@ -20,6 +22,7 @@ from blockfed.protocol.membership import (
 )
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
+from blockfed.security.revocation import list_previous_ids
 from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import ClusterState
@@ -97,7 +100,7 @@ async def revoke_site(context: LeaderContext, peer: Peer, request: SiteName) -> 
 
 
 async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocation) -> Empty:
-    """Revoke a worker's or a monitor's credential. A revoked worker counts as lost."""
+    """Revoke a node's or a monitor's credential. A revoked worker counts as lost."""
 
     def add_credential(state: ClusterState) -> ClusterState:
         credential_ids = dict.fromkeys([*state.revoked_credentials, request.credential_id])
@@ -107,6 +110,30 @@ async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocat
     action = build_action(peer, "node revoke", **request.model_dump())
     await context.state_store.change_state(add_credential, action)
     context.pool.request_reconcile()
+    return Empty()
+
+
+async def revoke_previous_keys(context: LeaderContext, node: Peer) -> None:
+    """Complete a `node reissue` that could not revoke the old key itself."""
+    for credential_id in list_previous_ids(node.credential_id):
+        if credential_id not in context.state_store.state.revoked_credentials:
+            revocation = Revocation(name=node.name, credential_id=credential_id)
+            await revoke_credential(context, node, revocation)
+
+
+async def repeat_revocations(context: LeaderContext, peer: Peer, request: RevocationList) -> Empty:
+    """Apply the revocations that a replica has stored, and that the state may have lost."""
+    state_store = context.state_store
+    lost_ids = set(request.revoked_credentials) - set(state_store.state.revoked_credentials)
+    if lost_ids:
+        action = build_action(peer, "revocations repeat", credential_ids=sorted(lost_ids))
+        await state_store.change_state(lambda s: s.add_revocations(request, time.time()), action)
+        context.pool.request_reconcile()
+    revoked_ids = set(state_store.state.revoked_credentials)
+    for name in list(state_store.registry):
+        site = state_store.registry[name]
+        if site.credential_id in revoked_ids and site.state is not SiteState.REVOKED:
+            await revoke_site(context, peer, SiteName(name=name))
     return Empty()
 
 
@@ -128,8 +155,7 @@ def _describe_rebuild(context: LeaderContext, revoked_site: str) -> RevocationRe
     if revoked_site not in updates:
         return RevocationResult()
     persisted_ids = {
-        (update.site, update.declaration.update_id)
-        for update in context.persisted.updates.values()
+        (update.site, update.declaration.update_id) for update in context.persisted.updates.values()
     }
     other_sites = sorted(updates.keys() - {revoked_site})
     resending_sites = [s for s in other_sites if (s, updates[s].update_id) not in persisted_ids]

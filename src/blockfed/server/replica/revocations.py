@@ -1,0 +1,81 @@
+"""Keeps the revocations in a replica's directory, which outlives its data and etcd's.
+
+A cluster that continues from a backup or from an old disk learns them again from there.
+"""
+
+import asyncio
+import fcntl
+import logging
+import time
+from pathlib import Path
+from typing import NoReturn
+
+from blockfed.errors import ConfigurationError
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.membership import GET_REVOCATIONS, REPEAT_REVOCATIONS, RevocationList
+from blockfed.protocol.rpc import Empty, Peer
+from blockfed.security.revocation import list_previous_ids
+from blockfed.server.replica.service import POLL_INTERVAL_SECONDS, Replica
+from blockfed.storage.records import read_record, write_record
+from blockfed.transport.leader import LeaderClient
+
+REVOCATIONS_FILE_NAME = "revocations.json"
+LOCK_FILE_NAME = "revocations.lock"
+RETRY_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+def read_revocations(directory: Path) -> RevocationList:
+    path = directory / REVOCATIONS_FILE_NAME
+    return read_record(path, RevocationList) if path.exists() else RevocationList()
+
+
+def store_revocations(directory: Path, revocations: RevocationList) -> None:
+    """Add `revocations` to the file. An operator's command and the replica may both write it."""
+    with (directory / LOCK_FILE_NAME).open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        stored = read_revocations(directory)
+        if (merged := stored.merge_list(revocations, time.time())) != stored:
+            write_record(directory / REVOCATIONS_FILE_NAME, merged)
+
+
+class RevocationSynchronizer:
+    def __init__(self, directory: Path, peer: Peer, replica: Replica, leader: LeaderClient) -> None:
+        self._directory = directory
+        self._peer = peer
+        self._replica = replica
+        self._leader = leader
+        previous_keys = RevocationList(revoked_credentials=list_previous_ids(peer.credential_id))
+        self._revocations = read_revocations(directory).merge_list(previous_keys, time.time())
+        replica.router.add_call(GET_REVOCATIONS, self._get_revocations)
+
+    async def run(self) -> NoReturn:
+        """Raises `ConfigurationError` once this replica's own credential is revoked."""
+        synchronized: tuple[tuple[str, ...], int] | None = None
+        has_repeated = False
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            state = self._replica.state
+            if state is None or synchronized == (state.revoked_credentials, state.feature_level):
+                continue
+            if self._peer.credential_id in state.revoked_credentials:
+                raise ConfigurationError(
+                    f"`blockfed node reissue` has replaced the key in {self._directory}; start "
+                    f"{self._peer.name} from the reissued directory"
+                )
+            self._revocations = self._revocations.merge_list(state.revocations, time.time())
+            lost_ids = set(self._revocations.revoked_credentials) - set(state.revoked_credentials)
+            try:
+                await asyncio.to_thread(store_revocations, self._directory, self._revocations)
+                # After a restore, the state has the IDs, but the registry does not show them yet.
+                if state.feature_level >= 2 and (lost_ids or not has_repeated):
+                    await self._leader.call(REPEAT_REVOCATIONS, self._revocations)
+                    has_repeated = True
+                synchronized = state.revoked_credentials, state.feature_level
+            except (OSError, RequestError) as error:
+                logger.warning("cannot synchronize the revocations: %s", error)
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _get_revocations(self, _peer: Peer, _request: Empty) -> RevocationList:
+        return self._revocations
