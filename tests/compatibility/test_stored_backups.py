@@ -22,11 +22,11 @@ from blockfed.testing import LocalCluster
 TIMEOUT = 120
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
-def test_backup_restores_whole(tmp_path, release):
+@pytest.mark.parametrize("fixture_name", ["backup-0.1.0", "release-0.2.0"])
+def test_backup_restores_whole(tmp_path, fixture_name):
     """It has Nesterov steps of 1 and 2, an evaluation, a pin, a revocation and a setting."""
     stored = tmp_path / "stored"
-    with tarfile.open(Path(__file__).with_name(f"backup-{release}.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{fixture_name}.tar.xz")) as archive:
         archive.extractall(stored, filter="data")
     inputs = stored / "federation.toml", stored / "model.safetensors"
 

@@ -1,4 +1,4 @@
-"""What each released format version stored must open, whole, in this code."""
+"""What each release stored must open, whole, in this code."""
 
 import shutil
 import tarfile
@@ -29,6 +29,9 @@ def restart_on_stored_data(cluster, stored):
         shutil.copy(stored / "federation.json", node.directory)
     shutil.rmtree(cluster.replicas[0].data_directory)
     shutil.move(stored / "data", cluster.replicas[0].data_directory)
+    for worker in cluster.workers:
+        if (stored / worker.name).exists():
+            shutil.copytree(stored / worker.name, worker.data_directory, dirs_exist_ok=True)
     for node in cluster.nodes:
         node.start()
     cluster.wait_until_ready()
@@ -41,14 +44,15 @@ def restart_on_stored_data(cluster, stored):
     write_record(stored / "site" / "connection.json", connection.replace(replicas=replicas))
 
 
-@pytest.mark.parametrize("format_version", [1])
-def test_replica_and_site_directories_open_whole(tmp_path, format_version):
+@pytest.mark.parametrize("fixture_name", ["format-1", "release-0.2.0"])
+def test_stored_directories_open_whole(tmp_path, fixture_name):
+    """From 0.2.0 on, version 3 is right only if the update on the workers' disks counts too."""
     stored = tmp_path / "stored"
-    with tarfile.open(Path(__file__).with_name(f"format-{format_version}.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{fixture_name}.tar.xz")) as archive:
         archive.extractall(stored, filter="data")
     inputs = stored / "federation.toml", stored / "model.safetensors"
 
-    with LocalCluster(*inputs, tmp_path, replica_count=1, worker_count=1) as cluster:
+    with LocalCluster(*inputs, tmp_path, replica_count=1, worker_count=2) as cluster:
         restart_on_stored_data(cluster, stored)
         status = cluster.operator.get_status(TIMEOUT)
         assert (status.latest.number, status.is_paused) == (2, True)

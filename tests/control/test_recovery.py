@@ -70,6 +70,7 @@ def test_sites_that_saw_lost_versions_continue_after_a_restore(tmp_path, uses_su
         for node in (*cluster.workers, *cluster.replicas):
             node.kill()
             shutil.rmtree(node.data_directory, ignore_errors=True)
+            (node.directory / "revocations.json").unlink(missing_ok=True)
 
         replica = cluster.replicas[1]
         federation = read_record(replica.directory / "federation.json", Federation)

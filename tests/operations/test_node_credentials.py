@@ -172,23 +172,6 @@ def test_revoked_worker_loses_its_chunks_and_can_neither_return_nor_renew(tmp_pa
             asyncio.run(renew_certificate())
 
 
-def test_reissue_keeps_the_credential_id_so_that_the_old_key_stays_revocable(tmp_path):
-    member = MemberSpec(
-        address=Address(node="replica-0", host="localhost", port=1),
-        etcd_peer_port=2,
-        etcd_client_port=3,
-    )
-    worker, directory = Address(node="worker-0", host="localhost", port=4), tmp_path / "federation"
-    initialize_federation(*write_inputs(tmp_path), directory, [member], [worker])
-    old = Credentials(directory / "nodes" / worker.node)
-
-    reissue_node(directory, worker.node, None, None)
-
-    new = Credentials(directory / "nodes" / worker.node)
-    assert new.peer == old.peer
-    assert new.certificate.public_key() != old.certificate.public_key()
-
-
 def test_reissue_moves_old_data_out_of_the_directory_unless_the_node_runs(tmp_path):
     with create_control_cluster(tmp_path, replica_count=1) as cluster:
         for node in (*cluster.workers, *cluster.replicas):
@@ -201,7 +184,7 @@ def test_reissue_moves_old_data_out_of_the_directory_unless_the_node_runs(tmp_pa
             for index in (1, 2):
                 node.data_directory.mkdir(exist_ok=True)
                 (node.data_directory / "marker").write_text(str(index))
-                output = run_command(cluster, "node", "reissue", node.name)
+                output = run_command(cluster, "node", "reissue", node.name, "--timeout=1")
                 old_directory = cluster.federation_directory / "old-data" / f"{node.name}-{index}"
                 assert f"old-data/{old_directory.name}" in output
                 assert (old_directory / "marker").read_text() == str(index)

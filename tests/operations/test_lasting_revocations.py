@@ -1,0 +1,134 @@
+"""No restore or old disk undoes a revocation, and a reissue revokes the node's old key."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from blockfed import Client
+from blockfed.protocol.membership import LIST_SITES, REVOKE_SITE, RevocationList, SiteName
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
+from blockfed.server.replica.revocations import read_revocations
+from blockfed.transport.client import HttpNetwork
+from blockfed.transport.tls import Credentials
+from tests.operations.harness import capture_error, run_command, start_cluster, submit_delta
+from tests.support import wait_until
+
+
+def is_revoked(replica, credentials_directory):
+    async def call_replica():
+        async with HttpNetwork(Credentials(credentials_directory)) as network:
+            call = network.call(replica.address, REPORT_ATTESTATION, WitnessReport(), 30)
+            return await capture_error(call)
+
+    error = asyncio.run(call_replica())
+    assert error is None or "is revoked" in error.detail, error
+    return error is not None
+
+
+def copy_credentials(node, directory):
+    directory.mkdir()
+    for name in ("ca.pem", "credential.pem"):
+        shutil.copy(node.directory / name, directory)
+    return directory
+
+
+def get_site_states(cluster):
+    return {site.name: site.state for site in cluster.operator.call(LIST_SITES, Empty(), 60).sites}
+
+
+def test_restore_keeps_later_revocations_and_deletes_persisted_updates(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        site, revoked_site = map(cluster.enroll_site, "ab")
+        (worker, revoked_worker), replica = cluster.workers, cluster.replicas[0]
+        run_command(cluster, "backup", tmp_path / "backup")
+        run_command(cluster, "site", "revoke", "b")
+        run_command(cluster, "node", "revoke", revoked_worker.directory)
+
+        for highest_number in (0, 5):  # the second restore follows a history with a high epoch
+            with Client(site) as client:
+                submit_delta(client, 1)
+            paths = list(worker.data_directory.glob("persisted/*"))
+            assert paths
+            for node in cluster.nodes:
+                node.kill()
+            for node in cluster.replicas:
+                shutil.rmtree(node.data_directory)
+            for node in cluster.replicas[:2]:  # one replica's file suffices
+                (node.directory / "revocations.json").unlink()
+            arguments = tmp_path / "backup", replica.directory, "--highest-version", highest_number
+            run_command(cluster, "restore", *arguments)
+            for node in (*cluster.replicas, worker):
+                node.start()
+            cluster.wait_until_ready(all_replicas=True)
+
+            assert is_revoked(replica, revoked_site)
+            assert is_revoked(replica, revoked_worker.directory)
+            wait_until(lambda: get_site_states(cluster) == {"a": "enrolled", "b": "revoked"})
+            wait_until(lambda paths=paths: not any(path.exists() for path in paths))
+
+
+def test_old_disk_does_not_undo_another_operators_revocation(tmp_path):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        site, replica = cluster.enroll_site("a"), cluster.replicas[0]
+        replica.stop()
+        old_disk = shutil.copytree(replica.data_directory, tmp_path / "old-disk")
+        replica.start()
+        cluster.operator.call(REVOKE_SITE, SiteName(name="a"), 60)
+        wait_until(lambda: read_revocations(replica.directory).revoked_credentials)
+
+        replica.kill()
+        shutil.rmtree(replica.data_directory)
+        shutil.move(old_disk, replica.data_directory)
+        replica.start()
+
+        wait_until(lambda: get_site_states(cluster) == {"a": "revoked"}, 60)
+        assert is_revoked(replica, site)
+
+
+def test_reissue_revokes_a_stopped_nodes_key_at_once(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        leader = cluster.get_leader()
+        follower = next(node for node in cluster.replicas if node is not leader)
+        for node in (cluster.workers[0], follower):
+            old_directory = copy_credentials(node, tmp_path / node.name)
+            node.stop()
+            wait_until(lambda: len(cluster.operator.get_status(60).workers) == 1)
+            assert not is_revoked(leader, old_directory)
+
+            assert "Revoked the old key" in run_command(cluster, "node", "reissue", node.name)
+
+            assert is_revoked(leader, old_directory)
+            assert not is_revoked(leader, node.directory)
+
+        shutil.copy(old_directory / "credential.pem", follower.directory)  # the old machine returns
+        follower.start()
+        wait_until(lambda: follower.exit_status, 60)
+        assert "has replaced the key" in follower.read_log()
+
+
+def test_reissue_without_a_cluster_revokes_every_old_key_when_the_node_starts(tmp_path):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        (replica, worker), old_directories = cluster.nodes, []
+        for node in cluster.nodes:
+            node.kill()
+        for index, node in enumerate([replica, worker, worker]):
+            old_directories.append(copy_credentials(node, tmp_path / f"old-{index}"))
+            output = run_command(cluster, "node", "reissue", node.name, "--timeout=1")
+            assert "revoked when the new machine starts" in output
+        old_data_directory = cluster.federation_directory / "old-data" / f"{replica.name}-1"
+        shutil.move(old_data_directory, replica.data_directory)  # no other replica has the data
+
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait_until_ready()
+
+        wait_until(lambda: all(is_revoked(replica, directory) for directory in old_directories))
+
+
+def test_merged_list_drops_only_the_keys_that_have_expired():
+    first = RevocationList(revoked_credentials=("site", "old"), key_replacements={"old": ("k", 10)})
+    second = RevocationList(revoked_credentials=("k",), key_replacements={"k": ("new", 10**6)})
+
+    assert first.merge_list(second, now=10**6) == second.replace(revoked_credentials=("site", "k"))
