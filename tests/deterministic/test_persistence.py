@@ -6,6 +6,8 @@ import math
 import pytest
 
 from blockfed.protocol import control, membership, persistence, workers
+from blockfed.server.coordinator import persisted
+from blockfed.server.coordinator.api import persistence as handler
 from blockfed.site.persistence import OUTAGE_TIMEOUT_SECONDS
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
@@ -140,6 +142,89 @@ def test_round_counts_exited_sites_while_an_owner_and_its_backup_stay_down(worke
             node.start()
 
     run_scenario(scenario, worker_count=worker_count)
+
+
+async def wait_until_persisted(simulation):
+    tasks = start_persisting(simulation)
+    await simulation.wait_until(lambda: all(task.done() for task in tasks), "the sites persist")
+    assert all(task.result() for task in tasks)
+    return set(get_context(simulation).persisted.list_ids())
+
+
+def damage_files(simulation, node, damage):
+    for path in node.disk.directory.glob("persisted/*"):
+        if damage == "delete":
+            path.unlink()
+        else:
+            with path.open("r+b") as file:
+                file.write(b"\x01" * simulation.cluster.federation.layout.size)
+
+
+@pytest.mark.parametrize("damage", ["delete", "corrupt"])
+@pytest.mark.parametrize("disk_count", [0, 1, 3])
+def test_second_close_persists_again_exactly_if_a_copy_is_lost(damage, disk_count):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        first_ids = await wait_until_persisted(simulation)
+        for node in simulation.cluster.workers[:disk_count]:
+            damage_files(simulation, node, damage)
+
+        second_ids = await wait_until_persisted(simulation)
+
+        assert first_ids & second_ids == (set() if disk_count else first_ids)
+        await exit_sites(simulation)
+        await kill_workers(simulation)
+        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
+        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
+
+    run_until_checked(scenario)
+
+
+def test_chunks_that_are_lost_before_the_completion_are_not_confirmed():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        lost_ids = []
+
+        def delete_files(step, is_reply, _caller, _callee, message):
+            is_request = step == persistence.PERSIST_UPDATE.path and not is_reply
+            if is_request and message.completion and not lost_ids:
+                lost_ids.append(message.completion.upload_id)
+                for node in simulation.cluster.workers:
+                    for path in node.disk.directory.glob("persisted/{}-{}-*".format(*lost_ids[0])):
+                        path.unlink()
+
+        simulation.cluster.fabric.step_observers.append(delete_files)
+        persisted_ids = await wait_until_persisted(simulation)
+
+        assert len(persisted_ids - {lost_ids[0]}) == len(simulation.workload.sites)
+
+    run_until_checked(scenario)
+
+
+@pytest.mark.parametrize("has_backlog", [False, True], ids=["slow links", "slow disks"])
+def test_sites_queue_only_while_a_disk_has_a_backlog(monkeypatch, has_backlog):
+    monkeypatch.setattr(persisted, "MAX_FAST_TRANSFERS", 1)
+    if has_backlog:
+        monkeypatch.setattr(handler, "MAX_PENDING_DISK_ACCESSES", -1)
+
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        transfers, sending_counts = get_context(simulation).persisted.transfers.values(), []
+        site_nodes = [site.node for site in simulation.workload.sites]
+
+        def delay_stream(step, is_reply, caller, *_):
+            sending_counts.append(sum(transfer.is_sending for transfer in transfers))
+            is_stream = step == persistence.PERSIST_CHUNKS.path and not is_reply
+            return 15 if is_stream and caller in site_nodes else None
+
+        simulation.cluster.fabric.step_observers.append(delay_stream)
+        started_at = simulation.scheduler.now
+        await wait_until_persisted(simulation)
+
+        assert max(sending_counts) == (1 if has_backlog else len(site_nodes))
+        assert (simulation.scheduler.now - started_at > 1.5 * OUTAGE_TIMEOUT_SECONDS) == has_backlog
+
+    run_until_checked(scenario)
 
 
 def test_revocation_drops_only_the_revoked_sites_persisted_update():

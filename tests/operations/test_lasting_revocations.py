@@ -3,8 +3,6 @@
 import asyncio
 import shutil
 
-import pytest
-
 from blockfed import Client
 from blockfed.protocol.membership import LIST_SITES, REVOKE_SITE, RevocationList, SiteName
 from blockfed.protocol.rpc import Empty

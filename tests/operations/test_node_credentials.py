@@ -15,22 +15,18 @@ from blockfed import Client
 from blockfed.errors import ConfigurationError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
 from blockfed.security.renewal import RENEWAL_MARGIN, get_seconds_to_renewal, request_certificate
 from blockfed.server.cluster.expansion import reissue_node
-from blockfed.server.cluster.initialize import initialize_federation
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.server.deployment.nodes import ReplicaConfig
-from blockfed.server.metadata.peers import MemberSpec
 from blockfed.site.tls_diagnostics import fetch_certificate
 from blockfed.storage.records import read_record
 from blockfed.testing.ports import PortReservations
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
-from tests.cluster.federation import write_inputs
 from tests.control.harness import create_cluster as create_control_cluster
 from tests.operations.harness import run_command, start_cluster, submit_delta
 from tests.support import wait_until

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import shutil
 import threading
 from types import SimpleNamespace
@@ -16,6 +17,12 @@ from tests.deterministic.config import BASE_PROBE
 PERSISTED_ID = SequenceId(1, 7)
 
 
+def start_process(layout, directory, secret="secret"):
+    persisted = PersistedChunks(layout, directory, lambda: secret)
+    asyncio.run(persisted.scan_files(lambda _: False))
+    return persisted
+
+
 @pytest.fixture
 def layout():
     return create_federation(BASE_PROBE)[0].layout
@@ -23,7 +30,7 @@ def layout():
 
 @pytest.fixture
 def persisted(layout, tmp_path):
-    return PersistedChunks(layout, tmp_path)
+    return start_process(layout, tmp_path)
 
 
 @pytest.fixture
@@ -38,14 +45,14 @@ def collect_frames(frames):
     return asyncio.run(collect())
 
 
-def write_frames(persisted, frames, error=None):
+def write_frames(persisted, frames, error=None, encrypt=False):
     async def generate_frames():
         for frame in frames:
             yield frame
         if error:
             raise error
 
-    collect_frames(persisted.write_frames(PERSISTED_ID, generate_frames()))
+    collect_frames(persisted.write_frames(PERSISTED_ID, generate_frames(), encrypt=encrypt))
 
 
 @pytest.mark.parametrize("corrupt_index", [0, 1])
@@ -55,9 +62,32 @@ def test_new_process_reads_the_intact_copy(persisted, frame, layout, tmp_path, c
     with sorted(tmp_path.iterdir())[corrupt_index].open("r+b") as file:
         file.write(b"\x00")
 
-    frames = PersistedChunks(layout, tmp_path).read_frames(PERSISTED_ID, [frame.index])
+    frames = start_process(layout, tmp_path).read_frames(PERSISTED_ID, [frame.index])
 
     assert collect_frames(frames) == [frame]
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+def test_encrypted_file_is_readable_only_with_the_secret(
+    persisted, frame, layout, tmp_path, encrypt
+):
+    write_frames(persisted, [frame], encrypt=encrypt)
+
+    def read_frames(secret):
+        return collect_frames(
+            start_process(layout, tmp_path, secret).read_frames(PERSISTED_ID, [0])
+        )
+
+    assert (frame.payload[:16] in next(tmp_path.iterdir()).read_bytes()) != encrypt
+    assert read_frames("secret") == [frame]
+    assert read_frames("other") == ([] if encrypt else [frame])
+
+
+def test_no_request_lists_the_directory(persisted, frame, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.delattr(os, "listdir")
+        write_frames(persisted, [frame])
+        assert asyncio.run(persisted.list_chunks(PERSISTED_ID, verify_checksums=True)) == [0]
 
 
 def test_empty_or_failed_stream_leaves_no_file(persisted, frame, tmp_path):
@@ -80,6 +110,7 @@ def test_repeated_streams_cannot_fill_the_disk(persisted, frame):
 def test_files_leave_most_of_the_free_space_to_staging(persisted, frame, monkeypatch):
     write_frames(persisted, [frame])
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=len(frame.payload)))
+    asyncio.run(persisted.scan_files(lambda _: False))
 
     with pytest.raises(RequestError, match=r"storage_full.*free_bytes"):
         write_frames(persisted, [frame])
@@ -88,27 +119,27 @@ def test_files_leave_most_of_the_free_space_to_staging(persisted, frame, monkeyp
 def test_file_of_a_stream_that_is_cancelled_during_its_creation_is_removed(
     persisted, frame, tmp_path, monkeypatch
 ):
-    is_creating, may_create, disk_usage = threading.Event(), threading.Event(), shutil.disk_usage
+    is_creating, may_create = threading.Event(), threading.Event()
 
-    def delay_disk_usage(path):
+    def delay_creation(directory):
         is_creating.set()
         may_create.wait(60)
-        return disk_usage(path)
+        return directory
 
     async def generate_frames():
         yield frame
 
     async def cancel_stream():
-        await persisted.remove_files(lambda _: True)
-        task = asyncio.ensure_future(anext(persisted.write_frames(PERSISTED_ID, generate_frames())))
+        frames = persisted.write_frames(PERSISTED_ID, generate_frames(), encrypt=False)
+        task = asyncio.ensure_future(anext(frames))
         await asyncio.to_thread(is_creating.wait, 60)
         await cancel_tasks([task])
         await asyncio.sleep(0.1)  # the stream's own removal finds no file yet
         may_create.set()
 
-    monkeypatch.setattr(shutil, "disk_usage", delay_disk_usage)
+    monkeypatch.setattr("blockfed.server.worker.persistence.create_directory", delay_creation)
     asyncio.run(cancel_stream())
 
-    assert persisted.has_files  # the worker's condition for a removal
-    asyncio.run(persisted.remove_files(lambda _: True))
+    assert list(tmp_path.iterdir())
+    asyncio.run(persisted.scan_files(lambda _: True))
     assert not list(tmp_path.iterdir())

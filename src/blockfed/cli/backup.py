@@ -55,9 +55,7 @@ def restore_replica(
     ] = None,
     revoke: Annotated[
         list[str] | None,
-        typer.Option(
-            metavar="SITE", help="A further site to revoke. Repeatable."
-        ),
+        typer.Option(metavar="SITE", help="A further site to revoke. Repeatable."),
     ] = None,
     data_directory: DataOption = None,
 ) -> None:

@@ -1,10 +1,8 @@
 """How a site that is about to exit leaves its update with the cluster, which can then replay it."""
 
-import operator
+from typing import Annotated
 
-from pydantic import Field
-
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.sites import (
     ChunkIndexes,
@@ -37,7 +35,7 @@ class _PersistedCommand(Command):
 
 
 class ListPersisted(_PersistedCommand):
-    verify_checksums: bool = Field(default=False, exclude_if=operator.not_)  # from feature level 2
+    verify_checksums: Annotated[bool, OMIT_IF_EMPTY] = False  # from feature level 2
 
 
 class ReadPersisted(_PersistedCommand):

@@ -80,6 +80,7 @@ class GrantClaims(Record):
     upload_id: SequenceId
     site: str
     declaration: Declaration
+    encrypt_files: Annotated[bool, OMIT_IF_EMPTY] = False  # of a persisted update, from level 2
 
 
 class Grant(SignedRecord):

@@ -1,5 +1,6 @@
 """What workers exchange with the coordinator and with each other."""
 
+from functools import cached_property
 from typing import Annotated, TypeVar
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
@@ -43,6 +44,10 @@ class Reconcile(Command):
     is_needed: bool  # False: a draining worker may exit
     attestation: Attestation
     is_closing: Annotated[bool, OMIT_IF_EMPTY] = False  # throttle readers; needs feature level 2
+
+    @cached_property
+    def persisted_id_set(self) -> frozenset[SequenceId]:
+        return frozenset(self.persisted_ids)
 
 
 class WorkerReport(Record):

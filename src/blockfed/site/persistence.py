@@ -19,6 +19,7 @@ from blockfed.protocol.persistence import (
 from blockfed.protocol.rpc import Address, Frame, Network
 from blockfed.protocol.sites import Completion, SequenceId, UploadPlan
 from blockfed.site.outbox import OutboxEntry
+from blockfed.site.upload import group_by_owner
 from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.transfers import run_transfers
 
@@ -90,7 +91,9 @@ class UpdatePersister:
             status, completion = await self._leader.call(PERSIST_UPDATE, request), None
             if status.is_durable:
                 return
-            if status.plan and await self._send_missing_chunks(status.plan, chunks):
+            if status.is_waiting:
+                self._progress_count += 1
+            elif status.plan and await self._send_missing_chunks(status.plan, chunks):
                 completion = Completion(upload_id=status.plan.grant.upload_id, checksum=checksum)
             else:
                 await backoff.sleep()
@@ -98,34 +101,23 @@ class UpdatePersister:
     async def _send_missing_chunks(self, plan: UploadPlan, chunks: list[Chunk]) -> bool:
         self._progress_count += self._accepted.is_set()  # the cluster can still commit the update
         synced_indexes = self._synced_indexes[plan.grant.upload_id]
-        groups: dict[Address, list[Chunk]] = defaultdict(list)
-        for chunk in chunks:
-            if chunk.index not in synced_indexes:
-                groups[plan.routing.get_address(chunk.index)].append(chunk)
 
-        async def send_batch(address: Address, batch: Iterator[Chunk], network: Network) -> None:
-            group = list(batch)
-            await self._send_chunks(address, plan, group, network)
-            synced_indexes.update(chunk.index for chunk in group)
-
-        # Each request ends with a sync on two workers, so the batches are as large as possible.
-        errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
-        for address, error in errors.items():
-            if not self._has_warned:
-                logger.warning(
-                    "waiting until the update is persisted or final; %s: %s", address, error
-                )
-            self._has_warned = True
-        return len(synced_indexes) == len(chunks)
-
-    async def _send_chunks(
-        self, address: Address, plan: UploadPlan, chunks: list[Chunk], network: Network
-    ) -> None:
-        async def generate_frames() -> AsyncIterator[Frame]:
-            for chunk in chunks:
+        async def generate_frames(batch: list[Chunk]) -> AsyncIterator[Frame]:
+            for chunk in batch:
                 yield plan.build_frame(chunk.index, await self._entry.read_payload(chunk))
                 self._progress_count += 1
 
-        await network.upload(
-            address, PERSIST_CHUNKS, plan.grant, generate_frames(), SYNC_TIMEOUT_SECONDS
-        )
+        async def send_batch(address: Address, items: Iterator[Chunk], network: Network) -> None:
+            frames = generate_frames(batch := list(items))
+            await network.upload(address, PERSIST_CHUNKS, plan.grant, frames, SYNC_TIMEOUT_SECONDS)
+            synced_indexes.update(chunk.index for chunk in batch)
+
+        # Each request ends with a sync on two workers, so the batches are as large as possible.
+        groups = group_by_owner(plan, (c for c in chunks if c.index not in synced_indexes))
+        errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
+        if errors and not self._has_warned:
+            logger.warning(
+                "waiting until the update is persisted or final; %s: %s", *errors.popitem()
+            )
+            self._has_warned = True
+        return len(synced_indexes) == len(chunks)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Protocol
 
@@ -43,6 +43,13 @@ class UpdateSource(Protocol):
     def declaration(self) -> Declaration: ...
 
     async def read_payload(self, chunk: Chunk) -> Payload: ...
+
+
+def group_by_owner(plan: UploadPlan, chunks: Iterable[Chunk]) -> dict[Address, list[Chunk]]:
+    groups: dict[Address, list[Chunk]] = defaultdict(list)
+    for chunk in chunks:
+        groups[plan.routing.get_address(chunk.index)].append(chunk)
+    return groups
 
 
 class UpdateSender:
@@ -119,13 +126,10 @@ class UpdateSender:
         self, plan: UploadPlan, unreachable: list[Address]
     ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
-        groups: dict[Address, list[Chunk]] = defaultdict(list)
-        for chunk in self._chunks:
-            groups[plan.routing.get_address(chunk.index)].append(chunk)
         self._progress.completed_bytes, started_at = 0, get_monotonic_time()
         errors = await run_transfers(
             self._leader.network,
-            groups,
+            group_by_owner(plan, self._chunks),
             partial(self._send_chunks, plan, set()),
             is_streamed=True,
             streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,

@@ -1,29 +1,32 @@
 """The chunks of updates whose sites have exited, on disk until their outcomes are final.
 
 Each stream writes one file, `EPOCH-SEQUENCE-RANDOM`: the chunks at their offsets in the layout,
-then their checksums and sizes. The processes of a machine share the directory, and read each
-other's files.
+then a footer. The processes of a machine share the directory, and read each other's files.
 """
 
 import asyncio
 import contextlib
 import errno
+import hmac
 import logging
-import operator
 import os
 import re
 import secrets
 import shutil
-from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection
+from collections import Counter, defaultdict
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterable
+from functools import partial
 from pathlib import Path
+from typing import Annotated, NoReturn
 
-from pydantic import Field, ValidationError
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from pydantic import ValidationError
 
+from blockfed.concurrency import Result
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import SequenceId
@@ -33,6 +36,10 @@ from blockfed.storage.files import create_directory, drop_cached_pages, sync_dir
 FILE_NAME_PATTERN = re.compile(r"(\d+)-(\d+)-[0-9a-f]+")
 MAX_DISK_FRACTION = 0.25  # of the space that is free without these files; staging takes 0.4
 MAX_WRITES_PER_CHUNK = 3  # a site repeats a stream whose reply it did not receive
+MAX_PARALLEL_ACCESSES = 4  # fewer than the executor's threads, which the round needs too
+MAX_UNSYNCED_BYTES = 16 << 20  # of one stream, so that its last sync ends within the timeout
+SCAN_INTERVAL_SECONDS = 1
+SCAN_SECONDS_PER_FILE = 1e-3  # of pause; a scan then takes about 1% of a core
 STAT_BLOCK_BYTES = 512
 
 logger = logging.getLogger(__name__)
@@ -41,101 +48,167 @@ logger = logging.getLogger(__name__)
 class _Footer(Record):
     checksums: dict[int, int]  # by chunk index
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
-    encodings: dict[int, Encoding] = Field(default={}, exclude_if=operator.not_)  # likewise
+    encodings: Annotated[dict[int, Encoding], OMIT_IF_EMPTY] = {}  # likewise
+    nonce: Annotated[str, OMIT_IF_EMPTY] = ""  # empty: the payloads are not encrypted
+
+    def apply_cipher(self, secret: str, index: int, content: memoryview) -> memoryview:
+        """Encrypt or decrypt chunk `index`, with a key for this file alone."""
+        if not self.nonce:
+            return content
+        key = hmac.digest(secret.encode(), f"persisted file {self.nonce}".encode(), "sha256")
+        cipher = Cipher(algorithms.AES(key), modes.CTR((index << 64).to_bytes(16)))
+        return memoryview(cipher.encryptor().update(content))
+
+
+_Locations = dict[int, list[tuple[Path, _Footer]]]  # by chunk index
 
 
 class PersistedChunks:
     """Every disk access runs in a thread, and no step of a round waits for one."""
 
-    def __init__(self, layout: Layout, directory: Path) -> None:
-        self.has_files = True  # an earlier process may have left some
+    def __init__(self, layout: Layout, directory: Path, get_secret: Callable[[], str]) -> None:
+        """`get_secret` returns a secret of the cluster that is not on this disk."""
+        self.pending_access_count = 0
         self._layout = layout
         self._directory = directory
-        self._write_counts: dict[
-            SequenceId, Counter[int]
-        ] = {}  # by persisted ID, then by chunk index
+        self._get_secret = get_secret
+        self._file_names: dict[SequenceId, set[str]] = defaultdict(set)  # by persisted ID
+        self._write_counts: dict[SequenceId, Counter[int]] = defaultdict(Counter)  # by chunk index
+        self._has_files = True  # an earlier process may have left some
+        self._space_fault: str | None = None  # as of the last scan
+        self._scanned = asyncio.Event()
+        self._access_slots = asyncio.Semaphore(MAX_PARALLEL_ACCESSES)
+
+    async def run(self, is_obsolete: Callable[[SequenceId], bool]) -> NoReturn:
+        while True:
+            file_count = await self.scan_files(is_obsolete)
+            await asyncio.sleep(SCAN_INTERVAL_SECONDS + SCAN_SECONDS_PER_FILE * file_count)
+
+    async def scan_files(self, is_obsolete: Callable[[SequenceId], bool]) -> int:
+        """Index the directory, which no request lists, and remove the obsolete files."""
+        files: dict[str, SequenceId] = {}
+        if self._has_files:
+            self._has_files = False
+            files = await asyncio.to_thread(self._list_files)
+        if files:
+            self._has_files = True
+        for name, persisted_id in files.items():
+            self._file_names[persisted_id].add(name)
+        self._scanned.set()
+        for persisted_id in list(filter(is_obsolete, self._file_names)):
+            self._write_counts.pop(persisted_id, None)
+            await asyncio.to_thread(self._remove_files, self._file_names.pop(persisted_id))
+        self._space_fault = (
+            await asyncio.to_thread(self._find_space_fault, files) if files else None
+        )
+        return len(files)
 
     async def write_frames(
-        self, persisted_id: SequenceId, frames: AsyncIterator[Frame]
+        self, persisted_id: SequenceId, frames: AsyncIterator[Frame], *, encrypt: bool
     ) -> AsyncGenerator[Frame, None]:
         """Write and yield each frame. The file is durable once the iteration ends."""
-        path = self._directory / "{}-{}-{}".format(*persisted_id, secrets.token_hex(8))
-        write_counts = self._write_counts.setdefault(persisted_id, Counter())
-        checksums: dict[int, int] = {}
-        sizes: dict[int, int] = {}
-        encodings: dict[int, Encoding] = {}
+        name = "{}-{}-{}".format(*persisted_id, secrets.token_hex(8))
+        names, write_counts = self._file_names[persisted_id], self._write_counts[persisted_id]
+        footer = _Footer(checksums={}, nonce=secrets.token_hex(16) if encrypt else "")
         file: ChunkFile | None = None
+        unsynced_bytes = 0
         try:
-            async for index, payload, encoding in frames:
-                if index in checksums or write_counts[index] >= MAX_WRITES_PER_CHUNK:
+            async for frame in frames:
+                index, payload, encoding = frame
+                if index in footer.checksums or write_counts[index] >= MAX_WRITES_PER_CHUNK:
                     raise RequestError(ErrorCode.BAD_REQUEST, f"chunk {index} is already persisted")
-                checksums[index] = compute_chunk_checksum(index, payload)
-                sizes[index] = len(payload)
+                if self._space_fault:
+                    raise OSError(errno.ENOSPC, self._space_fault)
+                footer.checksums[index] = compute_chunk_checksum(index, payload)
+                footer.sizes[index] = len(payload)
                 if encoding:
-                    encodings[index] = encoding
+                    footer.encodings[index] = encoding
                 write_counts[index] += 1
-                file = file or await asyncio.to_thread(self._create_file, path)
-                await asyncio.to_thread(file.write_chunk, self._layout.chunks[index], payload)
-                yield Frame(index, payload, encoding)
+                file = await self._run_access(partial(self._write_frame, file, name, footer, frame))
+                yield frame
+                unsynced_bytes += len(payload)
+                if unsynced_bytes >= MAX_UNSYNCED_BYTES:
+                    await self._run_access(partial(os.fsync, file.descriptor))
+                    unsynced_bytes = 0
             if file:
-                footer = _Footer(checksums=checksums, sizes=sizes, encodings=encodings)
-                await asyncio.to_thread(self._sync_file, file, footer)
+                await self._run_access(partial(self._finish_file, file, footer))
+                names.add(name)
         except BaseException as error:
-            write_counts.subtract(checksums.keys())
-            asyncio.get_running_loop().run_in_executor(None, _remove_file, path)
+            write_counts.subtract(footer.checksums.keys())
+            asyncio.get_running_loop().run_in_executor(None, self._remove_files, [name])
             if isinstance(error, OSError):
                 detail = f"cannot persist an update: {error}"
                 raise RequestError(ErrorCode.STORAGE_FULL, detail) from None
             raise
 
-    async def list_chunks(self, persisted_id: SequenceId) -> list[int]:
-        return sorted(await asyncio.to_thread(self._index_chunks, persisted_id))
+    async def list_chunks(self, persisted_id: SequenceId, *, verify_checksums: bool) -> list[int]:
+        indexes = sorted(await self._locate_chunks(persisted_id))
+        if verify_checksums:
+            return [frame.index async for frame in self.read_frames(persisted_id, indexes)]
+        return indexes
 
     async def read_frames(
         self, persisted_id: SequenceId, chunk_indexes: Collection[int]
     ) -> AsyncIterator[Frame]:
         """Yield the intact ones of `chunk_indexes`. Another machine may have the rest."""
-        locations = await asyncio.to_thread(self._index_chunks, persisted_id)
+        locations = await self._locate_chunks(persisted_id)
         for index in chunk_indexes:
             for path, footer in locations.get(index, ()):
-                payload = await asyncio.to_thread(self._read_chunk, index, path, footer)
+                payload = await self._run_access(partial(self._read_chunk, index, path, footer))
                 if payload is not None:
                     yield Frame(index, payload, footer.encodings.get(index))
                     break
 
-    async def remove_files(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
-        self.has_files = False
-        for persisted_id in list(filter(is_obsolete, self._write_counts)):
-            del self._write_counts[persisted_id]
-        for path, persisted_id in (await asyncio.to_thread(self._list_files)).items():
-            if is_obsolete(persisted_id):
-                await asyncio.to_thread(_remove_file, path)
-            else:
-                self.has_files = True
+    async def _run_access(self, access: Callable[[], Result]) -> Result:
+        self.pending_access_count += 1
+        try:
+            async with self._access_slots:
+                return await asyncio.to_thread(access)
+        finally:
+            self.pending_access_count -= 1
 
-    def _list_files(self) -> dict[Path, SequenceId]:
+    async def _locate_chunks(self, persisted_id: SequenceId) -> _Locations:
+        await self._scanned.wait()
+        names = sorted(self._file_names.get(persisted_id, ()))
+        return await self._run_access(partial(self._read_footers, names))
+
+    def _list_files(self) -> dict[str, SequenceId]:
         try:
             names = os.listdir(self._directory)
         except OSError:
             return {}
-        matches = filter(None, map(FILE_NAME_PATTERN.fullmatch, names))
-        return {
-            self._directory / match[0]: SequenceId(*map(int, match.groups())) for match in matches
-        }
+        matches = filter(None, map(FILE_NAME_PATTERN.fullmatch, sorted(names)))
+        return {match[0]: SequenceId(int(match[1]), int(match[2])) for match in matches}
 
-    def _create_file(self, path: Path) -> ChunkFile:
+    def _find_space_fault(self, names: Iterable[str]) -> str | None:
         used_bytes = 0
-        for other_path in self._list_files():
-            with contextlib.suppress(FileNotFoundError):
-                used_bytes += other_path.stat().st_blocks * STAT_BLOCK_BYTES
-        free_bytes = shutil.disk_usage(create_directory(self._directory)).free
-        if used_bytes >= MAX_DISK_FRACTION * (used_bytes + free_bytes):
-            raise OSError(errno.ENOSPC, f"{self._directory} has {used_bytes=} and {free_bytes=}")
-        file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600))
-        self.has_files = True  # in this thread, which outlives a cancelled stream
+        for name in names:
+            with contextlib.suppress(OSError):
+                used_bytes += os.stat(f"{self._directory}/{name}").st_blocks * STAT_BLOCK_BYTES
+        with contextlib.suppress(OSError):  # a write then reports the fault
+            free_bytes = shutil.disk_usage(self._directory).free
+            if used_bytes >= MAX_DISK_FRACTION * (used_bytes + free_bytes):
+                return f"{self._directory} has {used_bytes=} and {free_bytes=}"
+        return None
+
+    def _remove_files(self, names: Iterable[str]) -> None:
+        for name in names:
+            with contextlib.suppress(OSError):  # the next scan retries
+                (self._directory / name).unlink()
+
+    def _write_frame(
+        self, file: ChunkFile | None, name: str, footer: _Footer, frame: Frame
+    ) -> ChunkFile:
+        """Return `file`, which the first frame creates."""
+        if file is None:
+            path = create_directory(self._directory) / name
+            file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600))
+            self._has_files = True  # in this thread, which outlives a cancelled stream
+        content = footer.apply_cipher(self._get_secret(), frame.index, frame.payload)
+        file.write_chunk(self._layout.chunks[frame.index], content)
         return file
 
-    def _sync_file(self, file: ChunkFile, footer: _Footer) -> None:
+    def _finish_file(self, file: ChunkFile, footer: _Footer) -> None:
         content = footer.encode()
         if os.pwrite(file.descriptor, content, self._layout.size) < len(content):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
@@ -143,31 +216,26 @@ class PersistedChunks:
         drop_cached_pages(file.descriptor)
         sync_directory(self._directory)
 
-    def _index_chunks(self, persisted_id: SequenceId) -> dict[int, list[tuple[Path, _Footer]]]:
-        """Return each chunk's paths and footers. A file without a footer is incomplete."""
-        locations: dict[int, list[tuple[Path, _Footer]]] = {}
-        for path, file_id in self._list_files().items():
-            if file_id == persisted_id:
-                with contextlib.suppress(OSError, ValidationError), path.open("rb") as file:
-                    file.seek(self._layout.size)
-                    footer = _Footer.decode(file.read())
-                    for index in footer.checksums:
-                        locations.setdefault(index, []).append((path, footer))
+    def _read_footers(self, names: Iterable[str]) -> _Locations:
+        """A file without a footer is incomplete."""
+        locations: _Locations = {}
+        for path in map(self._directory.joinpath, names):
+            with contextlib.suppress(OSError, ValidationError), path.open("rb") as file:
+                file.seek(self._layout.size)
+                footer = _Footer.decode(file.read())
+                for index in footer.checksums:
+                    locations.setdefault(index, []).append((path, footer))
         return locations
 
     def _read_chunk(self, index: int, path: Path, footer: _Footer) -> memoryview | None:
         try:
             file = ChunkFile(os.open(path, os.O_RDONLY))
-            payload = file.read_upload(self._layout.chunks[index], footer.sizes.get(index))
+            content = file.read_upload(self._layout.chunks[index], footer.sizes.get(index))
         except OSError as error:
             logger.warning("cannot read %s: %s", path, error)
             return None
+        payload = footer.apply_cipher(self._get_secret(), index, content)
         if compute_chunk_checksum(index, payload) == footer.checksums[index]:
             return payload
         logger.warning("chunk %d in %s is corrupt", index, path)
         return None
-
-
-def _remove_file(path: Path) -> None:
-    with contextlib.suppress(OSError):  # the next removal of obsolete files retries
-        path.unlink()

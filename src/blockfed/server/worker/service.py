@@ -44,7 +44,6 @@ from blockfed.transport.download import ChunkDownloader
 RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, after which the worker registers again
 REGISTRATION_INTERVAL_SECONDS = 0.2
 PERSISTED_DIRECTORY_NAME = "persisted"
-REMOVAL_INTERVAL_SECONDS = 1
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
 
 logger = logging.getLogger(__name__)
@@ -68,7 +67,9 @@ class Worker:
         self.disk = DiskMonitor(spill_directory)
         self.staging = Staging(info.memory_bytes, info.disk_bytes, self.disk)
         self._accumulators = Accumulators(self._layout)
-        self._persisted = PersistedChunks(self._layout, spill_directory / PERSISTED_DIRECTORY_NAME)
+        self._persisted = PersistedChunks(
+            self._layout, spill_directory / PERSISTED_DIRECTORY_NAME, self._get_grant_key
+        )
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
         self._shard: Shard | None = None
@@ -111,7 +112,7 @@ class Worker:
         await run_until_first(
             *map(self._maintain_registration, self._replicas),
             self._warm_cache(),
-            self._remove_persisted_chunks(),
+            self._persisted.run(self._is_persisted_obsolete),
         )
 
     async def drain_shard(self, timeout: float) -> None:
@@ -250,7 +251,9 @@ class Worker:
                     raise RequestError(ErrorCode.STALE_GRANT, "the plan has ended")
                 yield Frame(chunk.index, await frames.read_payload(), header.encoding)
 
-        written_frames = self._persisted.write_frames(grant.upload_id, read_frames())
+        written_frames = self._persisted.write_frames(
+            grant.upload_id, read_frames(), encrypt=grant.claims.encrypt_files
+        )
         async with contextlib.aclosing(written_frames):
             if shard and self._mirror:
                 endpoint, address = persistence.PERSIST_CHUNKS, self._mirror.address
@@ -266,7 +269,9 @@ class Worker:
         self, _: Peer, command: persistence.ListPersisted
     ) -> ChunkIndexes:
         self._fence_command(command)
-        chunk_indexes = await self._persisted.list_chunks(command.persisted_id)
+        chunk_indexes = await self._persisted.list_chunks(
+            command.persisted_id, verify_checksums=command.verify_checksums
+        )
         return ChunkIndexes(chunk_indexes=tuple(chunk_indexes))
 
     def _read_persisted_chunks(
@@ -291,16 +296,15 @@ class Worker:
                         await self._stage_chunk(upload, header, frames)
         return Empty()
 
-    async def _remove_persisted_chunks(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(REMOVAL_INTERVAL_SECONDS)
-            if self._persisted.has_files and self._reconcile:
-                await self._persisted.remove_files(self._is_persisted_obsolete)
+    def _get_grant_key(self) -> str:
+        if self._reconcile is None:
+            raise RequestError(ErrorCode.UNAVAILABLE, "this worker has not reached the cluster yet")
+        return self._reconcile.grant_key
 
     def _is_persisted_obsolete(self, persisted_id: SequenceId) -> bool:
         if self._reconcile is None or persisted_id > self._reconcile.stamp:
             return False
-        return persisted_id not in self._reconcile.persisted_ids
+        return persisted_id not in self._reconcile.persisted_id_set
 
     # Commands from the coordinator, and from other workers on its behalf.
 
@@ -355,6 +359,7 @@ class Worker:
             staged_disk_bytes=self.staging.disk_bytes,
             is_disk_usable=self.disk.find_fault() is None,
             disk_alert=self.disk.find_alert(),
+            pending_disk_accesses=self._persisted.pending_access_count,
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:

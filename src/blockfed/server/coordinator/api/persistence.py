@@ -75,7 +75,10 @@ def _build_status(context: LeaderContext, transfer: Transfer) -> PersistStatus:
         return PersistStatus(is_waiting=context.routing is not None)
     update, state = transfer.update, context.state_store.state
     claims = GrantClaims(
-        upload_id=update.persisted_id, site=update.site, declaration=update.declaration
+        upload_id=update.persisted_id,
+        site=update.site,
+        declaration=update.declaration,
+        encrypt_files=state.feature_level >= 2,
     )
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
