@@ -4,7 +4,14 @@ import asyncio
 import shutil
 
 from blockfed import Client
-from blockfed.protocol.membership import LIST_SITES, REVOKE_SITE, RevocationList, SiteName
+from blockfed.protocol.membership import (
+    LIST_SITES,
+    REVOKE_CREDENTIAL,
+    REVOKE_SITE,
+    Revocation,
+    RevocationList,
+    SiteName,
+)
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
 from blockfed.server.replica.revocations import read_revocations
@@ -100,8 +107,11 @@ def test_reissue_revokes_a_stopped_nodes_key_at_once(tmp_path):
             assert is_revoked(leader, old_directory)
             assert not is_revoked(leader, node.directory)
 
-        shutil.copy(old_directory / "credential.pem", follower.directory)  # the old machine returns
         follower.start()
+        cluster.wait_until_ready(all_replicas=True)
+        credential_id = Credentials(follower.directory).peer.credential_id
+        revocation = Revocation(name=follower.name, credential_id=credential_id)
+        cluster.operator.call(REVOKE_CREDENTIAL, revocation, 60)  # as its successor's start does
         wait_until(lambda: follower.exit_status, 60)
         assert "has replaced the key" in follower.read_log()
 

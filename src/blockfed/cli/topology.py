@@ -73,7 +73,7 @@ def reissue_node(
 
 
 def _revoke_previous_keys(
-    directory: Path, name: str, credential_ids: Sequence[str], timeout: float
+    directory: Path, name: str, credential_ids: Sequence[str], timeout: float | None
 ) -> str:
     """Return the message for the operator. A node that still serves may be needed for a quorum."""
     if not credential_ids:
@@ -91,7 +91,7 @@ def _revoke_previous_keys(
 
 
 def _revoke_credentials(
-    operator: Operator, name: str, credential_ids: Sequence[str], timeout: float
+    operator: Operator, name: str, credential_ids: Sequence[str], timeout: float | None
 ) -> None:
     for credential_id in credential_ids:
         operator.call(
