@@ -2,13 +2,17 @@
 
 from typing import Annotated
 
+from pydantic import Field
+
 from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.sites import (
+    POLL_SECONDS,
     ChunkIndexes,
     Completion,
     Declaration,
     Grant,
+    PollSeconds,
     SequenceId,
     UploadPlan,
 )
@@ -22,6 +26,8 @@ class PersistRequest(Record):
 
     declaration: Declaration
     completion: Completion | None = None
+    # Another value than the default needs feature level 2.
+    poll_seconds: PollSeconds = Field(POLL_SECONDS, exclude_if=lambda value: value == POLL_SECONDS)
 
 
 class PersistStatus(Record):

@@ -17,13 +17,13 @@ from blockfed.protocol.persistence import (
     PersistRequest,
 )
 from blockfed.protocol.rpc import Address, Frame, Network
-from blockfed.protocol.sites import Completion, SequenceId, UploadPlan
+from blockfed.protocol.sites import POLL_SECONDS, Completion, SequenceId, UploadPlan
 from blockfed.site.outbox import OutboxEntry
 from blockfed.site.upload import group_by_owner
-from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
 from blockfed.transport.transfers import run_transfers
 
-OUTAGE_TIMEOUT_SECONDS = 30
+OUTAGE_TIMEOUT_SECONDS = 30.0
 FIRST_CONTACT_TIMEOUT_SECONDS = 5  # for an update that the cluster has not accepted in this process
 OUTAGE_CHECK_SECONDS = 0.5
 MAX_RETRY_SECONDS = 5
@@ -74,20 +74,25 @@ class UpdatePersister:
                 progress_count, progressed_at = self._progress_count, get_monotonic_time()
             has_contact = progress_count or self._accepted.is_set()
             timeout = OUTAGE_TIMEOUT_SECONDS if has_contact else FIRST_CONTACT_TIMEOUT_SECONDS
+            if has_contact:  # a reply may take as long as a large federation's poll
+                timeout += (self._leader.poll_seconds - POLL_SECONDS) * CALL_TIMEOUT_FACTOR
             if get_monotonic_time() - progressed_at > timeout:
                 cause = self._leader.describe_errors() or "no worker is reachable"
-                raise TimeoutError(f"no progress for {timeout} s: {cause}")
+                raise TimeoutError(f"no progress for {timeout:.0f} s: {cause}")
 
     async def _send_update(self) -> None:
         declaration = self._entry.declaration
-        layout = (await self._get_profile()).layout
-        chunks = layout.get_trainable_chunks(
+        profile = await self._get_profile()
+        poll_seconds = self._leader.poll_seconds if profile.feature_level >= 2 else POLL_SECONDS
+        chunks = profile.layout.get_trainable_chunks(
             declaration.example_counts, declaration.buffer_only_blocks
         )
         checksum = add_checksums(self._entry.record.checksums.values())
         backoff, completion = Backoff(max_seconds=MAX_RETRY_SECONDS), None
         while True:
-            request = PersistRequest(declaration=declaration, completion=completion)
+            request = PersistRequest(
+                declaration=declaration, completion=completion, poll_seconds=poll_seconds
+            )
             status, completion = await self._leader.call(PERSIST_UPDATE, request), None
             if status.is_durable:
                 return

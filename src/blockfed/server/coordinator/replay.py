@@ -59,6 +59,9 @@ async def run_replays(context: LeaderContext) -> NoReturn:
 
 
 async def _is_obsolete(context: LeaderContext, update: PersistedUpdate) -> bool:
+    accepted = context.state_store.round.updates.get(update.site)
+    if accepted and accepted.update_id == update.declaration.update_id:
+        return False  # nearly every update of a scan; a revocation first voids the round
     status = await context.state_store.look_up_update(update.site, update.declaration)
     site = context.state_store.sites.get(update.site)
     if site is None or site.credential_id != update.credential_id:

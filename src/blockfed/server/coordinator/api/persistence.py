@@ -6,7 +6,7 @@ import contextlib
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
-from blockfed.protocol.sites import POLL_SECONDS, GrantClaims, UpdateState, UploadPlan
+from blockfed.protocol.sites import GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.inventory import locate_chunks
@@ -41,11 +41,12 @@ async def persist_update(
         declaration=declaration,
         persisted_id=context.issue_stamp(),
     )
-    transfer, poll_seconds = context.persisted.transfers.get(update.key), POLL_SECONDS
+    transfer, poll_seconds = context.persisted.transfers.get(update.key), request.poll_seconds
     if transfer is None:
         if status is None:
             _check_update_count(context, update)
-        transfer, poll_seconds = _start_transfer(context, peer, update), FIRST_POLL_SECONDS
+            poll_seconds = FIRST_POLL_SECONDS
+        transfer = _start_transfer(context, peer, update)
     elif transfer.update.declaration.encoding != declaration.encoding:
         transfer.task.cancel()  # a retry's payloads need their own files
         return PersistStatus()
