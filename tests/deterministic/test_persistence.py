@@ -35,6 +35,15 @@ async def accept_all_sites(simulation):
     await simulation.wait_until(
         lambda: len(state_store.round.updates) == len(state_store.sites), "every site is accepted"
     )
+
+    def has_learned(site):
+        update_id = state_store.round.updates[site.name].update_id
+        update = site.node.service.pending_updates.get(update_id)
+        return update and update.accepted_or_done.is_set()
+
+    await simulation.wait_until(
+        lambda: all(map(has_learned, simulation.workload.sites)), "every site knows it"
+    )
     simulation.auditor.is_void_justified = True
     return state_store.round.number
 

@@ -23,6 +23,7 @@ from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
+    POLL_SECONDS,
     SUBMIT_UPDATE,
     Declaration,
     Metrics,
@@ -230,8 +231,12 @@ class Site:
 
         accepted = update.accepted_or_done
         persister = UpdatePersister(self._leader, self.get_profile, update.entry, accepted)
-        if not await run_until_first(wait_until_final(), persister.persist_update()):
-            return False
+        async with contextlib.AsyncExitStack() as stack:
+            # A second connection from each of thousands of exiting sites would overload the leader.
+            if update.sender and self._leader.poll_seconds > POLL_SECONDS:
+                await stack.enter_async_context(update.sender.suspend_polls())
+            if not await run_until_first(wait_until_final(), persister.persist_update()):
+                return False
         with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
             await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
         return True

@@ -1,6 +1,7 @@
 """Drives one update through the protocol, from its declaration to its final outcome."""
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
@@ -9,7 +10,7 @@ from typing import Protocol
 
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
-from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk, Layout
@@ -26,12 +27,13 @@ from blockfed.protocol.sites import (
     UpdateState,
     UploadPlan,
 )
-from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, run_transfers
 
 MIN_STREAM_BYTES = 256 << 10  # a smaller upload gains nothing from a further stream
 STALL_CHECK_SECONDS = 2
 STALL_CHECK_TIMEOUT_SECONDS = 3
+MAX_SUSPENSION_SECONDS = 100  # below the extension of a voided round of ten minutes
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +80,8 @@ class UpdateSender:
         self._progress = Progress(self._total_bytes, on_progress)
         self._checksums = dict(checksums or {})
         self._outcome: Outcome | None = None
+        self._is_suspended = False
+        self._polling_changed = Signal()
 
     async def wait_until_accepted(self) -> None:
         """Return once the update is accepted or committed. Raises `UpdateRefusedError`."""
@@ -86,10 +90,25 @@ class UpdateSender:
     async def wait_until_committed(self) -> Outcome:
         """Return the outcome, and resend if the round is voided. Raises `UpdateRefusedError`."""
         while self._outcome is None:
+            await self._polling_changed.wait_until(
+                lambda: not self._is_suspended, MAX_SUSPENSION_SECONDS
+            )
             await self._advance_update(
                 (UpdateState.WAITING, UpdateState.COMPLETE, UpdateState.ACCEPTED)
             )
+            self._polling_changed.notify()
         return self._outcome
+
+    @contextlib.asynccontextmanager
+    async def suspend_polls(self) -> AsyncIterator[None]:
+        """Wait for the running poll's end, so that the caller can reuse its connection."""
+        self._is_suspended = True
+        try:
+            await self._polling_changed.wait(self._leader.poll_seconds * CALL_TIMEOUT_FACTOR)
+            yield
+        finally:
+            self._is_suspended = False
+            self._polling_changed.notify()
 
     async def _advance_update(self, wait_while: tuple[UpdateState, ...]) -> None:
         backoff = Backoff()
