@@ -5,9 +5,10 @@ import math
 
 import pytest
 
-from blockfed.protocol import control, membership, persistence, workers
+from blockfed.protocol import control, membership, persistence, sites, workers
 from blockfed.server.coordinator import persisted
 from blockfed.server.coordinator.api import persistence as handler
+from blockfed.server.coordinator.api import versions
 from blockfed.site.persistence import OUTAGE_TIMEOUT_SECONDS
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
@@ -312,3 +313,28 @@ def test_schedules_with_exiting_sites_keep_every_promise(first_seed):
         result = run_schedule(seed, features, steps)
         if result.failures:
             pytest.fail(result.format_report(), pytrace=False)
+
+
+def test_site_of_a_large_federation_needs_no_second_connection_to_the_leader(monkeypatch):
+    monkeypatch.setattr(versions, "choose_poll_seconds", lambda _: 20)
+
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        nodes = [site.node for site in simulation.workload.sites]
+        steps = {node: [] for node in nodes if len(node.service.pending_updates) == 1}
+
+        def record_step(step, is_reply, caller, *_):
+            if caller in steps and step in (
+                sites.SUBMIT_UPDATE.path,
+                persistence.PERSIST_UPDATE.path,
+            ):
+                steps[caller].append((step, is_reply))
+
+        simulation.cluster.fabric.step_observers.append(record_step)
+        await wait_until_persisted(simulation)
+
+        persist_call = [(persistence.PERSIST_UPDATE.path, is_reply) for is_reply in (False, True)]
+        expected = ((sites.SUBMIT_UPDATE.path, True), *persist_call, *persist_call)
+        assert {tuple(site_steps[:5]) for site_steps in steps.values()} == {expected}
+
+    run_until_checked(scenario)
