@@ -11,7 +11,7 @@ from blockfed.model.manifest import BlockEntry, Manifest, StoredChunk
 from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, FrameHeader
 from blockfed.protocol.sites import Routing, VersionOffer
 from blockfed.simulation.sinks import DigestSink
 from blockfed.transport.leader import LeaderClient
@@ -46,7 +46,7 @@ class FailingOnceNetwork:
             get_time = loop.time
             loop.time = lambda: get_time() + 2 * TRANSFER_TIMEOUT_SECONDS
             raise self._error
-        headers = [None, True]
+        headers = [None, FrameHeader(0, len(PAYLOAD))]
         yield SimpleNamespace(
             read_header=lambda: asyncio.sleep(0, headers.pop()),
             read_payload=lambda: asyncio.sleep(0, PAYLOAD),
@@ -70,7 +70,8 @@ def test_only_a_timeout_moves_a_long_download_to_the_replicas(error_type, expect
     )
     network = FailingOnceNetwork(manifest, error_type(ErrorCode.UNREACHABLE, "failed"))
     fetcher = VersionFetcher(LeaderClient(network, [REPLICA]), Profile(layout, DIGEST, ()))
-    sink = DigestSink(layout, {0: StoredChunk(digest="0" * 64)}, None)
+    held_entry = entry.replace(chunks=(StoredChunk(digest="0" * 64),))
+    sink = DigestSink(layout, manifest.replace(blocks={"all": held_entry}), ["all"], None)
 
     asyncio.run(fetcher.fetch_version(sink, ["all"]))
 

@@ -34,19 +34,21 @@ def int8(shared_int8):
 @pytest.fixture
 def downloads(monkeypatch):
     """The (block, kind, "step" or "full") of each chunk that a site received."""
-    received = set()
+    received, bases = set(), {}
+    read_base, store_chunk = VersionCache.read_base, VersionCache.store_chunk
 
-    def record_calls(method_name, label):
-        method = getattr(VersionCache, method_name)
+    def record_base(cache, chunk, digest):
+        bases[chunk.index] = read_base(cache, chunk, digest)
+        return bases[chunk.index]
 
-        async def record_call(cache, chunk, payload):
-            received.add((chunk.block, chunk.kind.value, label))
-            return await method(cache, chunk, payload)
+    async def record_chunk(cache, chunk, payload):
+        base = bases.pop(chunk.index, None)  # steps are added to it in place
+        is_rebuilt = base is not None and np.shares_memory(base, payload)
+        received.add((chunk.block, chunk.kind.value, "step" if is_rebuilt else "full"))
+        await store_chunk(cache, chunk, payload)
 
-        monkeypatch.setattr(VersionCache, method_name, record_call)
-
-    record_calls("store_chunk", "full")
-    record_calls("store_step", "step")
+    monkeypatch.setattr(VersionCache, "read_base", record_base)
+    monkeypatch.setattr(VersionCache, "store_chunk", record_chunk)
     return received
 
 
@@ -95,17 +97,19 @@ def test_site_rebuilds_the_version_from_steps_and_skips_a_held_block(int8, downl
     assert_equals_full_download(int8, version)
 
 
-def test_stale_site_fetches_full_chunks_only_where_it_missed_a_revision(int8, downloads):
+@pytest.mark.parametrize(("revision_count", "expected"), [(3, "step"), (4, "full")])
+def test_stale_site_fetches_a_chain_if_it_is_smaller(int8, downloads, revision_count, expected):
     stale_client, *clients = int8.add_clients(4)
     stale_client.fetch_version(timeout=TIMEOUT)
     run_round(int8, clients)
-    run_round(int8, clients, seed=1, counts={"fusion": 1})
+    for seed in range(1, revision_count):
+        run_round(int8, clients, seed, counts={"fusion": 1})
     downloads.clear()
 
     version = stale_client.fetch_version(timeout=TIMEOUT)
 
     assert {download for download in downloads if download[1] == "parameter"} == {
-        ("fusion", "parameter", "full"),
+        ("fusion", "parameter", expected),
         ("encoder.xray", "parameter", "step"),
     }
     assert_equals_full_download(int8, version)

@@ -5,7 +5,7 @@ import functools
 import logging
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Protocol
 
 from blockfed.client.leases import VersionLease
@@ -19,7 +19,7 @@ from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
-from blockfed.transport.download import ChunkDownloader
+from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
@@ -50,7 +50,7 @@ async def fetch_profile(leader: LeaderClient) -> Profile:
     return Profile(layout, schema_digest, reply.modalities, reply.feature_level)
 
 
-class ChunkSink(Protocol):
+class ChunkSink(BaseReader, Protocol):
     """Receives a version's chunks. A fetch may move on to another version before it ends."""
 
     async def begin_version(
@@ -60,14 +60,6 @@ class ChunkSink(Protocol):
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         """Keep a chunk whose digest has been verified."""
-
-    def has_step_base(self, chunk: Chunk) -> bool:
-        """Return whether the sink expects to hold the chunk that the step of `chunk` applies to."""
-        return False
-
-    async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
-        """Rebuild, verify and keep `chunk`. Returns False if the base is missing or corrupt."""
-        return False
 
 
 @dataclass(frozen=True)
@@ -81,7 +73,6 @@ class _Offer:
 class _Sources:
     routing: Routing | None  # None: no worker is asked
     use_replicas: bool  # for what the workers do not supply
-    use_steps: bool
 
 
 class _SourcePolicy:
@@ -89,18 +80,16 @@ class _SourcePolicy:
 
     def __init__(self) -> None:
         self._failure_count = 0
-        self._has_lost_step = False
         self._stalled_routing: Routing | None = None
 
     def select_sources(self, offer: _Offer) -> _Sources:
         # The same routing after a timeout: the coordinator reaches a worker that this site cannot.
         routing = None if offer.routing == self._stalled_routing else offer.routing
         needs_replicas = routing is None or self._failure_count >= FAILURES_BEFORE_REPLICA_FALLBACK
-        return _Sources(routing, needs_replicas, not self._has_lost_step)
+        return _Sources(routing, needs_replicas)
 
     def record_failure(self, offer: _Offer, error: RequestError) -> None:
         self._failure_count += 1
-        self._has_lost_step |= error.code is ErrorCode.NOT_FOUND  # from every replica
         is_stalled = isinstance(error, RequestTimeoutError)
         self._stalled_routing = offer.routing if is_stalled else None
 
@@ -264,33 +253,20 @@ class VersionFetcher:
     ) -> None:
         stored_chunks, routing = offer.manifest.index_chunks(self._profile.layout), sources.routing
         chunks_by_digest: dict[Digest, list[Chunk]] = defaultdict(list)
-        step_indexes: set[int] = set()
+        revisions = []
         for chunk in chunks:
             stored = stored_chunks[chunk.index]
-            if sources.use_steps and stored.step and sink.has_step_base(chunk):
-                step_indexes.add(chunk.index)
-                chunks_by_digest[stored.step.digest].append(chunk)
-            else:
-                chunks_by_digest[stored.digest].append(chunk)
-        failed_chunks: list[Chunk] = []
+            if stored.digest not in chunks_by_digest:
+                source = routing.get_address(chunk.index) if routing else None
+                revisions.append(Revision(stored.digest, source, chunk, stored.list_steps(chunk)))
+            chunks_by_digest[stored.digest].append(chunk)
 
-        async def store_payload(digest: Digest, payload: memoryview) -> None:
+        async def store_chunks(digest: Digest, payload: memoryview) -> None:
             for chunk in chunks_by_digest[digest]:
-                if chunk.index not in step_indexes:
-                    await sink.store_chunk(chunk, payload)
-                elif not await sink.store_step(chunk, payload):
-                    failed_chunks.append(chunk)
-                    continue
+                await sink.store_chunk(chunk, payload)
                 progress.add_bytes(chunk.size)
 
-        addresses = {
-            digest: routing.get_address(equal_chunks[0].index) if routing else None
-            for digest, equal_chunks in chunks_by_digest.items()
-        }
         with short_switch_interval:
-            await self._downloader.download_chunks(
-                addresses, store_payload, use_replicas=sources.use_replicas
+            await self._downloader.download_revisions(
+                revisions, sink, store_chunks, use_replicas=sources.use_replicas
             )
-        if failed_chunks:
-            sources = replace(sources, use_steps=False)
-            await self._download_chunks(offer, failed_chunks, sources, sink, progress)

@@ -17,12 +17,11 @@ from numpy.typing import NDArray
 
 from blockfed.client.threads import map_chunks
 from blockfed.codec.kernels import Values, view_bytes
-from blockfed.codec.steps import rebuild_chunk
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Block, Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
-from blockfed.model.record import compute_digest
+from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import TensorKind
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import create_directory
@@ -73,7 +72,7 @@ class VersionCache:
         self._layout = layout
         self._version: VersionId | None = None
         self._missing: dict[int, Chunk] = {}
-        self._step_bases: dict[int, list[ChunkFile]] = {}  # by chunk index
+        self._step_bases: dict[int, dict[Digest, ChunkFile]] = {}  # by chunk index
         self._eviction_lock = threading.Lock()
 
     async def begin_version(
@@ -86,19 +85,19 @@ class VersionCache:
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         self._write_chunk(chunk, payload)
+        self._step_bases.pop(chunk.index, None)
         del self._missing[chunk.index]
 
-    def has_step_base(self, chunk: Chunk) -> bool:
-        return chunk.index in self._step_bases
+    def has_base(self, chunk: Chunk, digest: Digest) -> bool:
+        return digest in self._step_bases.get(chunk.index, ())
 
-    async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
-        digest = self._expected[chunk.index].digest
-        for base_file in self._step_bases.pop(chunk.index, ()):
-            if payload := rebuild_chunk(base_file.read_chunk(chunk), step, digest):
-                self._write_chunk(chunk, payload)
-                del self._missing[chunk.index]
-                return True
-        return False
+    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
+        """A chunk's bases are offered once, so that a retry does not repeat a corrupt one."""
+        with contextlib.suppress(KeyError, OSError):  # evicted, or unreadable
+            file = self._step_bases.pop(chunk.index)[digest]
+            file.read_into(chunk, content := np.empty(chunk.size, np.uint8).data)
+            return content
+        return None
 
     def open_version(
         self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
@@ -230,8 +229,10 @@ class VersionCache:
             stored, digest = self._expected[chunk.index], available[chunk.index].digest
             if digest == stored.digest:
                 equal_chunks.append(chunk)
-            elif stored.step and digest == stored.step.base_digest:
-                self._step_bases.setdefault(chunk.index, []).append(file)
+            elif any(step.base_digest == digest for step in stored.list_steps(chunk)) and (
+                _is_written(file, chunk, digest)
+            ):
+                self._step_bases.setdefault(chunk.index, {})[digest] = file
 
         def copy_chunk(chunk: Chunk) -> int | None:
             if (payload := self._read_verified_chunk(file, chunk)) is None:
@@ -251,6 +252,12 @@ class VersionCache:
     def _read_verified_chunk(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
         payload = file.read_chunk(chunk)
         return payload if compute_digest(payload) == self._expected[chunk.index].digest else None
+
+
+def _is_written(file: ChunkFile, chunk: Chunk, digest: Digest) -> bool:
+    """An unfinished fetch leaves zeros. Only a chunk that ends in zeros is hashed to find out."""
+    last_value = os.pread(file.descriptor, 4, chunk.offset + chunk.size - 4)
+    return any(last_value) or compute_digest(file.read_chunk(chunk)) == digest
 
 
 def _allocate_bytes(size: int) -> NDArray[np.uint8]:

@@ -1,18 +1,51 @@
-"""The int8 step between two revisions of a chunk, which workers and sites apply alike."""
+"""The steps between the revisions of a chunk, which workers, replicas and sites apply alike."""
 
-from blockfed.codec.kernels import Values, fold_payloads, view_bytes, view_values
-from blockfed.model.codec import Encoding, Payload
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from blockfed.codec.kernels import CODECS, encode_values, fold_payloads, view_bytes, view_values
+from blockfed.model.codec import Payload
+from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest, compute_digest
 
 
-def apply_step(base: Values, step: memoryview) -> Values:
-    """Return `base` plus the decoded `step`, with the same bits on every machine."""
-    return fold_payloads(base, [(Payload(Encoding.INT8, len(base), step), 1)])
+def trim_chain(steps: Sequence[StoredStep], chunk_size: int) -> Sequence[StoredStep]:
+    """Return the last of `steps` that together have fewer bytes than the chunk."""
+    while steps and sum(step.size for step in steps) >= chunk_size:
+        steps = steps[1:]
+    return steps
 
 
-def rebuild_chunk(base: memoryview, step: memoryview, digest: Digest) -> memoryview | None:
-    """Return the chunk named `digest`, or None if `base` and `step` do not produce it."""
-    if len(base) % 4 or len(step) != Encoding.INT8.get_payload_size(len(base) // 4):
+def select_chain(
+    steps: Sequence[StoredStep], chunk_size: int, has_base: Callable[[Digest], bool]
+) -> Sequence[StoredStep]:
+    """Return the fewest steps from a local base, or none if the whole chunk costs less."""
+    steps = trim_chain(steps, chunk_size)
+    for index in reversed(range(len(steps))):
+        if not CODECS[steps[index].encoding].is_fast:
+            break
+        if has_base(steps[index].base_digest):
+            return steps[index:]
+    return ()
+
+
+def rebuild_chunk(base: memoryview, steps: Sequence[Payload], digest: Digest) -> memoryview | None:
+    """Return the chunk named `digest`, or None if `base` plus `steps` is not that chunk.
+
+    No argument needs to be verified first. A writable `base` is overwritten with the result.
+    """
+    try:
+        values = view_values(base)
+        terms = [(step, 1) for step in steps]
+        content = view_bytes(fold_payloads(values, terms, None if base.readonly else values))
+    except ValueError:
         return None
-    payload = view_bytes(apply_step(view_values(base), step))
-    return payload if compute_digest(payload) == digest else None
+    return content if compute_digest(content) == digest else None
+
+
+@np.errstate(all="ignore")
+def recompute_step(step: StoredStep, base: memoryview, result: memoryview) -> memoryview | None:
+    """Return the payload of an exact step, or None if this machine cannot encode it."""
+    content = encode_values(view_values(result) - view_values(base), step.encoding).content
+    return content if compute_digest(content) == step.digest else None

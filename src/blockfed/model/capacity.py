@@ -8,6 +8,9 @@ MAX_SITE_COUNT = 50_000
 # In one ledger, as JSON:
 MAX_METRIC_BYTES = 16 << 20
 MAX_EVALUATION_BYTES = 32 << 20
+# In one manifest, which every site downloads, each step takes 0.2 kB. A chunk may always have one.
+MAX_STEP_COUNT = 20_000
+MAX_STEPS_PER_CHUNK = 8
 MAX_RECORD_BYTES = 512 << 20  # all of the above, and a manifest with the most chunks
 
 

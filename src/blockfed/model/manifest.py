@@ -2,12 +2,15 @@
 
 import operator
 from collections.abc import Iterable
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
-from pydantic import ConfigDict, Field, PrivateAttr
+from pydantic import ConfigDict, Field, PrivateAttr, ValidationInfo, field_validator
 
-from blockfed.model.layout import Layout
-from blockfed.model.record import Count, Digest, Record
+from blockfed.model.codec import Encoding
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.record import Count, Digest, Record, is_unknown_code
+
+_ENCODINGS = frozenset(Encoding)
 
 
 class VersionId(Record):
@@ -15,28 +18,50 @@ class VersionId(Record):
     digest: Digest  # of the encoded manifest
 
 
-class StoredStep(Record):
-    """An int8 step that turns the chunk `base_digest` into the chunk that names this step."""
+class LegacyStep(Record):
+    """A step as protocol 1 lists it, which is always int8."""
 
     digest: Digest
     base_digest: Digest
+
+
+class StoredStep(Record):
+    """The payload whose sum with the chunk `base_digest` is that chunk's next revision."""
+
+    digest: Digest
+    base_digest: Digest
+    encoding: Encoding
+    size: Count
 
 
 class StoredChunk(Record):
     digest: Digest
     # The server optimizer's state for this chunk.
     optimizer_digests: tuple[Digest, ...] = Field(default=(), exclude_if=operator.not_)
-    step: StoredStep | None = Field(default=None, exclude_if=operator.not_)
+    step: LegacyStep | None = Field(default=None, exclude_if=operator.not_)  # the last, if int8
+    # From feature level 2: consecutive steps, of which the last one gives `digest`.
+    steps: tuple[StoredStep, ...] = Field(default=(), exclude_if=operator.not_)
+
+    @field_validator("steps", mode="before")
+    @classmethod
+    def drop_unknown_encodings(cls, steps: Any, info: ValidationInfo) -> Any:
+        """A site that cannot decode a later release's steps downloads the whole chunk."""
+        if not isinstance(steps, list):
+            return steps
+        names = (step.get("encoding") for step in steps if isinstance(step, dict))
+        return () if any(is_unknown_code(name, _ENCODINGS, info) for name in names) else steps
 
     @property
     def state_digests(self) -> tuple[Digest, ...]:
-        """What the next revision is computed from."""
+        """What the next revision is computed from. Unlike a step, it must never be lost."""
         return (self.digest, *self.optimizer_digests)
 
-    @property
-    def digests(self) -> tuple[Digest, ...]:
-        """What the replicas store."""
-        return (*self.state_digests, self.step.digest) if self.step else self.state_digests
+    def list_steps(self, chunk: Chunk) -> tuple[StoredStep, ...]:
+        """Return `steps`, also for a revision of feature level 1."""
+        if self.steps or self.step is None:
+            return self.steps
+        size = Encoding.INT8.get_payload_size(chunk.value_count)
+        return (StoredStep(**dict(self.step), encoding=Encoding.INT8, size=size),)
 
 
 class BlockEntry(Record):

@@ -59,7 +59,7 @@ class VersionRecord(Record):
         """The digests of every chunk that a replica must store for this version."""
         entries = self.manifest.blocks.values()
         return frozenset(
-            digest for entry in entries for chunk in entry.chunks for digest in chunk.digests
+            digest for entry in entries for chunk in entry.chunks for digest in chunk.state_digests
         )
 
     def matches_digest(self, digest: Digest) -> bool:

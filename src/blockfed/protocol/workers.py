@@ -4,8 +4,9 @@ from functools import cached_property
 from typing import Annotated, TypeVar
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
+from blockfed.model.codec import Encoding
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import OMIT_IF_EMPTY, Digest, PositiveNumber, Record
+from blockfed.model.record import OMIT_IF_EMPTY, PositiveNumber, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
@@ -128,16 +129,14 @@ class Finalize(ShardCommand):
     heads: LastBatchIds
     total_weights: dict[str, float]  # by block; only the blocks that advance
     parameter_weights: dict[str, float]  # likewise, for the blocks whose parameters advance
+    # Of the parameters. None, at feature level 1: the schema's, in the manifest of protocol 1.
+    step_encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None
 
 
 class FinalizeReply(Record):
     new_chunks: dict[int, StoredChunk]
     squared_step_norms: dict[str, float]
     non_finite_blocks: tuple[str, ...]
-
-
-def list_digests(chunks: dict[int, StoredChunk]) -> list[Digest]:
-    return [digest for chunk in chunks.values() for digest in chunk.digests]
 
 
 AnyCommand = TypeVar("AnyCommand", bound=Command)

@@ -3,27 +3,32 @@
 import asyncio
 import contextlib
 import fcntl
+import mmap
 import os
 import shutil
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
-from blockfed.codec.steps import rebuild_chunk
+from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, StoredChunk, VersionId
 from blockfed.model.record import Digest
+from blockfed.model.schema import TensorKind
+from blockfed.storage.files import TEMPORARY_SUFFIX, WRITE_BYTES
 from blockfed.transport.leader import LeaderClient
 
-KEPT_REVISION_COUNT = 3  # a slow site may still be rebuilding the previous revision
+SPARE_REVISION_COUNT = 1  # a slow site may still be rebuilding the previous revision
+MAPPING_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
 
 
 class StepBases(ChunkSink):
-    """The chunks that int8 steps apply to: one copy on disk for all sites of a machine."""
+    """The chunks that steps apply to: one copy on disk for all sites of a machine."""
 
     def __init__(self, directory: Path, layout: Layout) -> None:
         self._directory = directory
         self._layout = layout
+        self._newest_number = -1
 
     async def fetch_version(self, leader: LeaderClient, profile: Profile, number: int) -> None:
         """Download version `number`, unless another process has done so."""
@@ -37,42 +42,61 @@ class StepBases(ChunkSink):
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         self._manifest, self._offered = manifest, manifest.index_chunks(self._layout)
-        return [chunk for chunk in chunks if not self._get_offered_path(chunk).exists()]
+        parameter_chunks = (chunk for chunk in chunks if chunk.kind is TensorKind.PARAMETER)
+        return [c for c in parameter_chunks if not os.path.exists(self._get_offered_path(c))]
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         _write_once(self._get_offered_path(chunk), payload)
 
-    def get_path(self, chunk: Chunk, revision: int, digest: Digest) -> Path:
-        return self._directory / f"{chunk.block}.{revision}" / digest
+    def get_path(self, chunk: Chunk, manifest: Manifest, digest: Digest) -> str:
+        return f"{self._directory}/{chunk.block}.{manifest.blocks[chunk.block].revision}/{digest}"
 
     def remove_old_revisions(self, manifest: Manifest) -> None:
-        for name, entry in manifest.blocks.items():
-            path = self._directory / f"{name}.{entry.revision - KEPT_REVISION_COUNT}"
-            shutil.rmtree(path, ignore_errors=True)
+        """Delete, in the background, the revisions that precede every chain of `manifest`."""
+        if manifest.number > self._newest_number:
+            self._newest_number = manifest.number
+            asyncio.get_running_loop().run_in_executor(None, self._remove_directories, manifest)
 
-    def _get_offered_path(self, chunk: Chunk) -> Path:
-        revision = self._manifest.blocks[chunk.block].revision
-        return self.get_path(chunk, revision, self._offered[chunk.index].digest)
+    def _remove_directories(self, manifest: Manifest) -> None:
+        for name, entry in manifest.blocks.items():
+            step_count = max([1, *(len(stored.steps) for stored in entry.chunks)])
+            oldest_revision = entry.revision - step_count - SPARE_REVISION_COUNT
+            for revision in range(oldest_revision - MAX_STEPS_PER_CHUNK, oldest_revision):
+                shutil.rmtree(self._directory / f"{name}.{revision}", ignore_errors=True)
+
+    def _get_offered_path(self, chunk: Chunk) -> str:
+        return self.get_path(chunk, self._manifest, self._offered[chunk.index].digest)
 
 
 class DigestSink(ChunkSink):
     """Keeps each chunk's digest in place of its payload. Every site applies its own steps."""
 
     def __init__(
-        self, layout: Layout, held: dict[int, StoredChunk], bases: StepBases | None
+        self,
+        layout: Layout,
+        manifest: Manifest,
+        block_names: Iterable[str],
+        bases: StepBases | None,
     ) -> None:
+        """Start out with `block_names` of `manifest`. Without `bases`, every chunk comes whole."""
         self._layout = layout
         self._bases = bases
-        self._digests = {index: stored.digest for index, stored in held.items()}
+        held_chunks = manifest.index_chunks(layout, block_names)
+        self._digests = {index: stored.digest for index, stored in held_chunks.items()}
+        self._base_paths = {
+            index: bases.get_path(layout.chunks[index], manifest, digest)
+            for index, digest in self._digests.items()
+            if bases
+        }
         self._offered: dict[int, StoredChunk] = {}
 
     async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
-        self._entries = manifest.blocks
+        self._manifest = manifest
         self._offered = manifest.index_chunks(self._layout, {chunk.block for chunk in chunks})
         if self._bases:
-            await asyncio.to_thread(self._bases.remove_old_revisions, manifest)
+            self._bases.remove_old_revisions(manifest)
         return [
             chunk
             for chunk in chunks
@@ -81,9 +105,10 @@ class DigestSink(ChunkSink):
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         self._digests[chunk.index] = digest = self._offered.pop(chunk.index).digest
-        if self._bases:
-            revision = self._entries[chunk.block].revision
-            _write_once(self._bases.get_path(chunk, revision, digest), payload)
+        if self._bases and chunk.kind is TensorKind.PARAMETER:
+            path = self._bases.get_path(chunk, self._manifest, digest)
+            _write_once(path, payload)
+            self._base_paths[chunk.index] = path
 
     def list_digests(self) -> dict[str, list[Digest]]:
         """Return the digests of the held chunks, by block and in layout order."""
@@ -93,27 +118,24 @@ class DigestSink(ChunkSink):
             if block.chunks[0].index in self._digests
         }
 
-    def has_step_base(self, chunk: Chunk) -> bool:
-        step = self._offered[chunk.index].step
-        return step is not None and step.base_digest == self._digests[chunk.index]
+    def has_base(self, chunk: Chunk, digest: Digest) -> bool:
+        path = self._base_paths.get(chunk.index)
+        return digest == self._digests[chunk.index] and path is not None and os.path.exists(path)
 
-    async def store_step(self, chunk: Chunk, step: memoryview) -> bool:
-        if self._bases is None:
-            return False
-        base_revision = self._entries[chunk.block].revision - 1
-        path = self._bases.get_path(chunk, base_revision, self._digests[chunk.index])
-        with contextlib.suppress(FileNotFoundError):
-            base = memoryview(path.read_bytes())
-            if payload := rebuild_chunk(base, step, self._offered[chunk.index].digest):
-                await self.store_chunk(chunk, payload)
-                return True
-        return False
+    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
+        """The file never changes, so a mapping is safe, and saves a copy."""
+        path = self._base_paths.pop(chunk.index)
+        with contextlib.suppress(FileNotFoundError), open(path, "rb", 0) as file:
+            return memoryview(mmap.mmap(file.fileno(), 0, MAPPING_FLAGS, mmap.PROT_READ))
+        return None
 
 
-def _write_once(path: Path, payload: memoryview) -> None:
-    with contextlib.suppress(FileNotFoundError):  # another process removed the revision
-        if not path.exists():
-            path.parent.mkdir(exist_ok=True)
-            temporary_path = path.with_suffix(f".{os.getpid()}")
-            temporary_path.write_bytes(payload)
-            temporary_path.replace(path)
+def _write_once(path: str, payload: memoryview) -> None:
+    # Another process is writing the same chunk, or has removed the revision.
+    with contextlib.suppress(FileExistsError, FileNotFoundError):
+        if not os.path.exists(path):
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            with open(temporary_path := path + TEMPORARY_SUFFIX, "xb") as file:
+                for start in range(0, len(payload), WRITE_BYTES):
+                    file.write(payload[start : start + WRITE_BYTES])
+            os.replace(temporary_path, path)

@@ -86,10 +86,8 @@ class SimulatedSite:
         self, version: VersionId, manifest: Manifest, bases: StepBases | None
     ) -> None:
         """Start out holding `version`, without downloading it."""
-        layout = self._profile.layout
-        held_chunks = manifest.index_chunks(layout, self._plan.example_counts)
         self._version = version
-        self._sink = DigestSink(layout, held_chunks, bases)
+        self._sink = DigestSink(self._profile.layout, manifest, self._plan.example_counts, bases)
         self._fetcher = VersionFetcher(self._connection.leader, self._profile, version)
 
     def announce_round(self, start: RoundStart) -> None:

@@ -94,11 +94,10 @@ class SiteGroup:
     async def _set_initial_version(
         self, sites: list[SimulatedSite], profile: Profile, number: int | None
     ) -> int:
-        connection, bases = self._connections[0], None
+        connection = self._connections[0]
         version, manifest = await fetch_manifest(connection.leader, profile, number)
-        if self._workload.encodings.download == "int8":
-            bases = StepBases(self._shared_directory, profile.layout)
-            await bases.fetch_version(connection.direct_leader, profile, version.number)
+        bases = StepBases(self._shared_directory, profile.layout)
+        await bases.fetch_version(connection.direct_leader, profile, version.number)
         for site in sites:
             site.set_initial_version(version, manifest, bases)
         return version.number

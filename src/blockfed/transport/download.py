@@ -1,9 +1,17 @@
-"""Verified downloads of committed chunks, for sites, workers and replicas alike."""
+"""Verified downloads of chunks, whole or as steps, for sites, workers and replicas alike."""
 
+import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple, Protocol
 
+from blockfed.codec.steps import rebuild_chunk, select_chain
+from blockfed.model.codec import Payload
+from blockfed.model.layout import Chunk
+from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network
@@ -11,6 +19,26 @@ from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequ
 from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
+
+
+class Revision(NamedTuple):
+    """The content `digest`, and the steps that lead to it from earlier revisions of `chunk`."""
+
+    digest: Digest
+    source: Address | None  # None: only the replicas are asked
+    chunk: Chunk | None = None
+    steps: Sequence[StoredStep] = ()
+
+
+class BaseReader(Protocol):
+    """The earlier revisions that a downloader holds. By default, there are none."""
+
+    def has_base(self, chunk: Chunk, digest: Digest) -> bool:
+        return False
+
+    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
+        """Return the content, unverified. If it is writable, the caller overwrites it."""
+        return None
 
 
 class ChunkDownloader:
@@ -35,58 +63,131 @@ class ChunkDownloader:
         *,
         use_replicas: bool = True,
     ) -> None:
-        """Pass each chunk in `sources` to `store`, from its own source or else from a replica.
+        """Like `download_revisions`, without steps."""
+        revisions = [Revision(*item) for item in sources.items()]
+        await self.download_revisions(revisions, None, store, use_replicas=use_replicas)
+
+    async def download_revisions(
+        self,
+        revisions: Iterable[Revision],
+        bases: BaseReader | None,
+        store: StoreChunk,
+        *,
+        use_replicas: bool = True,
+        kept_steps: Container[Digest] = (),
+        use_threads: bool = False,
+    ) -> None:
+        """Pass each revision to `store`, verified, from its own source or else from a replica.
+
+        It travels as a chain of steps from one of `bases` if that is smaller, and whole if a step
+        or the base then is missing or corrupt. Those of `kept_steps` that arrive are stored too.
+        With `use_threads`, reading a base and adding its steps do not block the event loop.
 
         If some remain, raises `not_found` if every replica answered that it lacks them, else the
         last error. With a `ThreadedNetwork`, several threads call `store` at once.
         """
-        remaining = dict.fromkeys(sources)
-        groups: dict[Address, list[Digest]] = defaultdict(list)
-        for digest, address in sources.items():
-            if address:
-                groups[address].append(digest)
-
-        async def read_batch(address: Address, batch: Iterator[Digest], network: Network) -> None:
-            digests = [digest for digest in batch if digest in remaining]
-            await self._read_chunks(address, digests, remaining, store, network)
-
+        remaining = {revision.digest: revision for revision in revisions}
+        download = _Download(remaining, bases, store, kept_steps, use_threads, self._timeout)
+        groups: dict[Address, list[Revision]] = defaultdict(list)
+        for revision in remaining.values():
+            if revision.source:
+                groups[revision.source].append(revision)
         errors = await run_transfers(
-            self._network, groups, read_batch, stream_count=self._stream_count
+            self._network, groups, download.read_revisions, stream_count=self._stream_count
         )
         last_error = next(iter(errors.values()), None)
         if use_replicas:
-            last_error = await self._read_replicas(remaining, store)
+            last_error = await self._read_replicas(download)
         if remaining:
             code = ErrorCode.NOT_FOUND if use_replicas else ErrorCode.UNAVAILABLE
             raise last_error or RequestError(code, f"no source has chunk {next(iter(remaining))}")
 
-    async def _read_replicas(
-        self, remaining: dict[Digest, None], store: StoreChunk
-    ) -> RequestError | None:
+    async def _read_replicas(self, download: "_Download") -> RequestError | None:
         last_error = None
         for address in sorted(self._replicas, key=self.unresponsive_replicas.__contains__):
+            revisions = list(download.remaining.values())
             try:
-                await self._read_chunks(address, list(remaining), remaining, store, self._network)
+                await download.read_revisions(address, revisions, self._network)
             except RequestError as error:
                 last_error = error
                 self._replicas.remove(address)
                 self._replicas.append(address)
         return last_error
 
-    async def _read_chunks(
-        self,
-        address: Address,
-        digests: Sequence[Digest],
-        remaining: dict[Digest, None],
-        store: StoreChunk,
-        network: Network,
+
+@dataclass(frozen=True)
+class _Download:
+    """One call of `download_revisions`."""
+
+    remaining: dict[Digest, Revision]
+    bases: BaseReader | None
+    store: StoreChunk
+    kept_steps: Container[Digest]
+    use_threads: bool
+    timeout: float
+
+    async def read_revisions(
+        self, address: Address, revisions: Iterable[Revision], network: Network
     ) -> None:
-        """Read `digests` from `address`, and remove the intact ones from `remaining`."""
-        for start in range(0, len(digests), MAX_DIGESTS_PER_READ):
-            request = ChunkRequest(digests=tuple(digests[start : start + MAX_DIGESTS_PER_READ]))
-            async with network.download(address, READ_CHUNKS, request, self._timeout) as frames:
-                while await frames.read_header():
-                    payload = await frames.read_payload()
-                    if (digest := compute_digest(payload)) in remaining:
-                        await store(digest, payload)
-                        del remaining[digest]
+        """Read `revisions` from `address`, and remove the intact ones from `remaining`."""
+        plan = [self._select_steps(r) for r in revisions if r.digest in self.remaining]
+        await self._read_plan(address, plan, network)
+        if any(revision.steps for revision in plan):
+            plan = [r._replace(steps=()) for r in plan if r.digest in self.remaining]
+            await self._read_plan(address, plan, network)
+
+    def _select_steps(self, revision: Revision) -> Revision:
+        if self.bases is None or revision.chunk is None:
+            return revision._replace(steps=())
+        has_base = partial(self.bases.has_base, revision.chunk)
+        return revision._replace(steps=select_chain(revision.steps, revision.chunk.size, has_base))
+
+    async def _read_plan(self, address: Address, plan: list[Revision], network: Network) -> None:
+        """Read all steps of each revision of `plan`, or the whole chunk if it has none."""
+        parts = [(r, digest) for r in plan for digest in [s.digest for s in r.steps] or [r.digest]]
+        current: Revision | None = None
+        contents: list[memoryview] = []  # of `current`, whose frames are consecutive
+        for start in range(0, len(parts), MAX_DIGESTS_PER_READ):
+            page = parts[start : start + MAX_DIGESTS_PER_READ]
+            request = ChunkRequest(digests=tuple(digest for _, digest in page))
+            async with network.download(address, READ_CHUNKS, request, self.timeout) as frames:
+                while (header := await frames.read_header()) and header.index < len(page):
+                    if (revision := page[header.index][0]) is not current:
+                        current, contents = revision, []
+                    contents.append(await frames.read_payload())
+                    if not revision.steps:
+                        await self._store_whole_chunk(revision, contents.pop())
+                    elif len(contents) == len(revision.steps):
+                        await self._apply_steps(revision, contents)
+
+    async def _store_whole_chunk(self, revision: Revision, content: memoryview) -> None:
+        if compute_digest(content) == revision.digest:
+            await self._store_revision(revision, content)
+
+    async def _apply_steps(self, revision: Revision, contents: list[memoryview]) -> None:
+        rebuild = partial(self._rebuild_revision, revision, contents)
+        result = await asyncio.to_thread(rebuild) if self.use_threads else rebuild()
+        for step, content in zip(revision.steps, contents, strict=True):
+            if step.digest in self.kept_steps and compute_digest(content) == step.digest:
+                await self.store(step.digest, content)
+        if result is not None:
+            await self._store_revision(revision, result)
+
+    def _rebuild_revision(
+        self, revision: Revision, contents: list[memoryview]
+    ) -> memoryview | None:
+        digest, _, chunk, steps = revision
+        assert self.bases is not None
+        assert chunk is not None
+        if (base := self.bases.read_base(chunk, steps[0].base_digest)) is None:
+            return None
+        payloads = [
+            Payload(step.encoding, chunk.value_count, content)
+            for step, content in zip(steps, contents, strict=True)
+        ]
+        return rebuild_chunk(base, payloads, digest)
+
+    async def _store_revision(self, revision: Revision, content: memoryview) -> None:
+        if revision.digest in self.remaining:
+            await self.store(revision.digest, content)
+            del self.remaining[revision.digest]

@@ -25,6 +25,8 @@ async def finalize_round(
     """Have the workers compute the new chunks, and return the candidate version."""
     placement = assignment.placement
     old_chunks = sealed.round.parent.manifest.index_chunks(context.layout)
+    feature_level = context.state_store.state.feature_level
+    step_encoding = context.layout.schema.encodings.select_step_encoding(feature_level)
     stamp = context.issue_stamp()
     context.set_activity("the workers to compute the new version")
     replies = await context.send_commands(
@@ -38,6 +40,7 @@ async def finalize_round(
             heads=sealed.round.heads,
             total_weights=dict(sealed.buffer_weights),
             parameter_weights=dict(sealed.parameter_weights),
+            step_encoding=step_encoding,
         ),
         bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )

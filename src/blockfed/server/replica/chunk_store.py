@@ -6,6 +6,9 @@ import os
 from collections.abc import Container, Iterable
 from pathlib import Path
 
+import numpy as np
+
+from blockfed.model.layout import Chunk
 from blockfed.model.record import Digest, compute_digest
 from blockfed.storage.files import (
     TEMPORARY_SUFFIX,
@@ -59,6 +62,15 @@ class ChunkStore:
         logger.error("chunk %s is corrupt", path)
         self._remove_chunk(digest)
         self.corrupt_count += 1
+        return None
+
+    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
+        """Return a writable copy. The digest of the rebuilt chunk verifies it."""
+        with contextlib.suppress(OSError), open(self._get_path(digest), "rb", 0) as file:
+            content = np.empty(chunk.size, np.uint8).data
+            size = file.readinto(content)
+            drop_cached_pages(file.fileno())  # as in `write_chunk`
+            return content[:size]
         return None
 
     def list_digests(self) -> list[Digest]:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+from blockfed.codec.steps import recompute_step
 from blockfed.concurrency import Signal, cancel_tasks, get_monotonic_time, run_until_first
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -72,7 +73,6 @@ class Replica:
         self._supervisor = supervisor  # None with an external etcd
         self._replicas = replicas
         self._network = network
-        self._layout = federation.layout
         self._store = store
         # A restart may bring an old or empty disk, so it invalidates this replica's open vote.
         self._incarnation_id = secrets.token_hex(8)
@@ -90,7 +90,9 @@ class Replica:
         downloader = ChunkDownloader(
             network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
         )
-        self._version_store = VersionStore(self._chunks, records, self.history, downloader)
+        self._version_store = VersionStore(
+            federation.layout, self._chunks, records, self.history, downloader
+        )
         self._version_at_start = self.history.highest_version
         self._witnesses = witnesses = WitnessTable(
             attestation_key, supervisor.disk_evidence if supervisor else None
@@ -236,7 +238,7 @@ class Replica:
         if not self._is_caught_up:
             detail = f"{self.name} declines: {self._alerts['synchronize']}"
             return RequestError(ErrorCode.UNAVAILABLE, detail)
-        manifest, routing = request.record.manifest, request.routing
+        manifest = request.record.manifest
         try:
             if manifest.number <= self.history.highest_number and (
                 self.history.get_digest(manifest.number) != request.record.digest
@@ -247,13 +249,7 @@ class Replica:
             if manifest.parent_id:
                 await self.history.load_chain(manifest.parent_id)
                 await self.history.save_records()
-            sources = {
-                digest: routing.get_address(index)
-                for index, chunk in manifest.index_chunks(self._layout).items()
-                for digest in chunk.digests
-                if routing
-            }
-            await self._version_store.store_candidate(request.record, sources)
+            await self._version_store.store_candidate(request.record, request.routing)
         except RequestError as error:
             return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
         except OSError as error:
@@ -268,8 +264,19 @@ class Replica:
 
     async def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
         for position, digest in enumerate(request.digests):
-            if (payload := await self._read_chunk(digest)) is not None:
+            if (payload := await self._read_chunk(digest)) is None:
+                payload = await self._recompute_step(digest)
+            if payload is not None:
                 yield Frame(position, payload)
+
+    async def _recompute_step(self, digest: str) -> memoryview | None:
+        if not (entry := self._version_store.find_exact_step(digest)):
+            return None
+        step, result_digest = entry
+        base = await self._read_chunk(step.base_digest)
+        if base is None or (result := await self._read_chunk(result_digest)) is None:
+            return None
+        return await asyncio.to_thread(recompute_step, step, base, result)
 
     async def _verify_chunk(self, digest: str) -> memoryview | None:
         return await self._read_chunk(digest, bypass_cache=True)

@@ -1,19 +1,28 @@
-"""Keeps the chunks of the retained and the candidate versions on this replica's disk."""
+"""Keeps the chunks of the retained and the candidate versions on this replica's disk.
+
+Steps only save bytes, so no vote and no repair depends on one. A lossy step is stored. An exact one
+is not, because it follows from the two revisions that it connects.
+"""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import AsyncIterator, Collection, Mapping
+from dataclasses import dataclass
 
 from blockfed.concurrency import run_all
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import Routing
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.history import History
 from blockfed.server.replica.record_store import RecordStore
-from blockfed.transport.download import ChunkDownloader
+from blockfed.transport.download import ChunkDownloader, Revision, StoreChunk
 
 MAX_PARALLEL_WRITES = 16  # concurrent syncs share one journal commit
 MAX_PARALLEL_READS = 4
@@ -21,40 +30,77 @@ MAX_PARALLEL_READS = 4
 logger = logging.getLogger(__name__)
 
 
+class _VersionContent:
+    """The digests of one version."""
+
+    def __init__(self, layout: Layout, record: VersionRecord) -> None:
+        self.chunk_digests = record.chunk_digests
+        self.lossy_steps: dict[Digest, int] = {}  # the index of each one's chunk
+        self.exact_steps: dict[Digest, tuple[StoredStep, Digest]] = {}  # with its result's digest
+        for index, stored in record.manifest.index_chunks(layout).items():
+            result_digest = stored.digest
+            for step in reversed(stored.list_steps(layout.chunks[index])):
+                if step.encoding.is_exact:
+                    self.exact_steps.setdefault(step.digest, (step, result_digest))
+                else:
+                    self.lossy_steps[step.digest] = index
+                result_digest = step.base_digest
+
+
+@dataclass(frozen=True)
+class _StoredBases:
+    chunks: ChunkStore
+    digests: set[Digest]  # listed in advance, because `has_base` runs on the event loop
+
+    def has_base(self, chunk: Chunk, digest: Digest) -> bool:
+        return digest in self.digests
+
+    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
+        return self.chunks.read_base(chunk, digest)
+
+
 class VersionStore:
     def __init__(
         self,
+        layout: Layout,
         chunks: ChunkStore,
         records: RecordStore,
         history: History,
         downloader: ChunkDownloader,
     ) -> None:
         self.stored_version: int | None = None  # the latest whose chunks are all on this disk
+        self._layout = layout
         self._chunks = chunks
         self._records = records
         self._history = history
         self._downloader = downloader
-        self._candidates: dict[int, VersionRecord] = {}  # pinned until their number commits
-        self._retained_digests: dict[int, frozenset[Digest]] = {}  # by version number
+        self._candidates: dict[int, _VersionContent] = {}  # pinned until their number commits
+        self._retained: dict[int, _VersionContent] = {}  # by version number
         self._collection_lock = asyncio.Lock()
 
-    async def store_candidate(
-        self, record: VersionRecord, sources: Mapping[Digest, Address]
-    ) -> None:
+    async def store_candidate(self, record: VersionRecord, routing: Routing | None) -> None:
         """Pin `record`, in place of an abandoned candidate, and sync all of it to the disk."""
+        content = _VersionContent(self._layout, record)
         async with self._collection_lock:
-            self._candidates[record.manifest.number] = record
+            self._candidates[record.manifest.number] = content
         digests = record.chunk_digests
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
         # The chunks of held blocks are already here, and are read back while the others arrive.
         _, damaged_digests = await run_all(
             [
-                self._copy_chunks(missing_digests, sources),
+                self._copy_chunks(record, content, missing_digests, routing),
                 self._find_damaged_chunks(digests.difference(missing_digests)),
             ]
         )
         if damaged_digests:
-            await self._copy_chunks(damaged_digests, sources)
+            await self._copy_chunks(record, content, damaged_digests, routing)
+        if routing:  # no other replica may have the new steps that rebuilt no chunk here
+            new_steps = set(content.lossy_steps).difference(
+                *(retained.lossy_steps for retained in self._retained.values())
+            )
+            await self._copy_steps(
+                {digest: routing.get_address(content.lossy_steps[digest]) for digest in new_steps}
+            )
         await asyncio.to_thread(self._records.write_candidate, record)
 
     async def synchronize_versions(
@@ -65,37 +111,48 @@ class VersionStore:
         Returns the versions that are still incomplete. A vote is copying `skipped_number`.
         """
         await self._history.load_chain(state.latest)
-        self._retained_digests = {
-            number: self._retained_digests.get(number)
-            or (await self._history.read_version(number)).chunk_digests
+        self._retained = {
+            number: self._retained.get(number)
+            or _VersionContent(self._layout, await self._history.read_version(number))
             for number in state.retained_versions
         }
         await self._collect_garbage(state.latest.number)
         await self._history.save_records()
         await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
 
-        all_digests = frozenset[Digest]().union(*self._retained_digests.values())
+        all_digests = set[Digest]().union(*(c.chunk_digests for c in self._retained.values()))
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, all_digests)
         incomplete_numbers = []
-        for number, digests in sorted(self._retained_digests.items(), reverse=True):
+        for number, content in sorted(self._retained.items(), reverse=True):
             if number == skipped_number:
                 continue
             try:
-                if not digests.isdisjoint(missing_digests):
-                    await self._copy_chunks(digests, {})
+                if digests := content.chunk_digests.intersection(missing_digests):
+                    record = await self._history.read_version(number)
+                    await self._copy_chunks(record, content, digests, None)
                 self.stored_version = max(number, self.stored_version or 0)
             except RequestError as error:
                 logger.warning("cannot copy version %d: %s", number, error)
                 incomplete_numbers.append(number)
+        if skipped_number is None:
+            await self._copy_steps(
+                {d: None for c in self._retained.values() for d in c.lossy_steps}
+            )
         return incomplete_numbers
+
+    def find_exact_step(self, digest: Digest) -> tuple[StoredStep, Digest] | None:
+        """Return the step `digest` and the digest of its result, if a stored version lists it."""
+        for _, content in sorted((self._candidates | self._retained).items(), reverse=True):
+            if entry := content.exact_steps.get(digest):
+                return entry
+        return None
 
     async def _collect_garbage(self, latest_number: int) -> None:
         async with self._collection_lock:
             self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
-            kept_digests = frozenset[Digest]().union(
-                *self._retained_digests.values(),
-                *(candidate.chunk_digests for candidate in self._candidates.values()),
-            )
+            kept_digests: set[Digest] = set()
+            for content in (*self._retained.values(), *self._candidates.values()):
+                kept_digests.update(content.chunk_digests, content.lossy_steps)
             await asyncio.to_thread(self._chunks.remove_except, kept_digests)
 
     async def _find_damaged_chunks(self, digests: Collection[Digest]) -> list[Digest]:
@@ -113,10 +170,51 @@ class VersionStore:
         return damaged_digests
 
     async def _copy_chunks(
-        self, digests: Collection[Digest], sources: Mapping[Digest, Address]
+        self,
+        record: VersionRecord,
+        content: _VersionContent,
+        digests: Collection[Digest],
+        routing: Routing | None,
     ) -> None:
-        """Make every chunk of `digests` durable. Those without a source come from a peer."""
-        missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
+        """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
+        missing_digests = set(await asyncio.to_thread(self._chunks.list_missing_digests, digests))
+        bases = _StoredBases(self._chunks, set(await asyncio.to_thread(self._chunks.list_digests)))
+        revisions = []
+        for index, stored in record.manifest.index_chunks(self._layout).items():
+            chunk = self._layout.chunks[index]
+            source, steps = (
+                routing.get_address(index) if routing else None,
+                stored.list_steps(chunk),
+            )
+            if source is None and any(step.encoding.is_exact for step in steps):
+                steps = ()  # the peer would read two chunks to recompute each step
+            revisions.append(Revision(stored.digest, source, chunk, steps))
+            revisions += (Revision(digest, source) for digest in stored.optimizer_digests)
+        async with self._write_chunks() as store_chunk:
+            await self._downloader.download_revisions(
+                (revision for revision in revisions if revision.digest in missing_digests),
+                bases,
+                store_chunk,
+                kept_steps=content.lossy_steps,
+                use_threads=True,
+            )
+
+    async def _copy_steps(self, sources: Mapping[Digest, Address | None]) -> None:
+        """Store the missing steps of `sources` that are available. None stands for the peers."""
+        if not sources:
+            return
+        if digests := await asyncio.to_thread(self._chunks.list_missing_digests, sources):
+            async with self._write_chunks() as store_chunk:
+                with contextlib.suppress(RequestError):
+                    await self._downloader.download_chunks(
+                        {digest: sources[digest] for digest in digests},
+                        store_chunk,
+                        use_replicas=None in sources.values(),
+                    )
+
+    @contextlib.asynccontextmanager
+    async def _write_chunks(self) -> AsyncIterator[StoreChunk]:
+        """Yield a function that starts a write. The chunks are durable once the block has ended."""
         writes: set[asyncio.Task[None]] = set()
         turn_lock = asyncio.Lock()
 
@@ -133,9 +231,7 @@ class VersionStore:
             )
 
         try:
-            await self._downloader.download_chunks(
-                {d: sources.get(d) for d in missing_digests}, store_chunk
-            )
+            yield store_chunk
         finally:
             await asyncio.gather(*writes, return_exceptions=True)  # must not mask a cancellation
         await asyncio.gather(*writes)

@@ -1,8 +1,10 @@
 """Committed and candidate chunks, by digest. What is missing is read from a replica."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
+from blockfed.model.layout import Layout
+from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame
@@ -20,11 +22,15 @@ class ChunkCache:
         # Many sites miss the same chunk at once. The shard never waits for readers of old versions.
         self._pinned_lock, self._unpinned_lock = asyncio.Lock(), asyncio.Lock()
         self._pinned: dict[Digest, memoryview | None] = {}
+        self._state_digests: list[Digest] = []
         self._unpinned: dict[Digest, memoryview] = {}
         self._unpinned_bytes = 0
 
-    def pin_chunks(self, digests: Iterable[Digest]) -> None:
-        """Make `digests` the only pinned chunks."""
+    def pin_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:
+        """Make `chunks`, with their optimizer state and their steps, the only pinned ones."""
+        self._state_digests = [d for stored in chunks.values() for d in stored.state_digests]
+        steps = (s for i, stored in chunks.items() for s in stored.list_steps(layout.chunks[i]))
+        digests = [*self._state_digests, *(step.digest for step in steps)]
         self._pinned = {digest: self._get_payload(digest) for digest in digests}
 
     def add_pinned_chunk(self, payload: memoryview) -> Digest:
@@ -33,7 +39,8 @@ class ChunkCache:
         return digest
 
     def list_missing_digests(self) -> list[Digest]:
-        return [digest for digest, payload in self._pinned.items() if payload is None]
+        """Steps are read only on demand, because no replica needs to have them."""
+        return [d for d in dict.fromkeys(self._state_digests) if self._pinned[d] is None]
 
     async def load_chunks(self, digests: Sequence[Digest]) -> dict[Digest, memoryview]:
         """Return the chunks of `digests` that this worker or some replica has."""

@@ -373,7 +373,7 @@ class Worker:
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
         self._shard, self._mirror = shard, command.mirror
         self.staging.remove_chunks(lambda index: index not in shard.chunks)
-        self._cache.pin_chunks(workers.list_digests(command.owned_chunks))
+        self._cache.pin_chunks(self._layout, command.owned_chunks)
         self._changed.notify()
         await shard.restore_accumulators()
         return Empty()

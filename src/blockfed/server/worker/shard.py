@@ -9,9 +9,12 @@ import numpy as np
 
 from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
 from blockfed.codec.kernels import fold_payloads, view_bytes, view_values
+from blockfed.codec.steps import trim_chain
 from blockfed.concurrency import run_all
-from blockfed.model.layout import Layout
-from blockfed.model.manifest import StoredChunk, StoredStep
+from blockfed.model.capacity import MAX_STEP_COUNT, MAX_STEPS_PER_CHUNK
+from blockfed.model.codec import Encoding
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import LegacyStep, StoredChunk, StoredStep
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame, Network
@@ -26,7 +29,6 @@ from blockfed.protocol.workers import (
     Fold,
     ReadAccumulators,
     WorkerInfo,
-    list_digests,
 )
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.cache import ChunkCache
@@ -72,7 +74,7 @@ class Shard:
 
     async def finalize_chunks(self, command: Finalize, cache: ChunkCache) -> FinalizeReply:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
-        cache.pin_chunks(list_digests(command.owned_chunks))
+        cache.pin_chunks(self._layout, command.owned_chunks)
         total_weights = {
             TensorKind.PARAMETER: command.parameter_weights,
             TensorKind.BUFFER: command.total_weights,
@@ -82,6 +84,11 @@ class Shard:
         payloads = await cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
+        max_step_count = 0  # a manifest of protocol 1 has no chains
+        if command.step_encoding:
+            max_step_count = min(
+                MAX_STEPS_PER_CHUNK, -(-MAX_STEP_COUNT // len(self._layout.chunks))
+            )
         new_chunks = {}
         squared_step_norms: dict[str, float] = defaultdict(float)
         non_finite_blocks = set()
@@ -94,11 +101,12 @@ class Shard:
                 [view_values(payloads[digest]) for digest in old.optimizer_digests],
                 self._accumulators.get_values(chunk, command.heads[chunk.block]),
                 total_weights[chunk.kind][chunk.block],
+                chunk.select_encoding(command.step_encoding or chunk.step_encoding),
             )
             if step is None:
                 non_finite_blocks.add(chunk.block)
                 continue
-            new_chunks[chunk.index] = _pin_result(cache, old, step)
+            new_chunks[chunk.index] = _pin_result(cache, chunk, old, step, max_step_count)
             squared_step_norms[chunk.block] += step.squared_step_norm
             await asyncio.sleep(0)
         return FinalizeReply(
@@ -144,17 +152,25 @@ class Shard:
                     self._accumulators.store_values(header.index, batch_id, values)
 
 
-def _pin_result(cache: ChunkCache, old: StoredChunk, step: ChunkStep) -> StoredChunk:
+def _pin_result(
+    cache: ChunkCache, chunk: Chunk, old: StoredChunk, result: ChunkStep, max_step_count: int
+) -> StoredChunk:
     digest, *optimizer_digests = (
         cache.add_pinned_chunk(view_bytes(values))
-        for values in (step.values, *step.optimizer_state)
+        for values in (result.values, *result.optimizer_state)
     )
-    stored_step = None
-    if step.encoded_step is not None:
-        stored_step = StoredStep(
-            digest=cache.add_pinned_chunk(step.encoded_step.content), base_digest=old.digest
-        )
-    return StoredChunk(digest=digest, optimizer_digests=tuple(optimizer_digests), step=stored_step)
+    if digest == old.digest:  # its steps still lead to it
+        return old.replace(optimizer_digests=tuple(optimizer_digests))
+    new = StoredChunk(digest=digest, optimizer_digests=tuple(optimizer_digests))
+    if result.encoded_step is None:
+        return new
+    encoding, _, content = result.encoded_step
+    link = LegacyStep(digest=cache.add_pinned_chunk(content), base_digest=old.digest)
+    steps = (*old.list_steps(chunk), StoredStep(**dict(link), encoding=encoding, size=len(content)))
+    return new.replace(
+        step=link if encoding is Encoding.INT8 else None,
+        steps=tuple(trim_chain(steps[-max_step_count:], chunk.size)) if max_step_count else (),
+    )
 
 
 @contextmanager
