@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import fcntl
-import mmap
 import os
 import shutil
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+
+import numpy as np
 
 from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
 from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
@@ -19,7 +20,6 @@ from blockfed.storage.files import TEMPORARY_SUFFIX, WRITE_BYTES
 from blockfed.transport.leader import LeaderClient
 
 SPARE_REVISION_COUNT = 1  # a slow site may still be rebuilding the previous revision
-MAPPING_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
 
 
 class StepBases(ChunkSink):
@@ -123,10 +123,9 @@ class DigestSink(ChunkSink):
         return digest == self._digests[chunk.index] and path is not None and os.path.exists(path)
 
     def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
-        """The file never changes, so a mapping is safe, and saves a copy."""
         path = self._base_paths.pop(chunk.index)
-        with contextlib.suppress(FileNotFoundError), open(path, "rb", 0) as file:
-            return memoryview(mmap.mmap(file.fileno(), 0, MAPPING_FLAGS, mmap.PROT_READ))
+        with contextlib.suppress(FileNotFoundError):
+            return np.fromfile(path, np.uint8).data
         return None
 
 
