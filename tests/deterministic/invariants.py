@@ -57,12 +57,18 @@ class Auditor:
         return list(self.destroyed_digests | self.corrupted_digests)
 
     def is_disk_complete(self, node):
-        """Return whether `node` durably holds every record, and every retained version's chunks."""
-        return self._list_required_digests() <= self.read_intact_files(node).keys()
+        """Return whether `node` durably holds every record, and every retained version's chunks.
+
+        It must also hold each of their lossy steps that any replica has.
+        """
+        files = {replica: self.read_intact_files(replica) for replica in self._cluster.replicas}
+        available_steps = self._list_lossy_steps() & set().union(*files.values())
+        return self._list_required_digests() | available_steps <= files[node].keys()
 
     def is_disk_minimal(self, node):
         names = " ".join(path.name for path in node.disk.directory.rglob("*"))
-        return self._list_required_digests().issuperset(DIGEST_PATTERN.findall(names))
+        kept_digests = self._list_required_digests() | self._list_lossy_steps()
+        return kept_digests.issuperset(DIGEST_PATTERN.findall(names))
 
     def read_intact_files(self, node):
         """Return the content of the durable chunks and records on the disk of `node`, by digest."""
@@ -101,6 +107,12 @@ class Auditor:
         return {record.digest for record in self.versions}.union(
             *(self.versions[number].chunk_digests for number in self.state.retained_versions)
         )
+
+    def _list_lossy_steps(self):
+        manifests = (self.versions[number].manifest for number in self.state.retained_versions)
+        chunks = [c for m in manifests for entry in m.blocks.values() for c in entry.chunks]
+        chained_steps = {s.digest for c in chunks for s in c.steps if s.encoding != "lossless"}
+        return chained_steps | {chunk.step.digest for chunk in chunks if chunk.step}
 
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == VOTE.path and not is_reply:
