@@ -219,7 +219,7 @@ class SiteProgram:
             self._record_outcome(update, refusal_reason=error.reason)
 
     def _record_commit(self, update, outcome):
-        self._record_outcome(update, **outcome.model_dump())
+        self._record_outcome(update, **outcome.model_dump(include=set(events.Outcome.model_fields)))
 
     def _record_outcome(self, update, **fields):
         sequence = update.event.sequence

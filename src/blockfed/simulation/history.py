@@ -121,7 +121,11 @@ class HistoryChecker:
         if result.outcome or result.refusal_reason:
             yield Outcome(
                 **build_fields(result.submitted_at, result.outcome_at or result.submitted_at),
-                **(result.outcome.model_dump() if result.outcome else {}),
+                **(
+                    result.outcome.model_dump(include=set(Outcome.model_fields))
+                    if result.outcome
+                    else {}
+                ),
                 sequence=sequence,
                 refusal_reason=result.refusal_reason,
             )
