@@ -43,7 +43,7 @@ TIMEOUT_SECONDS = 300
 RETRY_SECONDS = 0.05
 READER_PROCESS_COUNT = 8
 DIGESTS_PER_READ = 64
-# Chunk reads have no rate limit. With them the servers saturate before calls reach theirs.
+# "all" adds downloads, which saturate the servers before the calls reach their rate limits.
 LOADS = ("none", "calls", "all")
 CONFIG = """
 name = "readers"
@@ -98,9 +98,10 @@ async def read_as_site(
             partial(call_leader, membership.GET_REQUIREMENTS, Empty()),
             partial(call_leader, membership.GET_TIME, Empty()),
             partial(call_leader, SET_LEASE, lease, lease.replace(numbers=())),
-            partial(download_frames, leader, membership.PROBE_DOWNLOAD, Empty()),
             *(partial(read_chunks, *source) for source in sources),
         ]
+        if sources:
+            requests.append(partial(download_frames, leader, membership.PROBE_DOWNLOAD, Empty()))
         await run_until_first(*map(repeat_request, requests))
 
 

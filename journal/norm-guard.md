@@ -98,6 +98,40 @@ Small sites finish first, so a first round's early median is too low. The first 
 times the limit until all sites have reported. A test with 400 log-normal sites in ascending order
 refused the site with 70%. Each site that has not reported is now assumed to hold 200 medians.
 
+## Limiting instead of refusing
+
+That rule refused honest sites. With heavy-tailed sizes and many small heads, 6 of 400 hospitals each
+dwarfed the few other sites of one head, and lost all their blocks. Two continuous sites that exit after
+one step had the same effect on a third. The options were compared by arithmetic, for one site of 60,000
+examples beside three of 150, and for a count of 10^12 beside twelve of about 1,000.
+
+| Above the limit | Share of the honest site | Share of the faulty site |
+|---|---|---|
+| Refuse the update (0.2.0) | 0, in every block | 0 |
+| Drop that block only | 0; the block may fall below K | 0 |
+| Clip to the limit, 200 medians | 98.5% | 94% |
+| Give it 4 times the others' total | 80% | 80% |
+| **The same, but refuse 1,000 times the largest other site of any block** | 80% | 0 |
+
+The costs: the weight is not monotonic, since a count just below the limit has 98.5%. Two sites with the
+same fault hide each other from the refusal, and then share 80%. A fault between 200 and 1,000-fold is
+counted at 80%, with an alert, where 0.2.0 refused it.
+
+The first version let any step ratio explain a count. A test with 10^9 examples and 10^8 steps was then
+accepted, so the ratio is capped at 1,000. A limited site also needs a norm allowance: without one, the
+site beside two one-step sites is refused for its norm instead.
+
+Evaluations keep the exclusion. Giving 80% to a count of 10^6 among counts of 1,000 was built and
+dropped, because one report then selects the best version. They are never refused for it, since the
+other sites' reports decide it.
+
+A refusal stated its limit, which is 200 times one other site's exact count, or 100 times its norm. It now
+has only the site's own values. The reference of the count refusal is rounded to a power of two, because
+a site could otherwise search for it. A search for the median norm remains possible.
+
+A zero delta removed the site from the block's counts, while the limit still subtracted its count from
+their total. Ledgers now keep a norm of 0 for such a site, which 0.2.0 ignores.
+
 ## Deciding before the fold
 
 Keeping an update staged until it can be judged would avoid every voiding. But any of a block's first

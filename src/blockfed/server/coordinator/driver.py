@@ -110,7 +110,7 @@ class Driver:
 
         if uploads:
             self._is_assignment_valid = False  # stays so if a worker fails
-            context.set_activity(f"the workers to fold {len(uploads)} updates")
+            context.set_activity("the workers to fold a batch of updates")
             await run_batch(context, assignment, limit_batch(uploads))
             self._is_assignment_valid = True
         elif not await refuse_early_outliers(context, is_closing=True):
@@ -212,7 +212,15 @@ class Driver:
             await asyncio.sleep(max(ADMISSION_INTERVAL_SECONDS, scaled_seconds))
             if self._context.assignment:
                 self._admit_uploads(self._context.assignment)
+            self._prioritize_late_fold()
             await self._context.admission_signal.wait(TICK_SECONDS)
+
+    def _prioritize_late_fold(self) -> None:
+        """Throttle readers if the deadline passes during a fold, which blocks the next step."""
+        context = self._context
+        is_late = context.open_batch_id and get_monotonic_time() >= context.schedule.deadline
+        if is_late and not context.state_store.state.is_paused:
+            context.set_closing(True)
 
     def _admit_uploads(self, assignment: Assignment) -> None:
         context, now, state = self._context, get_monotonic_time(), self._context.state_store.state

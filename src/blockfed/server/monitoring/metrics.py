@@ -96,8 +96,9 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     state_store, blocks = context.state_store, describe_blocks(context)
     remaining_seconds = context.schedule.deadline - get_monotonic_time()
     yield _build_gauge("round_remaining_seconds", "Negative once it is overdue.", remaining_seconds)
-    overdue = {context.activity: seconds} if (seconds := get_overdue_seconds(context)) else {}
-    yield _build_gauges("round_overdue_seconds", "Absent unless overdue.", "waiting_for", overdue)
+    seconds = get_overdue_seconds(context)
+    overdue = {context.activity: seconds} if seconds else {"": 0.0}
+    yield _build_gauges("round_overdue_seconds", "0 unless it is overdue.", "waiting_for", overdue)
     yield _build_gauge("round_paused", "1 while rounds are paused.", state_store.state.is_paused)
     yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
     worker_count = len(context.assignment.placement.workers) if context.assignment else 0

@@ -12,6 +12,7 @@ from blockfed.transport.download import ChunkDownloader
 
 UNPINNED_BUDGET_BYTES = 64 << 20
 CHUNKS_PER_READ = 16
+CHUNKS_PER_STREAM_READ = 4  # each stream may have this many queued when the throttle starts
 
 
 class ChunkCache:
@@ -68,8 +69,8 @@ class ChunkCache:
         return payloads
 
     async def stream_frames(self, digests: Sequence[Digest]) -> AsyncIterator[Frame]:
-        for start in range(0, len(digests), CHUNKS_PER_READ):
-            group = digests[start : start + CHUNKS_PER_READ]
+        for start in range(0, len(digests), CHUNKS_PER_STREAM_READ):
+            group = digests[start : start + CHUNKS_PER_STREAM_READ]
             payloads = await self.load_chunks(group)
             for position, digest in enumerate(group, start):
                 if digest in payloads:
