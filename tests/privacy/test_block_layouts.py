@@ -59,6 +59,7 @@ def test_held_blocks_advance_at_their_thresholds(tmp_path, has_modalities):
         sites = [cluster.enroll_site(f"site-{index}", modalities) for index in range(3)]
         for report_count, trainer_count, expected_blocks in ROUNDS:
             for index, site in enumerate(sites):
+                (site / "progress.safetensors").unlink(missing_ok=True)  # of the held blocks
                 for training_round in join_federation(model, site, timeout=60):
                     model.first.requires_grad_(index < trainer_count)
                     model.zero_grad()

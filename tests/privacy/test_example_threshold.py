@@ -9,10 +9,7 @@ from blockfed.model.config import Settings, parse_config
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.thresholds import compute_thresholds
 from blockfed.protocol.sites import Declaration
-from blockfed.server.coordinator.example_threshold import (
-    check_threshold_fields,
-    find_blocks_below_threshold,
-)
+from blockfed.server.coordinator.example_threshold import find_smallest_cohorts
 from blockfed.site.counts import validate_trained_counts
 from tests.privacy.test_table_detection import build_file_schema
 from tests.support import run_blockfed, write_init_inputs
@@ -51,14 +48,14 @@ def build_trained_update(blocks, report=0, pathology=0, **fields):
     return build_update(dict.fromkeys(blocks, 10**9), trained_counts=trained_counts, **fields)
 
 
-def find_held_blocks(updates):
+def find_held_blocks(updates, schema=None):
     sites = {
         "both": SimpleNamespace(modalities=("pathology", "report")),
         "slides": SimpleNamespace(modalities=("pathology",)),
     }
-    return find_blocks_below_threshold(
-        build_file_schema(SHAPES, CONFIG), Settings(), updates, sites
-    )
+    schema = schema or build_file_schema(SHAPES, CONFIG)
+    cohorts = find_smallest_cohorts(schema, Settings(), updates, sites)
+    return {name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples}
 
 
 @pytest.mark.parametrize(
@@ -118,7 +115,7 @@ def test_model_without_modalities_has_the_smallest_count(report_count, expected)
     counts = validate_trained_counts(schema, {"report": report_count, "xray": 10**5})
     updates = [build_update({"all": 10**5}, trained_counts=counts)] * 3
 
-    assert find_blocks_below_threshold(schema, Settings(), updates, {}) == expected
+    assert find_held_blocks(updates, schema) == expected
 
 
 def test_head_counts_no_more_than_its_labeled_examples():
@@ -176,13 +173,19 @@ def test_records_without_the_new_fields_encode_as_in_release_0_2_0():
         assert key not in content
 
 
-@pytest.mark.parametrize("fields", [{"trained_counts": {"ct": 1}}, {"unchanged_mask": "0" * 9}])
-def test_invalid_declaration_names_its_field(fields):
-    declaration = Declaration.model_construct(**fields)
+def test_counts_of_many_blocks_fit_a_declaration():
+    names = [f"b{index}" for index in range(300)]
+    blocks = "".join(f'[[blocks]]\nname = "{name}"\ntensors = ["{name}"]\n' for name in names)
+    schema = build_file_schema(dict.fromkeys(names, (1,)), f'name = "x"\n{blocks}')
+    fields = {"update_id": "0" * 32, "base": {"number": 0, "digest": "0" * 64}}
+    counts = dict.fromkeys(names, 9) | {"b7": 5}
 
-    refusal = check_threshold_fields(build_file_schema(SHAPES, CONFIG), declaration)
+    with pytest.raises(ValueError, match="trained_counts"):
+        Declaration(**fields, example_counts=counts, trained_counts=counts)
+    valid_counts = validate_trained_counts(schema, counts)
+    declaration = Declaration(**fields, example_counts=counts, trained_counts=valid_counts)
 
-    assert refusal.detail.startswith(*fields)
+    assert Declaration.decode(declaration.encode()).trained_counts == {"*": 5}
 
 
 def test_init_prints_the_rule(tmp_path):

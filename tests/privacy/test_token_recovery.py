@@ -42,6 +42,7 @@ def run_round(cluster, model, site_directories, train_functions):
     ) as client:
         old_tensors = client.fetch_version(timeout=TIMEOUT_SECONDS).tensors
         for directory, train_model in zip(site_directories, train_functions, strict=True):
+            (directory / "progress.safetensors").unlink(missing_ok=True)  # of the held blocks
             for training_round in join_federation(model, directory, timeout=TIMEOUT_SECONDS):
                 assert training_round.submit({"report": train_model()})
                 break

@@ -22,7 +22,7 @@ _AMBIGUOUS_NAME = re.compile(
     r"(^|_)(lookup|table|vocab|vocabulary)$|^(shared|tokens?|words?|codes)$"
 )
 # PEFT's changes to the rows of a table. They belong to that table whatever their own shape.
-PEFT_TABLE_NAMES = ("lora_embedding_A", "trainable_tokens_delta")
+_PEFT_NAME = re.compile(r"lora_embedding_A|trainable_tokens_delta")
 # PyTorch's recurrent and attention layers stack several matrices, so their rows are no outputs.
 _STACKED_NAME = re.compile(r"(weight|bias)_[ih]h(_l\d+(_reverse)?)?$|in_proj_(weight|bias)$")
 _MEMORY_BANK_NAME = re.compile(r"(^|[._])(queues?|(memory|feature)_banks?)(_\w+)?$")
@@ -82,7 +82,7 @@ def select_large_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
         name: source
         for name, source in tables.items()
         if source is IndexSource.EXAMPLE
-        or _is_peft_table(name)
+        or _PEFT_NAME.search(name)
         or (shapes[name][:1] >= (MIN_VOCABULARY_SIZE,) and "prompt_encoder." not in name)
     }
 
@@ -111,14 +111,10 @@ def find_output_tables(tables: LookupTables, shapes: Shapes) -> LookupTables:
     }
 
 
-def _is_peft_table(tensor_name: str) -> bool:
-    return any(name in tensor_name for name in PEFT_TABLE_NAMES)
-
-
 def _has_table_name(tensor_name: str, shape: tuple[int, ...]) -> bool:
     module_name = _get_module_name(tensor_name)
     return len(shape) == 2 and bool(
-        _is_peft_table(tensor_name)
+        _PEFT_NAME.search(tensor_name)
         or _TABLE_NAME.search(module_name)
         or (shape[0] > shape[1] and _AMBIGUOUS_NAME.search(module_name))
     )

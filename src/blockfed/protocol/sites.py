@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from enum import StrEnum
 from functools import cached_property
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 from pydantic import (
     Field,
@@ -22,6 +22,7 @@ from blockfed.model.record import (
     OMIT_IF_EMPTY,
     Count,
     Digest,
+    Name,
     PositiveNumber,
     Record,
     is_unknown_code,
@@ -66,7 +67,7 @@ class Declaration(Record):
     # The distinct examples that this update was trained on, by modality or block. They are for the
     # example threshold, and never a weight. If empty, `example_counts` stands for them.
     trained_counts: Annotated[
-        dict[Label, Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]],
+        dict[Name | Literal["*"], Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]],
         Field(max_length=MAX_TRAINED_COUNT_KEYS),
         OMIT_IF_EMPTY,
     ] = {}

@@ -21,7 +21,6 @@ from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
 from blockfed.protocol.workers import LastBatchIds
-from blockfed.server.coordinator.example_threshold import check_threshold_fields
 from blockfed.server.coordinator.guard import Guard
 from blockfed.server.coordinator.metrics import average_training_metrics
 from blockfed.server.coordinator.state import BatchRecord, ClusterState
@@ -75,7 +74,6 @@ class OpenRound:
             self._check_base(state, site, declaration, base_digest)
             or self._check_blocks(site, declaration.example_counts)
             or self._check_buffer_only_blocks(declaration)
-            or check_threshold_fields(self.layout.schema, declaration)
             or self._check_encoding(declaration)
         )
 
@@ -130,6 +128,7 @@ class OpenRound:
         step_norms: Norms,
         non_finite_blocks: Iterable[str],
         parameter_blocks: Collection[str],
+        blocks_below_threshold: Iterable[str],
     ) -> Ledger:
         """Return the round's ledger.
 
@@ -138,6 +137,7 @@ class OpenRound:
         """
         updates = tuple(self.updates.values())
         hold_reasons = dict.fromkeys(non_finite_blocks, HoldReason.NON_FINITE_RESULT)
+        hold_reasons |= dict.fromkeys(blocks_below_threshold, HoldReason.TOO_FEW_EXAMPLES)
         trained_blocks = {block for update in updates for block in update.norms}
         for block in (step_norms.keys() & trained_blocks).difference(parameter_blocks):
             hold_reasons[block] = HoldReason.TOO_FEW_PARAMETER_CONTRIBUTORS

@@ -15,10 +15,7 @@ from blockfed.model.manifest import BlockEntry
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.workers import FinalizeReply
-from blockfed.server.coordinator.example_threshold import (
-    find_blocks_below_threshold,
-    record_hold_reason,
-)
+from blockfed.server.coordinator.example_threshold import find_smallest_cohorts
 from blockfed.server.coordinator.round import OpenRound
 
 logger = logging.getLogger(__name__)
@@ -60,8 +57,9 @@ class SealedRound:
             )
         for name in sorted(non_finite_blocks):
             logger.error("block %s is held: its result is not finite", name)
-        ledger = self.round.build_ledger(step_norms, non_finite_blocks, self.parameter_weights)
-        return entries, record_hold_reason(ledger, self.blocks_below_threshold)
+        return entries, self.round.build_ledger(
+            step_norms, non_finite_blocks, self.parameter_weights, self.blocks_below_threshold
+        )
 
 
 def seal_round(
@@ -70,10 +68,10 @@ def seal_round(
     """Decide which blocks advance with the updates that `open_round` has now."""
     buffer_weights = open_round.compute_total_weights(settings)
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
+    schema = open_round.layout.schema
+    cohorts = find_smallest_cohorts(schema, settings, open_round.updates.values(), sites)
     blocks_below_threshold = frozenset(buffer_weights).intersection(
-        find_blocks_below_threshold(
-            open_round.layout.schema, settings, open_round.updates.values(), sites
-        )
+        name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples
     )
     for name in blocks_below_threshold:
         del buffer_weights[name]

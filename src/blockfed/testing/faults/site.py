@@ -140,8 +140,7 @@ class RecordingSite:
         except UpdateRefusedError as error:
             self._record_refusal(update, error, started_at)
         else:
-            fields = outcome.model_dump(include=set(Outcome.model_fields))
-            event = Outcome(actor=self.name, sequence=update.sequence, **fields)
+            event = Outcome(actor=self.name, sequence=update.sequence, **outcome.model_dump())
             self.recorder.append(event, started_at)
 
     def exit_client(self, update: Submit) -> None:

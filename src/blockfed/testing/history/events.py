@@ -55,6 +55,7 @@ class Outcome(BaseEvent):
     version_number: int | None = None
     counted_blocks: frozenset[str] = frozenset()
     held_blocks: frozenset[str] = frozenset()
+    blocks_below_threshold: frozenset[str] = frozenset()
     refusal_reason: RefusalReason | None = None
 
     def describe(self) -> str:
