@@ -211,7 +211,9 @@ def kill_after_checkpoint(site_directory, is_continuous):
 
 
 @pytest.mark.parametrize("is_continuous", [False, True])
-def test_newer_of_checkpoint_and_private_file_is_kept(federation, start_process, is_continuous):
+def test_newer_of_checkpoint_and_private_file_is_kept(
+    federation, start_process, caplog, is_continuous
+):
     site_directory = federation.enroll_site()
     for index in range(2):
         model = run_job(site_directory, [index])
@@ -226,3 +228,4 @@ def test_newer_of_checkpoint_and_private_file_is_kept(federation, start_process,
             model.load_state_dict(torch.load(site_directory / f"step-{index}.pt"))
         list(join_federation(model, site_directory, round_count=0, timeout=TIMEOUT))
         assert model.local.sum() == expected_step_count
+    assert caplog.text.count("an earlier job of this site was killed") == 1

@@ -168,7 +168,7 @@ class ContinuousSite:
             self._resources.callback(self._close_client, client)
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
             session = SiteSession(self._ranks.module, client, selector, self._timeout)
-            self._resources.callback(session.progress_store.release_progress)
+            self._resources.enter_context(session.progress_store.track_job())
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
             self._resources.callback(session.save_after_interruption)

@@ -78,7 +78,7 @@ def join_federation(
         resources.callback(_close_when_final, client, timeout)
         selector = resources.enter_context(contextlib.closing(BlockSelector()))
         session = SiteSession(model, client, selector, timeout)
-        resources.callback(session.progress_store.release_progress)
+        resources.enter_context(session.progress_store.track_job())
         training_round: TrainingRound | None = None
         resources.callback(lambda: training_round and training_round._save_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):

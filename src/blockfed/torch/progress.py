@@ -5,7 +5,7 @@ import fcntl
 import logging
 import os
 import shutil
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, Literal, NamedTuple
 
@@ -59,6 +59,22 @@ class ProgressStore:
         self.path = site_directory / PROGRESS_FILE_NAME
         self._file: BinaryIO | None = None
         self._process_id = os.getpid()
+
+    @contextlib.contextmanager
+    def track_job(self) -> Iterator[None]:
+        """Release the file after the block, and report an earlier job that never left its own."""
+        marker_path = self.path.with_suffix(".running")
+        if marker_path.exists():
+            logger.warning(
+                "an earlier job of this site was killed or still runs, so its training of shared "
+                "blocks since its last update is not resumed"
+            )
+        marker_path.touch(0o600)
+        try:
+            yield
+        finally:
+            self.release_progress()
+            marker_path.unlink(missing_ok=True)
 
     def claim_progress(self) -> SavedProgress | None:
         """The file remains until `delete_progress`, so a job that fails early loses nothing."""
