@@ -132,8 +132,8 @@ def revoke_site(
     with Operator(directory) as operator:
         result = operator.call(membership.REVOKE_SITE, request, timeout)
         sites = operator.call(membership.LIST_SITES, Empty(), timeout).sites
-    record_revocations(directory, (s.credential_id for s in sites if s.state is SiteState.REVOKED))
     print(f"Revoked {name!r}. No later version counts it.")
+    record_revocations(directory, (s.credential_id for s in sites if s.state is SiteState.REVOKED))
     if result.is_update_dropped:
         print("Its accepted update is dropped, and the open round is rebuilt without it.")
     if result.replayed_count:
