@@ -49,7 +49,7 @@ def _recompute_singular_vectors(matrix: Tensor, left: Tensor, right: Tensor) -> 
     new_left, new_right = left.float(), right.float()
     left_error = torch.dist(new_left, normalize(matrix @ new_right, dim=0))
     right_error = torch.dist(new_right, normalize(new_left @ matrix, dim=0))
-    if torch.minimum(left_error, right_error) <= tolerance:
+    if right.any() and torch.minimum(left_error, right_error) <= tolerance:
         return
     if not new_right.any():  # the mean of opposite vectors
         new_right = matrix[matrix.norm(dim=1).argmax()]
