@@ -207,9 +207,11 @@ def test_peer_change_survives_and_no_step_counts_twice(federation, train, optimi
         raise error
 
     job.actions = {start + STEPS_PER_ROUND: job.merge_peer_update, stop: raise_error}
+    job.actions[start + 2 * STEPS_PER_ROUND] = federation.wait_until_accepted
     federation.commit_peer_update()
     with pytest.raises(type(error)) if error else contextlib.nullcontext():
         train(job, range(start, stop + bool(error)))
+    job.actions = {}
     federation.cluster.close_round(TIMEOUT)
     federation.commit_peer_update()
     earlier_values = federation.fetch_version().tensors["common"]

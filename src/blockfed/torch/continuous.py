@@ -20,6 +20,7 @@ from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SiteSession
 from blockfed.torch.termination import termination
+from blockfed.torch.weight_copies import TensorWriter
 
 VersionCallback = Callable[["ContinuousSite"], object]
 
@@ -141,6 +142,7 @@ class ContinuousSite:
                 error.add_note("With join_continuously, set those counts in site.example_counts.")
                 self._is_ready = True
                 raise
+            TensorWriter(self._model).restart_copies()
         elif action == _Action.MERGE:
             self._merge_version()
         self._step_started_at, self._is_ready = time.monotonic(), True

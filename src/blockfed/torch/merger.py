@@ -120,7 +120,7 @@ class Merger:
         if saved:
             blocks = self._resumed_blocks = self._progress_blocks & record.trained_blocks
             for name in select_tensors(self._session.binding, blocks, TensorKind.PARAMETER):
-                self._snapshot.tensors[name].copy_(saved.snapshot[name])
+                self._snapshot.replace_tensor(name, saved.snapshot[name])
             self._step_count = record.step_count
             self._restore_example_counts(record)
         self._transfer = BackgroundTransfer(self._session, record.base, None, {}, record.update_id)

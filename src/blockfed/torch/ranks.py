@@ -102,8 +102,7 @@ class RankGroup:
         for tensor in get_state_tensors(self.module).values():
             content = tensor.detach().clone(memory_format=torch.contiguous_format)
             distributed.broadcast(content, self._ranks[0], self._group)
-            if not self.is_owner:
-                writer.write_tensor(tensor, content)
+            writer.write_tensor(tensor, content)  # on the owner too, so that all copies stay equal
 
     def _broadcast_object(self, value: Any) -> Any:
         """None, the result of most steps, takes a single collective."""

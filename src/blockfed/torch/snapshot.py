@@ -53,6 +53,10 @@ class Snapshot:
         for device in devices:
             torch.cuda.synchronize(device)
 
+    def replace_tensor(self, name: str, values: Tensor) -> None:
+        self.tensors[name].copy_(values)
+        self._checksums.pop(name, None)
+
     def is_frozen(self, name: str, live: Tensor) -> bool:
         """Return whether `live` is known to equal its copy, without moving it to the host."""
         return name in self._checksums and int(self._checksums[name]) == int(compute_checksum(live))

@@ -56,8 +56,10 @@ class TensorWriter:
             for average in map(_get_named_tensors, averages):
                 names = tensors.keys() & average.keys()
                 copies += [WeightCopy(tensors[n], get_local_values(average[n])) for n in names]
+        tensor_ids = set(map(id, _get_named_tensors(model).values()))
         for copy in copies:
-            self._copies[id(copy.parameter)].append(copy)
+            if id(copy.parameter) in tensor_ids:
+                self._copies[id(copy.parameter)].append(copy)
 
     @torch.no_grad()
     def write_tensor(self, target: Tensor, source: Tensor) -> None:
@@ -74,13 +76,20 @@ class TensorWriter:
         results = [
             copy.values + copy.select_elements(change)
             if copy.is_shifted
-            else _restart_copy(copy.values, copy.select_elements(target))
+            else _compute_restarted_values(copy)
             for copy in copies
         ]
         for hook in hooks:
             hook(change)
         for copy, result in zip(copies, results, strict=True):
             copy.values.copy_(result)
+
+    @torch.no_grad()
+    def restart_copies(self) -> None:
+        """After a snapshot, slow weights and averages would undo a part of its update."""
+        for copy in (copy for copies in self._copies.values() for copy in copies):
+            if not copy.is_shifted:
+                copy.values.copy_(_compute_restarted_values(copy))
 
 
 def copy_tensors(
@@ -110,9 +119,10 @@ def has_load_hook(model: nn.Module) -> bool:
     )
 
 
-def _restart_copy(values: Tensor, loaded: Tensor) -> Tensor:
-    """An element that rounds to the loaded value keeps its progress below that precision."""
-    return torch.where(values.to(loaded.dtype) == loaded, values, loaded)
+def _compute_restarted_values(copy: WeightCopy) -> Tensor:
+    """An element that rounds to the parameter's keeps its progress below that precision."""
+    current = copy.select_elements(get_local_values(copy.parameter))
+    return torch.where(copy.values.to(current.dtype) == current, copy.values, current)
 
 
 def _get_named_tensors(module: nn.Module) -> dict[str, Tensor]:
