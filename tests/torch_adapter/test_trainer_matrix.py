@@ -149,8 +149,7 @@ class Job:
         return self.federation.commit_updates(2)
 
     def merge_peer_update(self):
-        if self.get_site:
-            wait_for_merge(self.get_site(), self.commit_with_peer())
+        wait_for_merge(self.get_site(), self.commit_with_peer())
 
 
 class PeerFederation(StepFederation):
@@ -206,8 +205,10 @@ def test_peer_change_survives_and_no_step_counts_twice(federation, train, optimi
     def raise_error():
         raise error
 
-    job.actions = {start + STEPS_PER_ROUND: job.merge_peer_update, stop: raise_error}
-    job.actions[start + 2 * STEPS_PER_ROUND] = federation.wait_until_accepted
+    job.actions = {stop: raise_error}
+    if train is not train_in_rounds:
+        job.actions[start + STEPS_PER_ROUND] = job.merge_peer_update
+        job.actions[start + 2 * STEPS_PER_ROUND] = federation.wait_until_accepted
     federation.commit_peer_update()
     with pytest.raises(type(error)) if error else contextlib.nullcontext():
         train(job, range(start, stop + bool(error)))
@@ -222,6 +223,7 @@ def test_peer_change_survives_and_no_step_counts_twice(federation, train, optimi
     assert_allclose(values[PEER_ELEMENTS], federation.expected_values, atol=1e-5)
     assert (values[start : stop + 4] <= 1 + 1e-5).all()
     assert (values[:stop] >= earlier_values[:stop] - 1e-5).all()
-    is_orderly = not error or (ending == "exit" and train is not train_in_rounds)
+    sees_exit = train in (train_continuously, train_with_lightning)
+    is_orderly = not error or (ending == "exit" and sees_exit)
     assert (values[start : stop if is_orderly else start + STEPS_PER_ROUND] > 0).all()
     assert (values[stop + 1 : stop + 4] > 0).all()

@@ -54,7 +54,8 @@ class StaleWeightsError(BlockfedError):
 class RevertCheck:
     def __init__(self) -> None:
         self._samplers: dict[str, _BlockSampler] = {}
-        self._masters: list[WeightCopy] = []
+        self._masters: dict[int, list[WeightCopy]] = {}  # as of the last load
+        self._stepped_master_ids: set[int] = set()  # the others may belong to an earlier run
         self._version_number = 0
         observe_steps(self)
         with _lock:
@@ -76,10 +77,11 @@ class RevertCheck:
             sampler.record_load(before[block], binding.tensors, version)
         self._samplers, self._version_number = samplers, version.number
         masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
-        self._masters = [master for matches in masters.values() for master in matches]
+        self._masters, self._stepped_master_ids = masters, set()
 
     def record_step(self, optimizer: Optimizer, is_finished: bool = True) -> None:
         parameter_ids = set(map(id, list_parameters(optimizer)))
+        self._stepped_master_ids |= self._masters.keys() & parameter_ids
         has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
         is_gradient_step = is_finished and is_builtin_optimizer(optimizer) and not has_hooks
         for sampler in self._samplers.values():
@@ -106,7 +108,9 @@ class RevertCheck:
                 reasons[block] = f"jumped {share:.0%} of the way back to its values before a load"
             elif self._version_number and sampler.trajectory.is_replaced_before_training:
                 reasons[block] = "was overwritten before its first gradient"
-        mismatched_ids = {id(copy.parameter) for copy in self._masters if not _is_current(copy)}
+        masters = [copy for key in self._stepped_master_ids for copy in self._masters[key]]
+        mismatched_ids = {id(copy.parameter) for copy in masters}
+        mismatched_ids -= {id(copy.parameter) for copy in masters if _is_current(copy)}
         for name, tensor in binding.shared_tensors.items():
             if id(tensor) in mismatched_ids:
                 reason = f"differs in {name!r} from the master weights that matched it by value"
