@@ -31,7 +31,7 @@ Storing them would add about two thirds to each version on disk and to the bytes
 `new - old` is a function of two retained chunks, so a replica recomputes it when a new worker asks. A lossy step cannot
 be recomputed, and is stored.
 
-In 0.2.0 a vote required every step of its manifest, so a lost step of a held block stopped all commits. Chains would have
+In 0.2.0 a vote required every step of its manifest, so a lost step of a held block could stop all commits. Chains would have
 extended that to advancing blocks. Steps are now optional everywhere.
 
 A replica reads the base from its disk, where 0.2.0 read nothing, to receive a third less. On a fast network with a slow
