@@ -100,7 +100,7 @@ class ConnectionLimiter:
         try:
             if await can_connect():
                 self.record_probe_success()
-            else:
+            elif self._estimate.provisional_limit == limit:  # else it has changed meanwhile
                 self.set_limit(limit)
         finally:
             with self._lock:
