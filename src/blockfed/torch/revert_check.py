@@ -4,11 +4,14 @@ import contextlib
 import threading
 import weakref
 from collections.abc import Iterator, Mapping
+from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
+from torch.optim import LBFGS
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
+from torch.utils.hooks import unserializable_hook
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
@@ -83,10 +86,11 @@ class RevertCheck:
         parameter_ids = set(map(id, list_parameters(optimizer)))
         self._stepped_master_ids |= self._masters.keys() & parameter_ids
         has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
-        is_gradient_step = is_finished and is_builtin_optimizer(optimizer) and not has_hooks
+        is_gradient_step = is_builtin_optimizer(optimizer) and not has_hooks
         for sampler in self._samplers.values():
             if not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
-                sampler.record_step(is_gradient_step)
+                sampler.record_step(is_gradient_step and is_finished)
+                sampler.is_in_gradient_step = isinstance(optimizer, LBFGS) and not is_finished
             sampler.may_have_trained = True  # perhaps in a copy of the module
 
     def record_progress(self, blocks: set[str]) -> None:
@@ -135,8 +139,10 @@ class _BlockSampler:
         self.tensors: dict[str, Tensor] = {}
         self.trajectory = Trajectory(self.read_sample(tensors).cpu())
         self.may_have_trained = False  # since the load
+        self.is_in_gradient_step = False  # L-BFGS computes several gradients in one step
         self._are_steps_visible = False
-        self._pending: list[tuple[Tensor, Interval]] = []
+        self._pending: list[tuple[Tensor, Interval, Tensor | None]] = []
+        self._gradient: Tensor | None = None  # the last one of the first tensor
         self._write_count = 0  # at the last sample
         self._lock = threading.Lock()  # autograd has its own threads
         self._hook = contextlib.ExitStack()
@@ -160,14 +166,18 @@ class _BlockSampler:
         self.may_have_trained = self._are_steps_visible = False
         self._write_count = self._count_writes()
         self._hook.close()
-        record_step = weakref.WeakMethod(self.record_step)
+        reference, tensor = weakref.WeakMethod(self._record_gradient), self._get_first_tensor()
 
-        def record_gradient(_: Tensor) -> None:
-            if not torch.compiler.is_compiling() and (method := record_step()):
-                method()
+        @unserializable_hook  # type: ignore[untyped-decorator]
+        def record_gradient(gradient: Tensor | None) -> None:
+            if not torch.compiler.is_compiling() and (method := reference()):
+                method(gradient)
 
-        for tensor in [t for t in self.tensors.values() if t.requires_grad and t.is_leaf][:1]:
-            self._hook.enter_context(tensor.register_post_accumulate_grad_hook(record_gradient))  # type: ignore[no-untyped-call]
+        if tensor.requires_grad and hasattr(tensor, "_hp_mapping"):  # DeepSpeed clears `grad` first
+            self._hook.enter_context(tensor.register_hook(record_gradient))
+        elif tensor.requires_grad and tensor.is_leaf:
+            register_hook = tensor.register_post_accumulate_grad_hook
+            self._hook.enter_context(register_hook(lambda value: record_gradient(value.grad)))
 
     def record_step(self, is_gradient_step: bool = False) -> None:
         self._are_steps_visible = not is_capturing_graph()  # a replay calls no hook
@@ -183,21 +193,31 @@ class _BlockSampler:
         self._take_sample(Interval.SINGLE_STEP if self._are_steps_visible else interval)
         self._read_pending_samples()
 
+    def _record_gradient(self, gradient: Tensor | None) -> None:
+        self.record_step(self.is_in_gradient_step)
+        self._gradient = None
+        if self._are_steps_visible and gradient is not None and not gradient.is_sparse:
+            values, indexes = get_local_values(gradient), next(iter(self._indexes.values()))
+            self._gradient = values.take(indexes.to(values.device))
+
+    def _get_first_tensor(self) -> Any:
+        return next(iter(self.tensors.values()))
+
     def _take_sample(self, interval: Interval) -> None:
         with self._lock:
-            self._pending.append((self.read_sample(self.tensors), interval))
+            self._pending.append((self.read_sample(self.tensors), interval, self._gradient))
         self._write_count = self._count_writes()
         if len(self._pending) >= MAX_PENDING_SAMPLES:
             self._read_pending_samples()
 
     def _read_pending_samples(self) -> None:
         with self._lock:
-            for sample, interval in self._pending:
-                self.trajectory.record_sample(sample.cpu(), interval)
+            for sample, interval, gradient in self._pending:
+                self.trajectory.record_sample(sample.cpu(), interval, gradient)
             self._pending = []
 
     def _count_writes(self) -> int:
-        tensor = next(iter(self.tensors.values()))
+        tensor = self._get_first_tensor()
         return 0 if tensor.is_inference() else tensor._version
 
 

@@ -1,7 +1,7 @@
 """Decides from samples of one block's values whether the block has kept its last load.
 
-Training may drift all the way back to earlier values, but does so in comparable steps. A stale
-copy returns there in one jump. See journal/weight-copies.md.
+Training may drift all the way back to earlier values, but does so in comparable steps, or along
+its gradient. A stale copy returns there in one jump. See journal/weight-copies.md.
 """
 
 import math
@@ -16,6 +16,8 @@ HISTORY_LENGTH = 16  # two states for each load
 MIN_REVERTED_SHARE = 0.15  # of the way from the loaded values to an earlier state
 MAX_DISTANCE_RATIO = 0.85  # the distance to that state after a jump, over the distance before it
 MAX_EXACT_RATIO = 0.05  # the same, where a partial return could be training or chance
+MIN_COSINE = 0.75  # between a jump and the direction to that state
+COSINE_TOLERANCE = 1e-3
 MIN_ELEMENT_COUNT = 16  # in which the states must differ to exclude chance
 ADJACENT_CHANGE_COUNT = 2  # on each side, because one may be a step of Lookahead
 MIN_JUMP_FACTOR = 2  # the norm of a jump over those of the adjacent changes
@@ -72,7 +74,8 @@ class Trajectory:
         self._version, self._loaded, self._current = version, after, after
         self._first_changes, self._jumps = [], []
 
-    def record_sample(self, sample: Tensor, interval: Interval) -> None:
+    def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
+        """`gradient` is the last one of the first elements of `sample`, on any device."""
         previous, self._current = self._current, sample
         norm = float(torch.dist(sample, previous))
         if not 0 < norm < math.inf or not (
@@ -90,7 +93,11 @@ class Trajectory:
         ]
         is_training = interval in (Interval.GRADIENT_STEP, Interval.UNKNOWN)
         if not is_training and norm > MIN_JUMP_FACTOR * max(self._last_norms, default=0):
-            self._jumps += self._find_jumps(previous, norm, interval)[:1]
+            self._jumps += [
+                jump
+                for jump in self._find_jumps(previous, norm, interval)[:1]
+                if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
+            ]
         self._last_norms.append(norm)
 
     def compute_reverted_share(self) -> float:
@@ -126,6 +133,23 @@ class Trajectory:
         """Return the position of `sample` on the line from the loaded values (0) to `state` (1)."""
         direction = (state - self._loaded).double()
         return float((sample - self._loaded).double() @ direction / (direction @ direction))
+
+
+def _is_aimed_at_state(change: Tensor, offset: Tensor, gradient: Tensor | None) -> bool:
+    """Return whether `change` points along `offset`, and no better along the descent direction.
+
+    After a load, a site with unusual data has one large gradient toward its earlier values.
+    """
+    if gradient is not None and change[: len(gradient)].any():
+        part, descent = change[: len(gradient)], -gradient.cpu()
+        cosine = max(_compute_cosine(part, descent), _compute_cosine(part, descent.sign()))
+        if cosine > _compute_cosine(part, offset[: len(gradient)]) + COSINE_TOLERANCE:
+            return False
+    return _compute_cosine(change, offset) >= MIN_COSINE
+
+
+def _compute_cosine(first: Tensor, second: Tensor) -> float:
+    return float(torch.cosine_similarity(first.double(), second.double(), dim=0, eps=1e-30))
 
 
 def _compute_distance_ratio(previous: Tensor, sample: Tensor, state: Tensor) -> float:
