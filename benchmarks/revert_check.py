@@ -37,7 +37,7 @@ def main(device="cpu"):
 
     def observe_step():
         check.finish_step()  # the same work as the gradient hooks
-        check.record_step(optimizer, is_finished=False)
+        check.record_step_start(optimizer)
         torch._foreach_add_(sampled, 1e-3)
         check.record_step(optimizer)
         check.finish_step()

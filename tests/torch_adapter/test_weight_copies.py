@@ -257,3 +257,18 @@ def test_training_back_to_the_local_optimum_passes(site, create_optimizer, learn
         site.train(optimizer, 100, compute_loss)
         assert_close(site.copy_state(), optimum, atol=0.2, rtol=0)
         site.verify()
+
+
+def test_one_large_gradient_toward_earlier_values_passes(site):
+    optimizer = ManualSGD(site.model.parameters(), lr=0.4)
+    optimum = {name: x + 0.2 * torch.randn_like(x) for name, x in site.copy_state().items()}
+
+    def compute_loss():
+        return sum((x - optimum[name]).square().sum() for name, x in site.model.named_parameters())
+
+    site.load_version()
+    site.train(optimizer, 1, compute_loss)
+    optimizer.lr = 1e-3
+    site.train(optimizer, 5)
+
+    site.verify()

@@ -171,6 +171,7 @@ class ContinuousSite:
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
             session = SiteSession(self._ranks.module, client, selector, self._timeout)
             self._resources.enter_context(session.progress_store.track_job())
+            self._resources.callback(session.revert_check.close)
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
             self._resources.callback(session.save_after_interruption)

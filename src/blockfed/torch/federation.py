@@ -25,7 +25,7 @@ from blockfed.site.rounds import UploadTimer
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.gradients import is_capturing_graph, observe_steps
+from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_reason
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.progress import ProgressRecord, SavedProgress
@@ -38,7 +38,7 @@ from blockfed.torch.session import (
 )
 from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.snapshot import select_tensors
-from blockfed.torch.steps import StepCounter
+from blockfed.torch.steps import StepCounter, observe_steps
 from blockfed.torch.termination import termination
 from blockfed.torch.unsubmitted import find_changed_blocks, save_unsubmitted_training
 
@@ -78,6 +78,7 @@ def join_federation(
         resources.callback(_close_when_final, client, timeout)
         selector = resources.enter_context(contextlib.closing(BlockSelector()))
         session = SiteSession(model, client, selector, timeout)
+        resources.callback(session.revert_check.close)
         resources.enter_context(session.progress_store.track_job())
         training_round: TrainingRound | None = None
         resources.callback(lambda: training_round and training_round._save_after_interruption())

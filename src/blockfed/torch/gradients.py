@@ -1,21 +1,17 @@
 """Records whether optimizers applied nonzero gradients, for changes whose values fit two causes.
 
 The first Adam step of a few parameters can equal that of weight decay alone, and momentum from an
-earlier round resembles training. PyTorch's global optimizer hook attaches nothing to the model. It
-does not see a step that is compiled, replayed from a CUDA graph or written by hand.
+earlier round resembles training.
 """
-
-import threading
-import weakref
-from typing import Protocol
 
 import torch
 from torch import Tensor, nn
 from torch.fx.experimental.proxy_tensor import get_proxy_mode
-from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
+from torch.optim.optimizer import Optimizer
 
 from blockfed.site.block_changes import Gradient
 from blockfed.torch.arrays import compute_checksum
+from blockfed.torch.steps import observe_steps, observer_lock
 
 
 class GradientLog:
@@ -30,7 +26,7 @@ class GradientLog:
         observe_steps(self)
 
     def start_round(self, model: nn.Module) -> None:
-        with _lock:
+        with observer_lock:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
             self._flags, self._checksums, self.step_count = {}, {}, 0
 
@@ -75,28 +71,3 @@ def is_nonzero(gradient: Tensor) -> Tensor:
         return values.any()
     extremes = torch.stack(values.detach().aminmax())  # allocates no copy of the gradient
     return extremes.any() & extremes.isfinite().all()
-
-
-class StepObserver(Protocol):
-    def record_step(self, optimizer: Optimizer) -> None: ...
-
-
-def observe_steps(observer: StepObserver) -> None:
-    """Report every eager optimizer step of the process to `observer`, for as long as it exists."""
-    with _lock:
-        _observers.add(observer)
-
-
-_observers: weakref.WeakSet[StepObserver] = weakref.WeakSet()
-_lock = threading.Lock()
-
-
-def _record_step(optimizer: Optimizer, *_: object) -> None:
-    if not torch.compiler.is_compiling():
-        with _lock:
-            for observer in _observers:
-                observer.record_step(optimizer)
-
-
-# Once, because a change of the hooks would break a step that another thread is running.
-register_optimizer_step_post_hook(_record_step)

@@ -13,10 +13,11 @@ from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays
-from blockfed.torch.gradients import is_capturing_graph, observe_steps
+from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.progress import KeptBlock
 from blockfed.torch.session import SiteSession, Update
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
+from blockfed.torch.steps import observe_steps
 from blockfed.torch.weight_copies import copy_tensors
 
 CARRY_FACTOR = 0.5  # of the training after a snapshot, when it moves to the next version

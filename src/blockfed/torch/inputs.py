@@ -21,7 +21,8 @@ from torch.utils.weak import WeakIdKeyDictionary
 from blockfed.site.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.calls import observe_calls
-from blockfed.torch.gradients import is_capturing_graph, is_nonzero, observe_steps
+from blockfed.torch.gradients import is_capturing_graph, is_nonzero
+from blockfed.torch.steps import observe_steps
 
 
 class InputKind(IntEnum):

@@ -1,17 +1,17 @@
 """The optimizers of this process, and the copies of a module's weights that they hold."""
 
 import gc
-import threading
-import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 import torch
 from torch import Tensor, nn
-from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
+from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.arrays import get_local_values
+from blockfed.torch.steps import list_parameters, observe_step_starts, observer_lock
 
 # The state keys of published optimizers. Other keys are recognized by value, which cannot work
 # while the weights are still zero.
@@ -41,11 +41,7 @@ def discover_optimizers() -> None:
     # `gc.get_objects` would reference tuples that other threads are still building.
     for referrer in gc.get_referrers(*classes):
         if issubclass(type(referrer), Optimizer) and "param_groups" in vars(referrer):
-            _register_optimizer(referrer)
-
-
-def list_parameters(optimizer: Optimizer) -> list[Tensor]:
-    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+            _registry.record_step_start(referrer)
 
 
 def is_builtin_optimizer(optimizer: Optimizer) -> bool:
@@ -60,7 +56,7 @@ def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterat
     masters = match_master_weights(model) if with_master_weights else {}
     for matches in masters.values():
         yield from matches
-    for optimizer in _list_optimizers():
+    for optimizer in _registry.list_optimizers():
         for owner, values, is_shifted in _find_state_copies(optimizer, {*parameters, *masters}):
             if id(owner) in parameters:
                 yield WeightCopy(owner, values, is_shifted)
@@ -77,7 +73,7 @@ def match_master_weights(model: nn.Module) -> dict[int, list[WeightCopy]]:
     A master tensor is in an optimizer but in no module, and rounds to the values of parameters that
     have no optimizer. Parameters with equal values are matched in order.
     """
-    groups = [list_parameters(optimizer) for optimizer in _list_optimizers()]
+    groups = [list_parameters(optimizer) for optimizer in _registry.list_optimizers()]
     optimized_ids = {id(tensor) for group in groups for tensor in group}
     parameter_ids = set(map(id, model.parameters()))
     parameters = [
@@ -198,19 +194,18 @@ def _are_near_weights(pairs: Sequence[tuple[Tensor, Tensor]]) -> bool:
     return squared_distance < MAX_COPY_DISTANCE**2 * squared_deviation
 
 
-_optimizers: weakref.WeakValueDictionary[int, Optimizer] = weakref.WeakValueDictionary()
-_lock = threading.Lock()
+class _OptimizerRegistry:
+    def __init__(self) -> None:
+        self._optimizers: WeakValueDictionary[int, Optimizer] = WeakValueDictionary()
+        observe_step_starts(self)
+
+    def record_step_start(self, optimizer: Optimizer) -> None:
+        with observer_lock:
+            self._optimizers[id(optimizer)] = optimizer
+
+    def list_optimizers(self) -> list[Optimizer]:
+        with observer_lock:
+            return list(self._optimizers.values())
 
 
-def _list_optimizers() -> list[Optimizer]:
-    with _lock:
-        return list(_optimizers.values())
-
-
-def _register_optimizer(optimizer: Optimizer, *_: object) -> None:
-    if not torch.compiler.is_compiling():
-        with _lock:
-            _optimizers[id(optimizer)] = optimizer
-
-
-register_optimizer_step_pre_hook(_register_optimizer)
+_registry = _OptimizerRegistry()

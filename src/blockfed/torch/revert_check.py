@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.optim import LBFGS
-from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
+from torch.optim.optimizer import Optimizer
 from torch.utils.hooks import unserializable_hook
 
 from blockfed.client.version_cache import Version
@@ -18,15 +18,15 @@ from blockfed.errors import BlockfedError
 from blockfed.model.schema import TensorKind
 from blockfed.torch.arrays import convert_to_tensor, get_local_values
 from blockfed.torch.binding import ModelBinding
-from blockfed.torch.gradients import is_capturing_graph, observe_steps
+from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import (
     WeightCopy,
     is_builtin_optimizer,
-    list_parameters,
     match_master_weights,
 )
 from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
 from blockfed.torch.trajectory import Interval, Trajectory
 from blockfed.torch.weight_copies import has_load_hook
 
@@ -61,8 +61,11 @@ class RevertCheck:
         self._stepped_master_ids: set[int] = set()  # the others may belong to an earlier run
         self._version_number = 0
         observe_steps(self)
-        with _lock:
-            _checks.add(self)
+        observe_step_starts(self)
+
+    def close(self) -> None:
+        """Stop sampling. Freeing a sampler removes its gradient hook."""
+        self._samplers, self._masters, self._stepped_master_ids = {}, {}, set()
 
     @contextlib.contextmanager
     def record_load(self, binding: ModelBinding, version: Version) -> Iterator[None]:
@@ -81,6 +84,9 @@ class RevertCheck:
         self._samplers, self._version_number = samplers, version.number
         masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
         self._masters, self._stepped_master_ids = masters, set()
+
+    def record_step_start(self, optimizer: Optimizer) -> None:
+        self.record_step(optimizer, is_finished=False)
 
     def record_step(self, optimizer: Optimizer, is_finished: bool = True) -> None:
         parameter_ids = set(map(id, list_parameters(optimizer)))
@@ -224,17 +230,3 @@ class _BlockSampler:
 def _is_current(master: WeightCopy) -> bool:
     values = master.select_elements(get_local_values(master.parameter)).to(master.values.dtype)
     return torch.allclose(master.values, values, MASTER_TOLERANCE, 1e-6, equal_nan=True)
-
-
-_checks: weakref.WeakSet[RevertCheck] = weakref.WeakSet()
-_lock = threading.Lock()
-
-
-def _record_step_start(optimizer: Optimizer, *_: object) -> None:
-    if not torch.compiler.is_compiling():
-        with _lock:
-            for check in _checks:
-                check.record_step(optimizer, is_finished=False)
-
-
-register_optimizer_step_pre_hook(_record_step_start)

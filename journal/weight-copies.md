@@ -1,0 +1,55 @@
+# Copies of the weights
+
+## Problem
+
+A load writes the module in place. A trainer with its own copy then wrote the old values back, and the update
+subtracted the other sites' training: under DeepSpeed ZeRO a committed 100 became 0. Lookahead, schedule-free
+optimizers, weight averages and a checkpoint restored after joining did the same in part.
+
+## Moving the copies
+
+| Option | Result |
+|---|---|
+| Shift every copy by the load's change | Rejected for averages and slow weights. They lag the module, so a shifted one still undoes the site's own counted steps. |
+| Set every copy to the loaded values | Rejected for schedule-free's `z`, which would lose its lead in every round, and for anchors such as MADGRAD's `x0`, from which the whole sum of gradients would be applied again. |
+| Restart the copies that lag, and shift the others | Chosen |
+| Restart at loads only | Wrong guess. `test_trainer_matrix.py` failed for Lookahead and EMA in jobs that ended with an update pending: the copy pulled the module behind the snapshot, and the carried difference lowered committed values. Snapshots now restart them too. |
+| Search the heap for every tensor near the weights | Rejected. It would also move a teacher or a personalized model. Only optimizers' tensors are searched, and never another module's parameters. |
+
+Master weights are matched by value, and equal tensors, such as fresh layer norms, by order. That can be wrong, so
+each update verifies the match. At first this raised falsely for an earlier run's optimizer that was still in memory;
+only optimizers that have stepped since the load are now verified.
+
+## The check
+
+| Option | Result |
+|---|---|
+| Project the whole update on the load's change | Rejected without a trial: a site that converges to its own optimum has the same update as a stale copy. |
+| Add a random mark to the loaded values, and look for it | Rejected without a trial: it changes the version, and training erases it. |
+| Sample at each step, and raise for a jump toward an earlier state that is over twice the adjacent changes | Passed on quadratic losses, but raised falsely on real data: "Jump alone" below |
+| The same, unless the jump fits the gradient better than that state, has a cosine below 0.75 with the way there, or is inside an L-BFGS step | Chosen. The three conditions were measured only together. |
+
+`python -m benchmarks.learning.stale_weights` trains three sites on digits split by label, for 12 rounds. These are the
+errors in 36 updates, with 4 and 50 steps per round. In 33 updates a stale copy can have an effect.
+
+| Optimizer | Should raise | Jump alone | Chosen |
+|---|---|---|---|
+| Adam; schedule-free; handwritten SGD at 0.1 | No | 0, 0 | 0, 0 |
+| L-BFGS | No | 4, 0 | 0, 0 |
+| Handwritten SGD at 1.0 | No | 2, 4 | 0, 0 |
+| Master weights | No | 4, 5 | 0, 0 |
+| Lookahead | No | 0, 3 | 0, 0 |
+| Hidden master weights | Yes | 33, 33 | 33, 33 |
+| Hidden Lookahead | Yes | 12, 32 | 12, 32 |
+
+A jump is compared with two changes on each side. With one, a Lookahead step made the preceding ordinary step look
+like a jump. A checkpoint of an earlier process is near no state that this process has seen, so a separate rule
+raises if a block is overwritten before its first gradient.
+
+`python -m benchmarks.revert_check`, with 1,536 tensors on one thread of an overloaded CPU, took 5.2-7.2 ms for each
+step, 17-19 ms for each load, and 74-84 ms for joining. A step's cost does not depend on the tensors' sizes.
+
+## Buffers
+
+Spectral normalization's vectors cannot be constants, because the weights move, and normalizing their mean does not
+make it a singular vector of the mean weight. Each load therefore runs 64 power iterations, unless the vectors already fit.
