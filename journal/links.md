@@ -91,3 +91,23 @@ cores, so differences below about 20% are noise, and the rows were not timed alt
 - A worker process accepts 8 streams from a site, so a federation with one process cannot reach 16.
 - A limit of 4 cost about 20% on 100 MB, including its discovery. At a limit of 1 with dropped connections, 40 MB took
   16 s to fetch, of which discovery takes at least 6 s, and 6 s to submit.
+
+## Fault runs with limits and continuous sites
+
+`python -m blockfed.testing.faults run --mixed --extended`, at a load average of 40-110 on 32 cores. Each pair of runs
+divides the 49 fault types between them, and one of the two uses int8. Updates exclude those of continuous sites.
+
+| Commit | Seeds | Faults, with nested ones | Updates | Result |
+|---|---|---|---|---|
+| a7c2173 | 1, 2 | 57 | 2,524 | Seed 2 timed out under `slow_leader` |
+| 19adc34 | 1, 2 | 64 | 2,640 | No violation |
+| 3d3ece8 | 11, 12 | 61 | 2,346 | No violation |
+
+The timeout was a wrong check. It required each continuous site's steps in a version while the fault lasted. The
+ledgers showed that the site committed four updates in that time, each without a second contributor, so K = 2 rightly
+held the block. The check now requires a committed update during a fault, and steps in a version after it.
+
+As a control, a merge that carries progress from the new version, instead of from the snapshot, gave 25 violations.
+
+With a limit of 1 and a worker that runs a tenth of the time, one site had no step counted for 63 s. Its handshakes are
+sequential, and one-second rounds make a base stale quickly.
