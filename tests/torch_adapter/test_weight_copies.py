@@ -272,3 +272,15 @@ def test_one_large_gradient_toward_earlier_values_passes(site):
     site.train(optimizer, 5)
 
     site.verify()
+
+
+def test_schedule_free_may_load_in_evaluation_mode(site):
+    optimizer = create_schedule_free(site.model.parameters(), lr=0.5)
+    site.train(optimizer, 20)
+    for _ in range(2):
+        optimizer.eval()
+        site.verify()
+        site.load_version(0.01)
+        optimizer.train()  # rewrites every parameter before the first gradient
+        site.train(optimizer, 20)
+    site.verify()

@@ -49,6 +49,14 @@ def is_builtin_optimizer(optimizer: Optimizer) -> bool:
     return type(optimizer).step.__module__.startswith("torch.optim.")
 
 
+def find_iterate(parameter: Tensor) -> Tensor | None:
+    """Return the sequence `z` that a schedule-free optimizer averages for `parameter`."""
+    states = (getattr(optimizer, "state", {}) for optimizer in _registry.list_optimizers())
+    return next(
+        (state[parameter]["z"] for state in states if "z" in state.get(parameter, ())), None
+    )
+
+
 def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterator[WeightCopy]:
     parameters = {id(parameter): parameter for parameter in model.parameters()}
     for parameter in parameters.values():

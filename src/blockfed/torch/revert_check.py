@@ -22,6 +22,7 @@ from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import (
     WeightCopy,
+    find_iterate,
     is_builtin_optimizer,
     match_master_weights,
 )
@@ -174,6 +175,10 @@ class _BlockSampler:
         self._hook.close()
         reference, tensor = weakref.WeakMethod(self._record_gradient), self._get_first_tensor()
 
+        # Like a step, a schedule-free optimizer's `train()` moves the weights toward its iterate.
+        if (iterate := find_iterate(tensor)) is not None:
+            self._gradient = self._sample_first_tensor(tensor) - self._sample_first_tensor(iterate)
+
         @unserializable_hook  # type: ignore[untyped-decorator]
         def record_gradient(gradient: Tensor | None) -> None:
             if not torch.compiler.is_compiling() and (method := reference()):
@@ -203,8 +208,11 @@ class _BlockSampler:
         self.record_step(self.is_in_gradient_step)
         self._gradient = None
         if self._are_steps_visible and gradient is not None and not gradient.is_sparse:
-            values, indexes = get_local_values(gradient), next(iter(self._indexes.values()))
-            self._gradient = values.take(indexes.to(values.device))
+            self._gradient = self._sample_first_tensor(gradient)
+
+    def _sample_first_tensor(self, tensor: Tensor) -> Tensor:
+        values, indexes = get_local_values(tensor), next(iter(self._indexes.values()))
+        return values.take(indexes.to(values.device))
 
     def _get_first_tensor(self) -> Any:
         return next(iter(self.tensors.values()))

@@ -83,7 +83,9 @@ class Trajectory:
         ):
             return
         if len(self._first_changes) < 3:
-            self._first_changes.append((interval, changed_share >= MIN_REPLACED_SHARE))
+            is_descent = _compute_descent_cosine(sample - previous, gradient) >= MIN_COSINE
+            is_replaced = changed_share >= MIN_REPLACED_SHARE and not is_descent
+            self._first_changes.append((interval, is_replaced))
         self._change_count += 1
         self._jumps = [
             jump
@@ -140,12 +142,17 @@ def _is_aimed_at_state(change: Tensor, offset: Tensor, gradient: Tensor | None) 
 
     After a load, a site with unusual data has one large gradient toward its earlier values.
     """
-    if gradient is not None and change[: len(gradient)].any():
-        part, descent = change[: len(gradient)], -gradient.cpu()
-        cosine = max(_compute_cosine(part, descent), _compute_cosine(part, descent.sign()))
-        if cosine > _compute_cosine(part, offset[: len(gradient)]) + COSINE_TOLERANCE:
-            return False
-    return _compute_cosine(change, offset) >= MIN_COSINE
+    count = 0 if gradient is None else len(gradient)
+    cosine = _compute_cosine(change[:count], offset[:count])
+    is_descent = _compute_descent_cosine(change, gradient) > cosine + COSINE_TOLERANCE
+    return not is_descent and _compute_cosine(change, offset) >= MIN_COSINE
+
+
+def _compute_descent_cosine(change: Tensor, gradient: Tensor | None) -> float:
+    if gradient is None:
+        return 0
+    part, descent = change[: len(gradient)], -gradient.cpu()
+    return max(_compute_cosine(part, descent), _compute_cosine(part, descent.sign()))
 
 
 def _compute_cosine(first: Tensor, second: Tensor) -> float:
