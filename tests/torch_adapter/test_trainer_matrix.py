@@ -14,7 +14,7 @@ import torch
 from numpy.testing import assert_allclose
 
 from blockfed import Client
-from blockfed.torch import join_continuously, join_federation
+from blockfed.torch import StaleWeightsError, join_continuously, join_federation
 from tests.torch_adapter.optimizers import Lookahead, MasterWeights, create_schedule_free
 from tests.torch_adapter.step_model import (
     COUNTS,
@@ -227,3 +227,18 @@ def test_peer_change_survives_and_no_step_counts_twice(federation, train, optimi
     is_orderly = not error or (ending == "exit" and sees_exit)
     assert (values[start : stop if is_orderly else start + STEPS_PER_ROUND] > 0).all()
     assert (values[stop + 1 : stop + 4] > 0).all()
+
+
+@pytest.mark.parametrize(
+    "train", [train_in_rounds, train_continuously, train_with_lightning, train_with_hugging_face]
+)
+def test_checkpoint_restored_after_joining_is_neither_sent_nor_saved(federation, train):
+    job = Job(federation, "sgd")
+    job.actions = {1: lambda: job.model.load_state_dict(StepModel().state_dict())}
+    federation.commit_peer_update()
+
+    with pytest.raises(StaleWeightsError, match="'common'"):
+        train(job, range(3))
+
+    assert not any(federation.operator.get_status(TIMEOUT).update_counts.values())
+    assert {path.stem for path in job.directory.glob("*.safetensors")} == {"private"}

@@ -30,6 +30,7 @@ from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_r
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.progress import ProgressRecord, SavedProgress
 from blockfed.torch.resume import Resumption
+from blockfed.torch.revert_check import StaleWeightsError
 from blockfed.torch.session import (
     SiteSession,
     convert_metrics,
@@ -207,7 +208,12 @@ class TrainingRound:
         if not self._upload:
             self._kept_blocks.record_offer(None)
         if not (self._has_completed_submit or self._upload):
-            save_unsubmitted_training(session.binding, base, session.client.directory)
+            try:
+                session.revert_check.verify(session.binding)  # `blockfed submit` could not tell
+            except StaleWeightsError as error:
+                logger.warning("the round's training is dropped: %s", error)
+            else:
+                save_unsubmitted_training(session.binding, base, session.client.directory)
 
     def _wait_for_outcome(self) -> Outcome | None:
         return (
