@@ -62,7 +62,9 @@ SETTINGS = {
     "no-threshold": Setting(3, 1024, 1, NO_THRESHOLD),
     "text-threshold": Setting(17, 1024, 30, {}),
     "head-threshold": Setting(9, 64, 30, {}, ("head",)),
-    "head-no-threshold": Setting(3, 16, 1, NO_THRESHOLD, ("head",)),
+    "head-14-sites": Setting(14, 100, 1, {}, ("head",)),
+    "head-4096": Setting(9, 512, 1, {}, ("head",)),
+    "head-16384": Setting(17, 1024, 1, {}, ("head",)),
 }
 
 
@@ -73,6 +75,13 @@ def load_model():
     torch.set_num_threads(1)
     model = AutoModelForSequenceClassification.from_pretrained(MODEL_NAME, num_labels=2)
     return model, AutoTokenizer.from_pretrained(MODEL_NAME)
+
+
+def configure_model(setting):
+    """Above a frozen encoder, a ReLU head without dropout reveals more than BERT's own."""
+    model, is_frozen = load_model()[0], "encoder" not in setting.blocks
+    model.bert.pooler.activation = torch.nn.ReLU() if is_frozen else torch.nn.Tanh()
+    return model.train(not is_frozen)
 
 
 def encode_texts(texts):
@@ -106,7 +115,7 @@ def load_corpus(csv_path, rng):
 
 
 def train_epoch(model, examples, learning_rate):
-    optimizer = torch.optim.AdamW(model.train().parameters(), learning_rate, fused=True)
+    optimizer = torch.optim.AdamW(model.parameters(), learning_rate, fused=True)
     for indexes in torch.randperm(len(examples)).split(BATCH_SIZE):
         texts, labels = zip(*(examples[index] for index in indexes), strict=True)
         optimizer.zero_grad()
@@ -120,7 +129,7 @@ def convert_version(version):
 
 
 def train_site(setting, directory, examples, seed):
-    model, client = load_model()[0], Client(directory)
+    model, client = configure_model(setting), Client(directory)
     torch.manual_seed(seed)
     base, schema = client.fetch_version(timeout=TIMEOUT_SECONDS), client.get_schema()
     model.load_state_dict(convert_version(base))
@@ -181,7 +190,7 @@ def count_planted(scores):
 def measure_setting(setting, seed, csv_path, directory, pool):
     load_model.cache_clear()
     torch.manual_seed(seed)
-    model, rng = load_model()[0], random.Random(seed)
+    model, rng = configure_model(setting), random.Random(seed)
     words, sentences = load_corpus(csv_path, rng)
     public_examples = list(itertools.islice(sentences, PUBLIC_COUNT))
     train_epoch(model, public_examples, 1e-4)  # stands for earlier rounds
