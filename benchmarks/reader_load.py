@@ -1,4 +1,4 @@
-"""Times commits with and without readers at their rate limits, a backup and an export.
+"""Times commits with and without busy readers, a backup and an export.
 
 Quiet and loaded rounds alternate on one cluster. The servers have half of the cores and the disk.
 Sites and operators have the other cores and write to memory, as if on their own machines.
@@ -43,7 +43,7 @@ TIMEOUT_SECONDS = 300
 RETRY_SECONDS = 0.05
 READER_PROCESS_COUNT = 8
 DIGESTS_PER_READ = 64
-# "all" adds downloads, which saturate the servers before the calls reach their rate limits.
+# "all" adds downloads. Many readers saturate the leader before they reach their rate limits.
 LOADS = ("none", "calls", "all")
 CONFIG = """
 name = "readers"
