@@ -20,7 +20,7 @@ Only the last was built. The others were rejected by argument, not by measuremen
 | **Persist the update on the workers at exit, and replay it** | One mechanism for every cause. It costs nothing while sites stay connected, and spreads over all workers' disks. |
 
 The client cannot know at `submit` that it will exit, and staging is freed by the fold, so persisting is a
-second upload. It bypasses admission and the driver: a slow or full disk delays only the exiting site.
+second upload. It bypasses staging and the driver: a slow or full disk delays only the exiting sites.
 A replay is an ordinary upload whose chunks come from other workers, so the checksum, the guard and the
 rule of one update for each site apply unchanged.
 
@@ -54,6 +54,41 @@ same loaded machine, and every run was verified.
 |---|---|---|
 | Before | 1.29, 1.33, 1.11 | 3.47, 2.93, 3.03 |
 | After | 1.07, 1.19, 1.92 | 2.74, 2.82, 2.95 |
+
+## Confirming only what exists
+
+The leader answered a second `close` from its record in etcd, and a first one from the site's word. Both are wrong once
+a disk is lost. It now asks the workers each time, and requires two machines for each chunk. Right after the streams
+it reads only the files' footers; for an earlier record, the workers read every chunk back. Uploading again at every
+`close` needs no listing, but each `blockfed fetch` beside a pending update would then resend a gigabyte.
+
+## Thousands of exits at once
+
+`benchmarks/simultaneous_exit.py`: 4,000 sites, 64 KiB each, three replicas and two workers, all on 8 cores of a
+32-core virtual machine with a load average of 40-100 from other work. The counts mean more than the times. The first
+and the last row alternated; the two between are one run each, and each row includes those above it.
+
+| Design | Persisted, of 4,000 | What failed |
+|---|---|---|
+| As in 0.2.0 | 19, 189, 353 | Streams and calls timed out. |
+| A window of 64, shared etcd transactions, and an index of the workers' files | 296 | The leader lost its term. Queued sites polled every 5 s. |
+| Polls of 20 s, as for uploads | 684 | The leader was saturated: about a fifth of its samples in TLS handshakes, and stalls of 1.3-2.5 s at single allocations, probably garbage collections. |
+| **The request reuses the connection of the site's poll** | 4,000, 4,000, 4,000 | Nothing. The last `close` took 75, 105 and 96 s, and the replay of all 38, 41 and 44 s. |
+
+The first guess was the workers: each stream listed and measured every file, and each removal searched a tuple of all
+IDs for each file. Both were quadratic, but fixing them was not enough. A site's only connection to the leader holds its
+poll, so each exit opened another, and admitted sites' completions queued behind 4,000 handshakes. Waiting for the poll
+to end needs no connection and spreads the arrivals. It costs up to one poll, so only federations with lengthened
+polls do it.
+
+A fixed window would serialize sites on slow links. A transfer therefore leaves the window after 2 s, unless a worker
+reports a queue at its disk. Sites with 0.2.0 give up after 30 s without a plan, so they get one after 20 s in any case.
+In one run each, 1,460 such sites were all persisted within 42 s, and 96 current sites with 32 MiB each within 13 s.
+
+The plan was to merge persistence into the staged upload and shrink the code. It grew from 659 to 926 lines instead.
+The fold frees staging before a site knows that it will exit; a site can have several persisted updates but one upload;
+and the endpoints, the etcd record and the files of 0.2.0 must keep working. The two paths share the limits on batches
+and completions, the poll interval and the grouping of chunks.
 
 ## Not covered
 
