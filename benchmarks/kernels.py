@@ -52,7 +52,7 @@ def list_cases():
                 (arrays[i], [(payload, 1.5) for payload in pool[i : i + size]]) for i in starts
             ]
             yield f"fold of {size}, {encoding}", kernels.fold_payloads, batches
-    for encoding in (Encoding.LOSSLESS, Encoding.INT8):
+    for encoding in (Encoding.LOSSLESS, Encoding.INT8, Encoding.INT4):
         yield f"encode, {encoding}", kernels.encode_values, [(array, encoding) for array in arrays]
     config = BlockConfig(name="block", tensors=("*",))
     chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, CHUNK_BYTES, ())

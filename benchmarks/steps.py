@@ -52,7 +52,7 @@ def list_cases(pairs):
     yield "BLAKE3, in cache", compute_digest, [(view_bytes(pairs[0][0]),)] * len(pairs)
     yield "finalize, no step", finalize_chunk, [(*pair, Encoding.FLOAT32) for pair in pairs]
     yield "finalize, separate passes", finalize_in_separate_passes, pairs
-    for encoding in (Encoding.LOSSLESS, Encoding.INT8):
+    for encoding in (Encoding.LOSSLESS, Encoding.INT8, Encoding.INT4):
         yield f"finalize, {encoding}", finalize_chunk, [(*pair, encoding) for pair in pairs]
         results = [(base, *finalize_chunk(base, step, encoding)) for base, step in pairs]
         writable = [(view_bytes(base.copy()), *rest) for base, *rest in results]

@@ -13,7 +13,7 @@ from blockfed.codec.kernels import (
 from blockfed.model.codec import Encoding, Payload
 
 SIZES = [1, 127, 128, 129, 1000, 70_001]
-FIXED_SIZE_ENCODINGS = [Encoding.FLOAT32, Encoding.BFLOAT16, Encoding.INT8]
+FIXED_SIZE_ENCODINGS = [Encoding.FLOAT32, Encoding.BFLOAT16, Encoding.INT8, Encoding.INT4]
 FLOAT32 = np.finfo(np.float32)
 
 
@@ -43,9 +43,10 @@ def misalign_payload(payload):
 
 @pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 def test_count_values_inverts_payload_size(encoding):
-    sizes = map(encoding.get_payload_size, range(1000))
+    counts = range(0, 1000, 2 if encoding is Encoding.INT4 else 1)
+    sizes = map(encoding.get_payload_size, counts)
 
-    assert [encoding.count_values(size) for size in sizes] == list(range(1000))
+    assert [encoding.count_values(size) for size in sizes] == list(counts)
 
 
 @pytest.mark.parametrize("size", SIZES)
@@ -87,14 +88,31 @@ def test_int8_payload_has_the_documented_format(backend):
     assert bytes(payload.content) == np.float32([2, 0.5]).tobytes() + expected_elements.tobytes()
 
 
+def test_int4_payload_has_the_documented_format(backend):
+    values = np.float32([14, -3, 5, *[0] * 61, -14, *[0] * 62, 2, -3.5, 1, 0.5])
+
+    payload = encode_values(values, Encoding.INT4)
+
+    expected_bytes = bytes([0x97, 0x0E, 0x02, *[0] * 60, 0x10, 0x19, 0x02])
+    assert bytes(payload.content) == np.float32([2, 0.5]).tobytes() + expected_bytes
+
+
+def test_int4_decoder_reads_minus_eight_and_ignores_the_padding(backend):
+    payload = Payload(Encoding.INT4, 3, memoryview(np.float32(2).tobytes() + b"\x88\x71"))
+
+    assert decode_values(payload).tolist() == [-16, 2, -16]
+    assert compute_payload_squared_norm(payload) == 516
+
+
 @pytest.mark.parametrize("size", SIZES)
-def test_int8_error_is_at_most_half_a_scale(backend, size):
+@pytest.mark.parametrize(("encoding", "max_element"), [(Encoding.INT8, 127), (Encoding.INT4, 7)])
+def test_quantization_error_is_at_most_half_a_scale(backend, encoding, max_element, size):
     values = generate_values(size)
 
-    errors = np.abs(np.float64(decode_values(encode_values(values, Encoding.INT8))) - values)
+    errors = np.abs(np.float64(decode_values(encode_values(values, encoding))) - values)
 
     for start in range(0, size, 128):
-        scale = max(np.abs(values[start : start + 128]).max() / 127, FLOAT32.smallest_normal)
+        scale = max(np.abs(values[start : start + 128]).max() / max_element, FLOAT32.smallest_normal)
         assert errors[start : start + 128].max() <= 0.5001 * scale
     assert not errors[values == 0].any()
 
@@ -121,18 +139,19 @@ def test_non_finite_value_survives_encoding(backend, encoding, value, index):
     assert not math.isfinite(compute_payload_squared_norm(encode_values(values, encoding)))
 
 
-@pytest.mark.parametrize("encoding", [Encoding.BFLOAT16, Encoding.INT8])
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS[1:])
 def test_value_that_overflows_its_encoding_has_no_finite_norm(backend, encoding):
     payload = encode_values(np.float32([FLOAT32.max]), encoding)
 
     assert not math.isfinite(compute_payload_squared_norm(payload))
 
 
-@pytest.mark.parametrize("scale", [np.nan, np.inf, -1, 3e36])
-def test_malformed_scale_has_no_finite_norm_even_with_zero_elements(backend, scale):
-    payload = Payload(Encoding.INT8, 130, memoryview(np.float32([1, scale]).tobytes() + bytes(130)))
+@pytest.mark.parametrize(("encoding", "too_large"), [(Encoding.INT8, 3e36), (Encoding.INT4, 5e37)])
+def test_malformed_scale_has_no_finite_norm_even_with_zero_elements(backend, encoding, too_large):
+    for scale in (np.nan, np.inf, -1, too_large):
+        content = np.float32([1, scale]).tobytes().ljust(encoding.get_payload_size(130), b"\0")
 
-    assert math.isnan(compute_payload_squared_norm(payload))
+        assert math.isnan(compute_payload_squared_norm(Payload(encoding, 130, memoryview(content))))
 
 
 @pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
@@ -147,7 +166,11 @@ def test_fold_refuses_buffers_of_different_sizes(backend, encoding):
 def test_native_functions_validate_their_arguments(native):
     values = np.ones(4, np.float32)
     for function, arguments in [
-        (native.quantize, (np.empty(7, np.uint8), values)),
+        (native.quantize, (np.empty(7, np.uint8), values, "int8")),
+        (native.quantize, (np.empty(7, np.uint8), values, "int4")),
+        (native.quantize, (np.empty(16, np.uint8), values, "float32")),
+        (native.add_quotients, (values.copy(), None, values[:3], 1, 1)),
+        (native.add_quotients, (values.copy(), values[:3], values, 1, 1)),
         (native.compute_squared_norm, (values, 5, "float32")),
         (native.compute_squared_norm, (values, 2**62 + 4, "float32")),
         (native.compute_squared_norm, (values, 4, "float64")),

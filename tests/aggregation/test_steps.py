@@ -45,7 +45,7 @@ def test_fold_of_all_encodings_equals_the_fold_of_their_values():
 def test_chain_of_mixed_encodings_rebuilds_the_chunk(value_count, is_writable):
     values, payloads = generate_values(value_count, 0.04), []
     base = memoryview((bytearray if is_writable else bytes)(values))
-    for seed, encoding in enumerate(["lossless", "int8", "bfloat16", "lossless", "lossless"], 1):
+    for seed, encoding in enumerate(["lossless", "int8", "bfloat16", "int4", "lossless"], 1):
         step = generate_values(value_count, 1e-4, seed)
         values, payload = CODECS[encoding].encode_step(values, step)
         payloads.append(payload)
@@ -80,7 +80,7 @@ def test_step_that_does_not_shrink_is_not_offered():
     assert LOSSLESS.encode_step(generate_values(16, 1), generate_values(16, 1, 1))[1] is None
 
 
-@pytest.mark.parametrize("encoding", ["lossless", "bfloat16", "int8"])
+@pytest.mark.parametrize("encoding", ["lossless", "bfloat16", "int8", "int4"])
 def test_corrupt_step_or_base_gives_no_chunk(encoding):
     base = generate_values(1000, 0.04)
     values, payload = CODECS[encoding].encode_step(base, generate_values(1000, 1e-4, 1))

@@ -1,6 +1,6 @@
 /* The functions of numpy_kernels.py, in one pass over memory and without the GIL.
  *
- * `fold` and `quantize` must equal the NumPy versions bit for bit on every CPU, because a site
+ * Every output array must equal the NumPy version's bit for bit on every CPU, because a site
  * rebuilds a committed chunk with either one. So compile with -ffp-contract=off, never with
  * -ffast-math. See journal/fold-kernel.md.
  */
@@ -23,12 +23,11 @@
 
 enum { GROUP_SIZE = 128, PREFETCH_BYTES = 2048, CACHE_LINE_BYTES = 64 };
 
-/* The value is the size of one encoded element in bytes. */
-typedef enum { INT8 = 1, BFLOAT16 = 2, FLOAT32 = 4 } Encoding;
+/* The value is the size of one encoded element in bits. */
+typedef enum { INT4 = 4, INT8 = 8, BFLOAT16 = 16, FLOAT32 = 32 } Encoding;
 
 /* A payload may start at any address. */
 typedef float Float32 __attribute__((aligned(1), may_alias));
-typedef uint32_t Bits32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Bits16 __attribute__((aligned(1), may_alias));
 
 typedef struct {
@@ -36,14 +35,30 @@ typedef struct {
     float weight;
 } Input;
 
+INLINE int has_scales(Encoding encoding) { return encoding <= INT8; }
+
+INLINE int get_max_element(Encoding encoding) { return (1 << (encoding - 1)) - 1; }
+
 INLINE Py_ssize_t get_scales_size(Encoding encoding, Py_ssize_t value_count) {
-    return encoding == INT8 ? 4 * ((value_count + GROUP_SIZE - 1) / GROUP_SIZE) : 0;
+    return has_scales(encoding) ? 4 * ((value_count + GROUP_SIZE - 1) / GROUP_SIZE) : 0;
+}
+
+/* The offset of the group that begins with value `start`, or with `value_count` the payload's size. */
+INLINE Py_ssize_t get_offset(Encoding encoding, Py_ssize_t value_count, Py_ssize_t start) {
+    return get_scales_size(encoding, value_count) + ((start * encoding + 7) >> 3);
 }
 
 INLINE float convert_bits(uint32_t bits) {
     float value;
     memcpy(&value, &bits, sizeof value);
     return value;
+}
+
+/* Ordered like the magnitudes, with NaN above infinity. */
+INLINE int32_t get_magnitude_bits(float value) {
+    int32_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    return bits & INT32_MAX;
 }
 
 /* One group of a payload. */
@@ -54,12 +69,34 @@ typedef struct {
 
 INLINE Group open_group(Encoding encoding, const char *payload, Py_ssize_t value_count,
                         Py_ssize_t start) {
-    const char *elements = payload + get_scales_size(encoding, value_count) + start * encoding;
+    const char *elements = payload + get_offset(encoding, value_count, start);
     /* The hardware prefetcher stops at each page boundary and tracks few streams. */
-    for (int offset = 0; offset < GROUP_SIZE * (int)encoding; offset += CACHE_LINE_BYTES)
+    for (int offset = 0; offset < GROUP_SIZE / 8 * (int)encoding; offset += CACHE_LINE_BYTES)
         __builtin_prefetch((const void *)((uintptr_t)elements + PREFETCH_BYTES + offset));
-    return (Group){elements, encoding == INT8 ? ((const Float32 *)payload)[start / GROUP_SIZE] : 1};
+    float scale = has_scales(encoding) ? ((const Float32 *)payload)[start / GROUP_SIZE] : 1;
+    return (Group){elements, scale};
 }
+
+INLINE const Float32 *open_floats(const Float32 *values, Py_ssize_t start) {
+    return (const Float32 *)open_group(FLOAT32, (const char *)values, 0, start).elements;
+}
+
+INLINE int32_t get_low_nibble(int32_t byte) { return (int32_t)((uint32_t)byte << 28) >> 28; }
+
+/* Runs `statement` with the `index` and the `element` of each value of an int4 group. */
+#define FOR_EACH_NIBBLE(group, size, statement)                              \
+    do {                                                                     \
+        const int8_t *bytes = (const int8_t *)(group).elements;              \
+        const int byte_count = ((size) + 1) / 2;                             \
+        _Pragma("GCC unroll 16") for (int i = 0; i < byte_count; i++) {      \
+            const int32_t index = i, element = get_low_nibble(bytes[i]);     \
+            statement;                                                       \
+        }                                                                    \
+        _Pragma("GCC unroll 16") for (int i = 0; i < (size) / 2; i++) {      \
+            const int32_t index = byte_count + i, element = bytes[i] >> 4;   \
+            statement;                                                       \
+        }                                                                    \
+    } while (0)
 
 INLINE float decode_value(Encoding encoding, Group group, int index) {
     if (encoding == INT8) return (float)((const int8_t *)group.elements)[index] * group.scale;
@@ -89,6 +126,10 @@ INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent
     for (const Input *input = inputs; input < inputs + input_count; input++) {
         Group group = open_group(encoding, input->buffer.buf, value_count, start);
         float weight = input->weight;
+        if (encoding == INT4) {
+            FOR_EACH_NIBBLE(group, size, sums[index] += (float)element * group.scale * weight);
+            continue;
+        }
 #pragma GCC unroll 16
         for (int i = 0; i < size; i++) sums[i] += decode_value(encoding, group, i) * weight;
     }
@@ -103,17 +144,20 @@ MULTIVERSIONED static void fold_values(Encoding encoding, Float32 *output, const
                                            input_count, value_count, start, size))
     if (encoding == FLOAT32) FOLD(FLOAT32)
     else if (encoding == BFLOAT16) FOLD(BFLOAT16)
-    else FOLD(INT8)
+    else if (encoding == INT8) FOLD(INT8)
+    else FOLD(INT4)
 }
 
 INLINE void add_squares(Encoding encoding, float *lanes, double *sum, const char *payload,
                         Py_ssize_t value_count, Py_ssize_t start, int size) {
     Group group = open_group(encoding, payload, value_count, start);
-    if (encoding == INT8) {
-        const int8_t *elements = (const int8_t *)group.elements;
+    if (has_scales(encoding)) {
+        int8_t unpacked[GROUP_SIZE];
+        if (encoding == INT4) FOR_EACH_NIBBLE(group, size, unpacked[index] = (int8_t)element);
+        const int8_t *elements = encoding == INT4 ? unpacked : (const int8_t *)group.elements;
         int32_t squares = 0;
         for (int i = 0; i < size; i++) squares += (int16_t)elements[i] * (int16_t)elements[i];
-        int is_valid = group.scale >= 0 && isfinite(group.scale * 128);
+        int is_valid = group.scale >= 0 && isfinite(group.scale * (get_max_element(encoding) + 1));
         *sum += is_valid ? (double)group.scale * group.scale * squares : NAN;
         return;
     }
@@ -133,37 +177,85 @@ MULTIVERSIONED static double sum_squares(Encoding encoding, const char *payload,
                    add_squares(constant_encoding, lanes, &sum, payload, value_count, start, size))
     if (encoding == FLOAT32) SUM(FLOAT32)
     else if (encoding == BFLOAT16) SUM(BFLOAT16)
-    else SUM(INT8)
+    else if (encoding == INT8) SUM(INT8)
+    else SUM(INT4)
     for (int i = 0; i < GROUP_SIZE; i++) sum += lanes[i];
     return sum;
 }
 
-INLINE void quantize_group(Float32 *scale_output, int8_t *restrict output,
+INLINE void quantize_group(Encoding encoding, Float32 *scale_output, int8_t *restrict output,
                            const Float32 *restrict values, int size) {
-    int32_t largest_bits = 0; /* ordered like the magnitudes, with NaN above infinity */
-    for (int i = 0; i < size; i++) {
-        int32_t bits = (int32_t)(((const Bits32 *)values)[i] & INT32_MAX);
-        largest_bits = bits > largest_bits ? bits : largest_bits;
-    }
-    float scale = convert_bits((uint32_t)largest_bits) / 127;
+    int32_t largest_bits = 0;
+    for (int i = 0; i < size; i++)
+        largest_bits = Py_MAX(largest_bits, get_magnitude_bits(values[i]));
+    float scale = convert_bits((uint32_t)largest_bits) / get_max_element(encoding);
     *scale_output = scale = scale < FLT_MIN ? FLT_MIN : scale;
     if (!isfinite(scale)) {
-        memset(output, 0, (size_t)size);
+        memset(output, 0, ((size_t)size * encoding + 7) / 8);
         return;
     }
     const float rounder = 0x1.8p23f; /* a sum of this size is rounded to an integer, ties to even */
+    int8_t unpacked[GROUP_SIZE + 1], *elements = encoding == INT4 ? unpacked : output;
     for (int i = 0; i < size; i++)
-        output[i] = (int8_t)(int32_t)(values[i] / scale + rounder - rounder);
+        elements[i] = (int8_t)(int32_t)(values[i] / scale + rounder - rounder);
+    if (encoding != INT4) return;
+    unpacked[size] = 0;
+    for (int i = 0, byte_count = (size + 1) / 2; i < byte_count; i++)
+        output[i] = (int8_t)((unpacked[i] & 15) + unpacked[byte_count + i] * 16);
 }
 
-MULTIVERSIONED static void quantize_values(char *payload, const Float32 *values,
+MULTIVERSIONED static void quantize_values(Encoding encoding, char *payload, const Float32 *values,
                                            Py_ssize_t value_count) {
-    int8_t *elements = (int8_t *)payload + get_scales_size(INT8, value_count);
-    FOR_EACH_GROUP(value_count, quantize_group((Float32 *)payload + start / GROUP_SIZE,
-                                               elements + start, values + start, size))
+#define QUANTIZE(constant_encoding)                                                               \
+    FOR_EACH_GROUP(value_count,                                                                   \
+                   quantize_group(constant_encoding, (Float32 *)payload + start / GROUP_SIZE,     \
+                                  (int8_t *)payload +                                             \
+                                      get_offset(constant_encoding, value_count, start),          \
+                                  open_floats(values, start), size))
+    if (encoding == INT8) QUANTIZE(INT8)
+    else QUANTIZE(INT4)
 }
 
-/* The Python interface. A helper that returns 0 has set an exception. */
+/* The statistics of `add_quotients`, for each position in a group. */
+typedef struct {
+    float squares[GROUP_SIZE];
+    int32_t largest_bits[GROUP_SIZE];
+} Lanes;
+
+INLINE void add_group_quotients(Float32 *restrict output, const Float32 *restrict base,
+                                const Float32 *restrict values, float divisor, float factor,
+                                Lanes *restrict lanes, int has_base, int size) {
+    for (int i = 0; i < size; i++) {
+        float step = values[i] / divisor * factor, sum = has_base ? base[i] + step : step;
+        output[i] = sum;
+        lanes->squares[i] += step * step;
+        lanes->largest_bits[i] = Py_MAX(lanes->largest_bits[i], get_magnitude_bits(sum));
+    }
+}
+
+MULTIVERSIONED static double add_value_quotients(Float32 *output, const Float32 *base,
+                                                 const Float32 *values, float divisor, float factor,
+                                                 Py_ssize_t value_count, float *largest) {
+    Lanes lanes = {0};
+#define ADD(base_group, has_base)                                                              \
+    FOR_EACH_GROUP(value_count,                                                                \
+                   add_group_quotients(output + start, base_group, open_floats(values, start), \
+                                       divisor, factor, &lanes, has_base, size))
+    if (base) ADD(open_floats(base, start), 1)
+    else ADD(NULL, 0)
+    double sum = 0;
+    int32_t largest_bits = 0;
+    for (int i = 0; i < GROUP_SIZE; i++) {
+        sum += lanes.squares[i];
+        largest_bits = Py_MAX(largest_bits, lanes.largest_bits[i]);
+    }
+    *largest = convert_bits((uint32_t)largest_bits);
+    return sum;
+}
+
+#ifndef OMIT_PYTHON_INTERFACE /* the fuzz target includes this file */
+
+/* A helper that returns 0 has set an exception. */
 
 static int parse_encoding(PyObject *name, Encoding *encoding) {
     const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
@@ -171,13 +263,14 @@ static int parse_encoding(PyObject *name, Encoding *encoding) {
     if (!strcmp(text, "float32")) return *encoding = FLOAT32;
     if (!strcmp(text, "bfloat16")) return *encoding = BFLOAT16;
     if (!strcmp(text, "int8")) return *encoding = INT8;
+    if (!strcmp(text, "int4")) return *encoding = INT4;
     PyErr_Format(PyExc_ValueError, "unknown encoding %R", name);
     return 0;
 }
 
 static int check_size(const Py_buffer *buffer, Encoding encoding, Py_ssize_t value_count) {
-    if (value_count >= 0 && value_count <= buffer->len &&
-        buffer->len == get_scales_size(encoding, value_count) + value_count * encoding)
+    if (value_count >= 0 && value_count / 2 <= buffer->len &&
+        buffer->len == get_offset(encoding, value_count, value_count))
         return 1;
     PyErr_Format(PyExc_ValueError, "a buffer of %zd bytes does not hold %zd values", buffer->len,
                  value_count);
@@ -239,13 +332,16 @@ static PyObject *compute_squared_norm(PyObject *module, PyObject *arguments) {
 
 static PyObject *quantize(PyObject *module, PyObject *arguments) {
     Py_buffer output, values;
-    if (!PyArg_ParseTuple(arguments, "w*y*", &output, &values)) return NULL;
+    Encoding encoding;
+    if (!PyArg_ParseTuple(arguments, "w*y*O&", &output, &values, parse_encoding, &encoding))
+        return NULL;
+    if (!has_scales(encoding)) PyErr_SetString(PyExc_ValueError, "encoding must be int8 or int4");
     Py_ssize_t value_count = values.len / 4;
-    int is_valid =
-        check_size(&values, FLOAT32, value_count) && check_size(&output, INT8, value_count);
+    int is_valid = has_scales(encoding) && check_size(&values, FLOAT32, value_count) &&
+                   check_size(&output, encoding, value_count);
     if (is_valid) {
         Py_BEGIN_ALLOW_THREADS
-        quantize_values(output.buf, values.buf, value_count);
+        quantize_values(encoding, output.buf, values.buf, value_count);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&values);
@@ -253,13 +349,38 @@ static PyObject *quantize(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *add_quotients(PyObject *module, PyObject *arguments) {
+    Py_buffer output, values, base = {0};
+    PyObject *base_object;
+    float divisor, factor, largest = 0;
+    if (!PyArg_ParseTuple(arguments, "w*Oy*ff", &output, &base_object, &values, &divisor, &factor))
+        return NULL;
+    Py_ssize_t value_count = output.len / 4;
+    double sum = 0;
+    int is_valid =
+        check_size(&output, FLOAT32, value_count) && check_size(&values, FLOAT32, value_count) &&
+        (base_object == Py_None || open_buffer(base_object, &base, FLOAT32, value_count));
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        sum = add_value_quotients(output.buf, base.buf, values.buf, divisor, factor, value_count,
+                                  &largest);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&base);
+    PyBuffer_Release(&values);
+    PyBuffer_Release(&output);
+    return is_valid ? Py_BuildValue("dd", sum, (double)largest) : NULL;
+}
+
 static PyMethodDef methods[] = {
     {"fold", fold, METH_VARARGS, NULL},
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, NULL},
     {"quantize", quantize, METH_VARARGS, NULL},
+    {"add_quotients", add_quotients, METH_VARARGS, NULL},
     {NULL},
 };
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_native", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&definition); }
+#endif

@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -121,9 +122,9 @@ def _encode_bfloat16(values: Values) -> memoryview:
     return values.astype(get_dtype("BF16")).view(np.uint8).data
 
 
-def _encode_int8(values: Values) -> memoryview:
-    content = np.empty(Encoding.INT8.get_payload_size(len(values)), np.uint8)
-    _backend.quantize(content, values)
+def _quantize_values(encoding: Encoding, values: Values) -> memoryview:
+    content = np.empty(encoding.get_payload_size(len(values)), np.uint8)
+    _backend.quantize(content, values, encoding)
     return content.data
 
 
@@ -133,7 +134,8 @@ CODECS = {
         Codec(Encoding.FLOAT32, view_bytes),
         _LosslessCodec(Encoding.LOSSLESS, _encode_lossless),
         Codec(Encoding.BFLOAT16, _encode_bfloat16),
-        Codec(Encoding.INT8, _encode_int8),
+        Codec(Encoding.INT8, partial(_quantize_values, Encoding.INT8)),
+        Codec(Encoding.INT4, partial(_quantize_values, Encoding.INT4)),
     )
 }
 

@@ -1,6 +1,8 @@
 """The definition of the functions in `_native.c`, and their replacement where it is not built."""
 
 import math
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,6 +10,7 @@ from numpy.typing import NDArray
 from blockfed.model.codec import GROUP_SIZE, Encoding
 
 Values = NDArray[np.float32]
+Elements = NDArray[np.int8]
 
 _FLOAT32 = np.finfo(np.float32)
 
@@ -28,21 +31,37 @@ def fold(
 @np.errstate(all="ignore")
 def compute_squared_norm(payload: memoryview, value_count: int, encoding: Encoding) -> float:
     """Return the sum of squares, which may overflow, or NaN for a malformed scale."""
-    if encoding is Encoding.INT8:
-        scales, _ = _split_int8(payload, value_count)
-        if not ((scales >= 0) & np.isfinite(scales * 128)).all():
+    if encoding.group_bytes:
+        scales, _ = _split_payload(payload, value_count, encoding)
+        if not ((scales >= 0) & np.isfinite(scales * (encoding.max_element + 1))).all():
             return math.nan
     values = _decode_payload(payload, value_count, encoding)
     return float(np.dot(values, values))
 
 
 @np.errstate(all="ignore")
-def quantize(output: NDArray[np.uint8], values: Values) -> None:
-    """Write `values` as int8. A group with a non-finite value gets a non-finite scale."""
-    scales, elements = _split_int8(output.data, len(values))
+def quantize(output: NDArray[np.uint8], values: Values, encoding: Encoding) -> None:
+    """Write `values` as int8 or int4. A group with a non-finite value gets a non-finite scale."""
+    scales, packed = _split_payload(output.data, len(values), encoding)
     largest = np.maximum.reduceat(np.abs(values), np.arange(0, len(values), GROUP_SIZE))
-    scales[:] = np.maximum(largest / 127, _FLOAT32.smallest_normal)
-    elements[:] = np.nan_to_num(np.rint(values / scales.repeat(GROUP_SIZE)[: len(values)]))
+    scales[:] = np.maximum(largest / encoding.max_element, _FLOAT32.smallest_normal)
+    quotients = values / scales.repeat(GROUP_SIZE)[: len(values)]
+    elements = np.nan_to_num(np.rint(quotients)).astype(np.int8)
+    packed[:] = _pack_nibbles(elements) if encoding is Encoding.INT4 else elements
+
+
+@np.errstate(all="ignore")
+def add_quotients(
+    output: Values, base: Values | None, values: Values, divisor: float, factor: float
+) -> tuple[float, float]:
+    """Set `output` to `values / divisor * factor`, plus `base` unless that is None.
+
+    Returns the sum of the squares before `base` is added, which may overflow, and the largest
+    magnitude in `output`, which is NaN if any value is.
+    """
+    step = values / np.float32(divisor) * np.float32(factor)
+    output[:] = step if base is None else base + step
+    return float(np.dot(step, step)), float(np.abs(output).max())
 
 
 def _decode_payload(payload: memoryview, value_count: int, encoding: Encoding) -> Values:
@@ -57,19 +76,41 @@ def _decode_bfloat16(payload: memoryview, value_count: int) -> Values:
     return np.left_shift(np.frombuffer(payload, np.uint16), 16, dtype=np.uint32).view(np.float32)
 
 
-def _decode_int8(payload: memoryview, value_count: int) -> Values:
-    scales, elements = _split_int8(payload, value_count)
+def _decode_scaled(encoding: Encoding, payload: memoryview, value_count: int) -> Values:
+    scales, packed = _split_payload(payload, value_count, encoding)
+    elements = _unpack_nibbles(packed)[:value_count] if encoding is Encoding.INT4 else packed
     return np.multiply(elements, scales.repeat(GROUP_SIZE)[:value_count], dtype=np.float32)
 
 
-_DECODERS = {
+_DECODERS: dict[Encoding, Callable[[memoryview, int], Values]] = {
     Encoding.FLOAT32: _decode_float32,
     Encoding.BFLOAT16: _decode_bfloat16,
-    Encoding.INT8: _decode_int8,
+    Encoding.INT8: partial(_decode_scaled, Encoding.INT8),
+    Encoding.INT4: partial(_decode_scaled, Encoding.INT4),
 }
 
 
-def _split_int8(payload: memoryview, value_count: int) -> tuple[Values, NDArray[np.int8]]:
-    scales_size = Encoding.INT8.get_payload_size(value_count) - value_count
-    elements = np.frombuffer(payload[scales_size:], np.int8).reshape(value_count)
-    return np.frombuffer(payload[:scales_size], np.float32), elements
+def _split_payload(
+    payload: memoryview, value_count: int, encoding: Encoding
+) -> tuple[Values, Elements]:
+    """Return views of the scales and of the bytes that follow them."""
+    content = np.frombuffer(payload, np.int8).reshape(encoding.get_payload_size(value_count))
+    scales_size = encoding.group_bytes * -(-value_count // GROUP_SIZE)
+    return content[:scales_size].view(np.float32), content[scales_size:]
+
+
+def _split_groups(elements: Elements, group_size: int) -> tuple[Elements, Elements]:
+    """Return the complete groups and the remainder, each with one row per group."""
+    stop = len(elements) - len(elements) % group_size
+    return elements[:stop].reshape(-1, group_size), elements[None, stop:]
+
+
+def _pack_nibbles(elements: Elements) -> Elements:
+    padded = np.pad(elements, (0, len(elements) % 2))
+    halves = (np.hsplit(groups, 2) for groups in _split_groups(padded, GROUP_SIZE))
+    return np.concatenate([low & 15 | high << 4 for low, high in halves], axis=None, dtype=np.int8)
+
+
+def _unpack_nibbles(packed: Elements) -> Elements:
+    groups = [np.hstack([g << 4 >> 4, g >> 4]) for g in _split_groups(packed, GROUP_SIZE // 2)]
+    return np.concatenate(groups, axis=None, dtype=np.int8)

@@ -3,7 +3,7 @@
 from enum import StrEnum
 from typing import NamedTuple, Self
 
-GROUP_SIZE = 128  # the values that share one int8 scale, or one lossless header
+GROUP_SIZE = 128  # the values that share one scale, or one lossless header
 
 
 class Encoding(StrEnum):
@@ -14,6 +14,7 @@ class Encoding(StrEnum):
     LOSSLESS = "lossless", 2, 32, 0  # of variable size; empty if every value is 0.0
     BFLOAT16 = "bfloat16", 3, 16, 0
     INT8 = "int8", 4, 8, 4  # every group's float32 scale, then every value
+    INT4 = "int4", 5, 4, 4  # likewise; a group's first half is in the low nibbles
 
     frame_code: int  # 1-15, in a frame's header
     value_bits: int
@@ -32,6 +33,11 @@ class Encoding(StrEnum):
         """Whether it preserves the bits of every float32 value."""
         return self.value_bits == 32
 
+    @property
+    def max_element(self) -> int:
+        """In an encoding with scales, the integer that stands for a group's largest magnitude."""
+        return (1 << self.value_bits - 1) - 1
+
     def get_payload_size(self, value_count: int) -> int:
         """Return the size in bytes of `value_count` encoded values; for lossless, a bound."""
         group_count = -(-value_count // GROUP_SIZE)
@@ -43,7 +49,7 @@ class Encoding(StrEnum):
         return payload_size < size if self is Encoding.LOSSLESS else payload_size == size
 
     def count_values(self, payload_size: int) -> int:
-        """The inverse of `get_payload_size`."""
+        """Return the most values that have a payload of `payload_size` bytes."""
         group_count = -(-payload_size // self.get_payload_size(GROUP_SIZE))
         return (payload_size - self.group_bytes * group_count) * 8 // self.value_bits
 

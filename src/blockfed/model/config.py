@@ -107,7 +107,7 @@ class EncodingConfig(Record):
     """How parameters travel. Buffers and constants are always lossless."""
 
     upload: Encoding = Encoding.FLOAT32
-    download: Literal["float32", "int8"] = "float32"
+    download: Literal["float32", "int8", "int4"] = "float32"
 
     @field_validator("upload")
     @classmethod
