@@ -112,7 +112,9 @@ def test_quantization_error_is_at_most_half_a_scale(backend, encoding, max_eleme
     errors = np.abs(np.float64(decode_values(encode_values(values, encoding))) - values)
 
     for start in range(0, size, 128):
-        scale = max(np.abs(values[start : start + 128]).max() / max_element, FLOAT32.smallest_normal)
+        scale = max(
+            np.abs(values[start : start + 128]).max() / max_element, FLOAT32.smallest_normal
+        )
         assert errors[start : start + 128].max() <= 0.5001 * scale
     assert not errors[values == 0].any()
 

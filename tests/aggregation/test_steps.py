@@ -47,7 +47,7 @@ def test_chain_of_mixed_encodings_rebuilds_the_chunk(value_count, is_writable):
     base = memoryview((bytearray if is_writable else bytes)(values))
     for seed, encoding in enumerate(["lossless", "int8", "bfloat16", "int4", "lossless"], 1):
         step = generate_values(value_count, 1e-4, seed)
-        values, payload = CODECS[encoding].encode_step(values, step)
+        values, payload, *_ = CODECS[encoding].apply_step(values, step)
         payloads.append(payload)
 
     assert rebuild_chunk(base, payloads, get_digest(values)) == values.tobytes()
@@ -56,7 +56,7 @@ def test_chain_of_mixed_encodings_rebuilds_the_chunk(value_count, is_writable):
 def test_lossless_step_keeps_the_committed_bits_and_can_be_recomputed():
     base, step = generate_values(5000, 0.04), generate_values(5000, 1e-4, 1)
 
-    values, payload = LOSSLESS.encode_step(base, step)
+    values, payload, *_ = LOSSLESS.apply_step(base, step)
 
     assert values.tobytes() == (base + step).tobytes()
     assert len(payload.content) < values.nbytes / 1.4
@@ -77,13 +77,13 @@ def test_encoder_detects_one_inexact_difference(index, old, new):
 
 
 def test_step_that_does_not_shrink_is_not_offered():
-    assert LOSSLESS.encode_step(generate_values(16, 1), generate_values(16, 1, 1))[1] is None
+    assert LOSSLESS.apply_step(generate_values(16, 1), generate_values(16, 1, 1))[1] is None
 
 
 @pytest.mark.parametrize("encoding", ["lossless", "bfloat16", "int8", "int4"])
 def test_corrupt_step_or_base_gives_no_chunk(encoding):
     base = generate_values(1000, 0.04)
-    values, payload = CODECS[encoding].encode_step(base, generate_values(1000, 1e-4, 1))
+    values, payload, *_ = CODECS[encoding].apply_step(base, generate_values(1000, 1e-4, 1))
     base, content = memoryview(base.tobytes()), payload.content
 
     for corrupt_content in (content[:-4], content[:0], memoryview(bytes(content)[::-1])):

@@ -45,7 +45,9 @@ class CheckedLeadership:
 
 
 def create_state_store(leadership):
-    state = ClusterState(latest=PARENT.id, deadline=0, settings=Settings(), grant_key="")
+    state = ClusterState(
+        latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=2
+    )
     return StateStore(leadership, mock.Mock(), state, OpenRound(None, PARENT))
 
 
@@ -58,6 +60,7 @@ def create_uploads(site_count, block_count=1, metric_count=0):
         trained_counts={
             f"{index:064}": MAX_EXAMPLE_COUNT for index in range(min(block_count, 256))
         },
+        encoding="bfloat16",
         unchanged_mask="f" * 16 * block_count,
     )
     return [PendingUpload(f"{index:064}", declaration, 0) for index in range(site_count)]

@@ -7,6 +7,8 @@ import socketserver
 import threading
 import time
 
+BURST_SECONDS = 0.02  # absorbs the scheduling delays of the tunnels' threads
+
 
 class Proxy(socketserver.ThreadingTCPServer):
     daemon_threads = True
@@ -17,12 +19,20 @@ class Proxy(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), Tunnel)
         self.allowed_targets = {f"127.0.0.1:{port}": port for port in allowed_ports}
         self.idle_seconds = idle_seconds
-        self.bytes_per_second = bytes_per_second  # of each tunnel
+        self.bytes_per_second = bytes_per_second  # of all tunnels and directions together
+        self._link_lock, self._link_free_at = threading.Lock(), 0
         self.tls_context = tls_context
         self.targets = []
         self.idle_close_count = 0
         url = f"http://127.0.0.1:{self.server_address[1]}"
         self.environment = {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
+
+    def wait_for_link(self, byte_count):
+        with self._link_lock:
+            now = time.monotonic()
+            started_at = max(self._link_free_at, now - BURST_SECONDS)
+            self._link_free_at = free_at = started_at + byte_count / self.bytes_per_second
+        time.sleep(max(free_at - now, 0))
 
     def __enter__(self):
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
@@ -55,7 +65,7 @@ class Tunnel(socketserver.StreamRequestHandler):
             for source in sources:
                 if not (content := source.recv(1 << 16)):
                     return
-                destinations[source].sendall(content)
                 if self.server.bytes_per_second:
-                    time.sleep(len(content) / self.server.bytes_per_second)
+                    self.server.wait_for_link(len(content))
+                destinations[source].sendall(content)
         self.server.idle_close_count += 1

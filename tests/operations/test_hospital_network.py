@@ -234,7 +234,7 @@ def test_check_blames_only_a_wrong_clock(site, monkeypatch, day_count, direction
 
 def test_check_measures_a_limited_link(cluster, site, monkeypatch):
     ports = list_ports([*cluster.replicas, *cluster.workers])
-    with Proxy(ports, bytes_per_second=2.5e6) as proxy:  # 80 Mbit/s over the 4 probe streams
+    with Proxy(ports, bytes_per_second=10e6) as proxy:  # 80 Mbit/s
         use_proxy(monkeypatch, proxy)
         result = asyncio.run(diagnosis.Diagnosis(site).run_checks())[-1].result
 

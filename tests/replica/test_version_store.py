@@ -50,7 +50,7 @@ def test_replica_receives_the_chunk_only_if_the_step_cannot_rebuild_it(tmp_path,
     config = parse_config('name = "x"\nblocks = [{ name = "all", tensors = ["*"] }]')
     layout = Layout(build_schema(config, {"weight": TensorHeader(dtype="F32", shape=(1000,))}))
     base, noise = np.random.default_rng(0).standard_normal((2, 1000), np.float32)
-    values, payload = CODECS[encoding].encode_step(base, noise / 1000)
+    values, payload, *_ = CODECS[encoding].apply_step(base, noise / 1000)
     contents = {compute_digest(c): c for c in (view_bytes(values), payload.content)}
     (digest, step_digest), base_digest = contents, compute_digest(view_bytes(base))
     size = len(payload.content)

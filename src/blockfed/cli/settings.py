@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import re
 import tomllib
 from typing import Annotated, Any
 
@@ -20,7 +21,6 @@ from blockfed.cli.output import (
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import Settings
 from blockfed.operator.operator import Operator
-from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 
 
 def show_config(
@@ -38,23 +38,27 @@ def set_config(
         list[str],
         typer.Argument(
             metavar="KEY=VALUE...",
-            help="Such as rounds.min_contributors=5. The value `default` restores the default.",
+            help="Such as rounds.min_contributors=5 or encodings.upload=lossless,int8. "
+            "The value `default` restores the default.",
         ),
     ],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Change K, S, example thresholds, the round's duration or retention, from the open round."""
-    change = SettingsChange.model_construct(values=dict(map(_parse_assignment, assignments)))
+    """Change K, S, example thresholds, the round's duration, retention or encodings."""
+    values = dict(map(_parse_assignment, assignments))
     with Operator(directory) as operator:
-        _print_settings(operator.call(CHANGE_SETTINGS, change, timeout), as_json)
+        _print_settings(operator.change_settings(values, timeout), as_json)
 
 
 def _parse_assignment(text: str) -> tuple[str, Any]:
     key, _, value_text = (part.strip() for part in text.partition("="))
     if value_text == "default":
         return key, None
+    if key.startswith("encodings."):  # a shell removes the quotes of TOML's strings
+        names = re.findall(r"[^\s,'\"\[\]]+", value_text.lower())
+        return key, names[0] if len(names) == 1 else names
     value = None
     with contextlib.suppress(tomllib.TOMLDecodeError):
         value = tomllib.loads(f"value = {value_text.lower()}")["value"]
@@ -76,3 +80,6 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
             print(f"{prefix}.{name} = {'default' if value is None else str(value).lower()}")
     for block, count in settings.min_examples.items():
         print(f"min_examples.{block} = {count}")
+    if settings.encodings:
+        print(f"encodings.upload = {','.join(settings.encodings.upload)}")
+        print(f"encodings.download = {settings.encodings.download}")

@@ -41,13 +41,16 @@ class Profile:
     schema_digest: Digest
     modalities: tuple[str, ...]
     feature_level: int = 1  # as of the last fetch
+    upload_encodings: tuple[str, ...] = ()  # likewise
 
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
     reply = await leader.call(GET_PROFILE, Empty())
     layout = Layout(Schema.decode_tolerantly(reply.encoded_schema))
     schema_digest = compute_digest(reply.encoded_schema.encode())
-    return Profile(layout, schema_digest, reply.modalities, reply.feature_level)
+    return Profile(
+        layout, schema_digest, reply.modalities, reply.feature_level, reply.upload_encodings
+    )
 
 
 class ChunkSink(BaseReader, Protocol):
@@ -111,6 +114,7 @@ class VersionFetcher:
         self.highest_seen = highest_seen
         self.modalities = profile.modalities  # the site's, as of the last offer
         self.feature_level = profile.feature_level
+        self.upload_encodings = profile.upload_encodings
         self.last_error: RequestError | None = None
         self._leader = leader
         self._profile = profile
@@ -209,6 +213,7 @@ class VersionFetcher:
                 raise VersionUnavailableError(error.detail) from None
             raise
         self.modalities, self.feature_level = reply.modalities, reply.feature_level
+        self.upload_encodings = reply.upload_encodings
         if previous and reply.digest == previous.version.digest:
             version, manifest = previous.version, previous.manifest
         else:

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +28,7 @@ else:
     HAS_LOSSLESS_EXTENSION = True
 
 IS_NATIVE = _backend is not numpy_kernels and HAS_LOSSLESS_EXTENSION
+LOSSLESS_VALUE_BITS = 20  # about the least that a nonzero value of a lossy encoding takes
 
 Values = NDArray[np.float32]
 Terms = tuple[tuple[memoryview, float], ...]  # each payload's content and weight
@@ -39,6 +40,13 @@ def view_values(payload: memoryview) -> Values:
 
 def view_bytes(values: Values) -> memoryview:
     return values.data.cast("B")
+
+
+class AppliedStep(NamedTuple):
+    values: Values
+    payload: Payload | None  # its sum with the base has the bits of `values`
+    squared_norm: float  # of the step
+    largest_magnitude: float  # of `values`; NaN if any of them is
 
 
 class Codec:
@@ -56,15 +64,19 @@ class Codec:
     def encode_values(self, values: Values) -> Payload:
         return Payload(self.encoding, len(values), self._encode(values))
 
-    def encode_step(self, base: Values, step: Values) -> tuple[Values, Payload | None]:
-        """Return `base` advanced by `step`, and a payload whose sum with `base` has those bits.
+    def apply_step(
+        self, base: Values, direction: Values, divisor: float = 1, factor: float = 1
+    ) -> AppliedStep:
+        """Advance `base` by the step `direction / divisor * factor`.
 
-        A lossy encoding rounds the step. An exact one never changes the sum, and may give None.
+        A lossy encoding rounds the step. An exact one keeps the sum, and may give no payload.
         """
         if self.encoding.is_exact:
-            return base + step, None
-        payload = self.encode_values(step)
-        return fold_payloads(base, [(payload, 1)]), payload
+            return add_quotients(base, direction, divisor, factor)
+        payload = self.encode_values(add_quotients(None, direction, divisor, factor).values)
+        values = fold_payloads(base, [(payload, 1)])
+        squared_norm = compute_payload_squared_norm(payload)
+        return AppliedStep(values, payload, squared_norm, find_largest_magnitude(values))
 
     def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
         _backend.fold(output, parent, terms, self.encoding)
@@ -85,14 +97,12 @@ class _LosslessCodec(Codec):
         payload = super().encode_values(values)
         return payload if len(payload.content) < values.nbytes else encode_values(values)
 
-    def encode_step(self, base: Values, step: Values) -> tuple[Values, Payload | None]:
-        """Encode `values - base`. Unlike `step`, it has no bits below the last one of `base`."""
-        values = base + step
-        content = _lossless.encode(view_bytes(values), view_bytes(base)) if self.is_fast else None
-        if content is None or len(content) >= values.nbytes:
-            return values, None
-        # The copy releases the encoder's buffer, which is larger than `values`.
-        return values, Payload(self.encoding, len(values), memoryview(bytes(content)))
+    def apply_step(
+        self, base: Values, direction: Values, divisor: float = 1, factor: float = 1
+    ) -> AppliedStep:
+        """Encode `values - base`. Unlike the step, it has no bits below the last one of `base`."""
+        result = add_quotients(base, direction, divisor, factor)
+        return result._replace(payload=_encode_difference(result.values, base, base.nbytes))
 
     def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
         if self.is_fast:
@@ -108,6 +118,35 @@ class _LosslessCodec(Codec):
             return compute_squared_norm(decode_lossless(content, value_count))
         except ValueError:
             return math.nan
+
+
+class _Int4Codec(Codec):
+    def apply_step(
+        self, base: Values, direction: Values, divisor: float = 1, factor: float = 1
+    ) -> AppliedStep:
+        """Prefer a smaller lossless step. That is no option for int8, which protocol 1 reads."""
+        result = super().apply_step(base, direction, divisor, factor)
+        if result.payload and _is_sparse(result.payload):
+            payload = _encode_difference(result.values, base, len(result.payload.content))
+            return result._replace(payload=payload or result.payload)
+        return result
+
+
+def _is_sparse(payload: Payload) -> bool:
+    """Return whether a lossy payload has enough zeros, as of frozen tensors, to be compressible."""
+    nonzero_bytes = int(np.count_nonzero(np.frombuffer(payload.content, np.uint8)))
+    return nonzero_bytes * LOSSLESS_VALUE_BITS <= len(payload.content) * payload.encoding.value_bits
+
+
+def _encode_difference(values: Values, base: Values, size_limit: int) -> Payload | None:
+    """Return `values - base` as lossless, if that is exact and below `size_limit` bytes."""
+    if not HAS_LOSSLESS_EXTENSION:
+        return None
+    content = _lossless.encode(view_bytes(values), view_bytes(base))
+    if content is None or len(content) >= size_limit:
+        return None
+    # The copy releases the encoder's buffer, which is larger than `values`.
+    return Payload(Encoding.LOSSLESS, len(values), memoryview(bytes(content)))
 
 
 def _encode_lossless(values: Values) -> memoryview:
@@ -146,20 +185,26 @@ def encode_values(values: Values, encoding: Encoding = Encoding.FLOAT32) -> Payl
 
 
 def select_upload_encoding(precision: Encoding) -> Encoding:
-    """Return what `compress_payload` makes of payloads in a schema's upload encoding."""
+    """Return what `compress_payload` makes of payloads in `precision`."""
     is_compressed = precision is Encoding.FLOAT32 and HAS_LOSSLESS_EXTENSION
     return Encoding.LOSSLESS if is_compressed else precision
 
 
-def compress_payload(payload: Payload) -> Payload:
-    """Return a smaller payload of the same values, or else `payload`."""
-    if payload.encoding is Encoding.FLOAT32:
-        compressed = encode_values(view_values(payload.content), Encoding.LOSSLESS)
-        return payload if compressed.encoding is payload.encoding else compressed
-    # The squares of tiny values underflow, so a norm of zero is not sufficient.
-    if compute_payload_squared_norm(payload) == 0 and not decode_values(payload).any():
-        return Payload(Encoding.LOSSLESS, payload.value_count, payload.content[:0])
-    return payload
+def compress_payload(payload: Payload, *, is_legacy: bool = False) -> Payload:
+    """Return a smaller payload of the same values, or else `payload`.
+
+    With `is_legacy`, as in protocol 1, only an empty payload can replace a lossy one.
+    """
+    encoding, _, content = payload
+    if encoding is Encoding.FLOAT32:
+        values = view_values(content)
+    elif _is_sparse(payload):
+        values = decode_values(payload)
+    else:
+        return payload
+    compressed = encode_values(values, Encoding.LOSSLESS)
+    max_size = 0 if is_legacy and not encoding.is_exact else len(content) - 1
+    return compressed if len(compressed.content) <= max_size else payload
 
 
 def decode_values(payload: Payload) -> Values:
@@ -177,6 +222,22 @@ def compute_payload_squared_norm(payload: Payload) -> float:
 
 def compute_squared_norm(values: Values) -> float:
     return compute_payload_squared_norm(encode_values(values))
+
+
+def find_largest_magnitude(values: Values) -> float:
+    """Return NaN if any value is."""
+    return float(np.maximum(-values.min(), values.max()))
+
+
+def add_quotients(
+    base: Values | None, values: Values, divisor: float, factor: float = 1
+) -> AppliedStep:
+    """Return `values / divisor * factor`, plus `base` unless that is None, from one pass."""
+    output = np.empty_like(values)
+    squared_norm, largest = _backend.add_quotients(output, base, values, divisor, factor)
+    if math.isinf(squared_norm):  # a finite value's square may overflow float32
+        squared_norm = compute_squared_norm(values) * (factor / divisor) * (factor / divisor)
+    return AppliedStep(output, None, squared_norm, largest)
 
 
 def fold_payloads(

@@ -34,6 +34,11 @@ class Encoding(StrEnum):
         return self.value_bits == 32
 
     @property
+    def precision(self) -> "Encoding":
+        """The encoding of fixed size that represents the same values."""
+        return Encoding.FLOAT32 if self.is_exact else self
+
+    @property
     def max_element(self) -> int:
         """In an encoding with scales, the integer that stands for a group's largest magnitude."""
         return (1 << self.value_bits - 1) - 1

@@ -5,7 +5,14 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import Annotated, Literal, Self
 
-from pydantic import Field, ValidationError, field_validator, model_validator
+from pydantic import (
+    AfterValidator,
+    BeforeValidator,
+    Field,
+    ValidationError,
+    field_validator,
+    model_validator,
+)
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
@@ -25,6 +32,12 @@ MAX_BLOCK_COUNT = 4096
 MAX_CHUNK_BYTES = 16 << 20
 
 Fraction = Annotated[float, Field(ge=0, lt=1)]
+# A federation sets only the precision. Each sender decides whether to compress float32.
+Precision = Annotated[Encoding, AfterValidator(lambda encoding: encoding.precision)]
+DownloadPrecision = Annotated[
+    Literal["float32", "int8", "int4"],
+    BeforeValidator(lambda name: "float32" if name == Encoding.LOSSLESS else name),
+]
 
 
 class RoundConfig(Record):
@@ -51,6 +64,45 @@ class RetentionConfig(Record):
     initial_version: bool = True
 
 
+class EncodingConfig(Record):
+    """One encoding for each direction. Buffers and constants are always lossless."""
+
+    upload: Precision = Encoding.FLOAT32
+    download: DownloadPrecision = "float32"
+
+    def select_step_encoding(self, feature_level: int) -> Encoding | None:
+        return Settings().get_encodings(self).select_step_encoding(feature_level)
+
+
+class EncodingSettings(Record):
+    """The table `[encodings]`. Each update has one of `upload`, which has the most exact first."""
+
+    upload: Annotated[tuple[Precision, ...], Field(min_length=1)] = (Encoding.FLOAT32,)
+    download: DownloadPrecision = "float32"
+
+    @field_validator("upload", mode="before")
+    @classmethod
+    def wrap_single_upload(cls, value: object) -> object:
+        return (value,) if isinstance(value, str) else value
+
+    @field_validator("upload")
+    @classmethod
+    def sort_uploads(cls, encodings: tuple[Encoding, ...]) -> tuple[Encoding, ...]:
+        return tuple(sorted(set(encodings), key=lambda encoding: -encoding.value_bits))
+
+    def select_step_encoding(self, feature_level: int) -> Encoding | None:
+        """Return the encoding of a new revision's steps. None: as in protocol 1."""
+        encoding = Encoding.LOSSLESS if self.download == "float32" else Encoding(self.download)
+        return encoding if feature_level >= 2 else None
+
+    def build_schema_encodings(self) -> EncodingConfig:
+        """Return what a site of protocol 1 uses, which knows neither settings nor int4."""
+        return EncodingConfig(
+            upload=Encoding.INT8 if self.upload[0] is Encoding.INT4 else self.upload[0],
+            download="float32" if self.download == "int4" else self.download,
+        )
+
+
 class Settings(Record):
     """The part of the configuration that an operator can change while the cluster runs."""
 
@@ -58,6 +110,10 @@ class Settings(Record):
     modalities: dict[Name, ModalityConfig] = {}
     retention: RetentionConfig = RetentionConfig()
     min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
+    encodings: Annotated[EncodingSettings | None, OMIT_IF_NONE] = None  # None: the schema's
+
+    def get_encodings(self, schema_encodings: EncodingConfig) -> EncodingSettings:
+        return self.encodings or EncodingSettings(**dict(schema_encodings))
 
     def get_min_contributors(self, block: "BlockConfig") -> int:
         """Return K for `block`: the largest K of its modalities."""
@@ -103,28 +159,6 @@ class ModelConfig(Record):
     trained_tables: tuple[str, ...] = ()
 
 
-class EncodingConfig(Record):
-    """How parameters travel. Buffers and constants are always lossless."""
-
-    upload: Encoding = Encoding.FLOAT32
-    download: Literal["float32", "int8", "int4"] = "float32"
-
-    @field_validator("upload")
-    @classmethod
-    def normalize_upload(cls, encoding: Encoding) -> Encoding:
-        """A schema fixes only the precision. Each site chooses whether to compress float32."""
-        return Encoding.FLOAT32 if encoding is Encoding.LOSSLESS else encoding
-
-    def allows_upload(self, encoding: Encoding | None) -> bool:
-        """Return whether an update may declare `encoding`."""
-        return encoding is None or self.normalize_upload(encoding) is self.upload
-
-    def select_step_encoding(self, feature_level: int) -> Encoding | None:
-        """Return the encoding of a new revision's steps. None: as in protocol 1."""
-        encoding = Encoding.LOSSLESS if self.download == "float32" else Encoding(self.download)
-        return encoding if feature_level >= 2 else None
-
-
 class ClusterConfig(Record):
     chunk_bytes: Annotated[Count, Field(ge=512, le=MAX_CHUNK_BYTES, multiple_of=512)] = 2 << 20
     batch_size: PositiveCount = 25
@@ -138,7 +172,7 @@ class FederationConfig(Settings):
     name: Annotated[str, Field(min_length=1, max_length=64)]
     blocks: Annotated[tuple[BlockConfig, ...], Field(min_length=1, max_length=MAX_BLOCK_COUNT)]
     model: ModelConfig = ModelConfig()
-    encodings: EncodingConfig = EncodingConfig()
+    encodings: EncodingSettings = EncodingSettings()
     cluster: ClusterConfig = ClusterConfig()
 
     @property

@@ -54,13 +54,8 @@ class Chunk:
 
     @property
     def max_upload_bytes(self) -> int:
-        """The largest payload, which admission reserves."""
-        return self.upload_encoding.get_payload_size(self.value_count)
-
-    @property
-    def download_size(self) -> int:
-        """The most bytes that a site downloads if it holds the previous revision."""
-        return self.step_encoding.get_payload_size(self.value_count)
+        """The largest payload in the schema's encoding: the unit of progress and of rates."""
+        return self.get_payload_size(self.upload_encoding)
 
     @property
     def byte_range(self) -> slice:
@@ -69,6 +64,10 @@ class Chunk:
     def select_encoding(self, parameter_encoding: Encoding) -> Encoding:
         """Only parameters are encoded."""
         return parameter_encoding if self.kind is TensorKind.PARAMETER else Encoding.FLOAT32
+
+    def get_payload_size(self, parameter_encoding: Encoding) -> int:
+        """Return the size of a trainable chunk's payload, before any compression."""
+        return self.select_encoding(parameter_encoding).get_payload_size(self.value_count)
 
     def infer_legacy_encoding(self, declared: Encoding | None, payload_size: int) -> Encoding:
         """Return the encoding of an upload's payload in protocol 1, which does not name it."""
@@ -121,6 +120,10 @@ class Layout:
         if excluded_blocks := set(buffer_only_blocks):
             chunks = [chunk for chunk in chunks if not chunk.is_parameter_of(excluded_blocks)]
         return sorted(chunks, key=lambda chunk: chunk.index)
+
+    def compute_transfer_size(self, block_names: Iterable[str], encoding: Encoding) -> int:
+        """Return the most bytes that an update or a step of `block_names` has in `encoding`."""
+        return sum(c.get_payload_size(encoding) for c in self.get_trainable_chunks(block_names))
 
     def get_permitted_blocks(self, site_modalities: Sequence[str]) -> list[str]:
         return [name for name, block in self.blocks.items() if block.is_permitted(site_modalities)]

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from pydantic import JsonValue
 
+from blockfed.model.codec import Encoding
 from blockfed.model.evaluation import Evaluations
 from blockfed.model.record import OMIT_IF_EMPTY, Record
 
@@ -34,6 +35,7 @@ class AcceptedUpdate(Record):
     unchanged_mask: Annotated[str, OMIT_IF_EMPTY] = ""  # as in `Declaration`
     # By block: the lower count with which the guard weights the update. Needs feature level 2.
     limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
+    encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None  # as declared, from feature level 2
 
     def get_samples(self, block: str) -> dict[Quantity, float]:
         """Return each quantity of `block`, or 0 if the update has none."""

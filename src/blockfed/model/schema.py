@@ -53,7 +53,7 @@ class Schema(Record):
     chunk_bytes: int
     blocks: tuple[BlockConfig, ...]
     tensors: dict[str, TensorSchema]
-    encodings: EncodingConfig = EncodingConfig()
+    encodings: EncodingConfig = EncodingConfig()  # for protocol 1; see `Settings.encodings`
     # The model file's metadata, which an export repeats.
     file_metadata: dict[str, str] = {}
     declared_tables: LookupTables | None = None  # None in a schema that release 0.1.0 stored
@@ -126,7 +126,7 @@ def build_schema(
         chunk_bytes=config.cluster.chunk_bytes,
         blocks=config.blocks,
         tensors=tensors,
-        encodings=config.encodings,
+        encodings=config.encodings.build_schema_encodings(),
         file_metadata=metadata,
         declared_tables=tables,
     )

@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from pydantic import ValidationError
+from pydantic import JsonValue, ValidationError
 
 from blockfed.client.connection import CONNECTION_FILE_NAME
 from blockfed.client.fetch import VersionFetcher, fetch_profile
@@ -16,9 +16,11 @@ from blockfed.client.session import Session
 from blockfed.client.version_cache import VersionCache
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
+from blockfed.model.config import Settings
 from blockfed.model.record import Digest, describe_validation_error
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import operators
+from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.protocol.operators import (
@@ -107,6 +109,13 @@ class Operator(Session):
     def get_record(self, number: int, timeout: float | None = None) -> VersionRecord:
         """Return the manifest and the ledger of a version. Both are kept forever."""
         return self.call(operators.GET_RECORD, VersionNumber(number=number), timeout)
+
+    def change_settings(
+        self, values: Mapping[str, JsonValue], timeout: float | None = None
+    ) -> Settings:
+        """Like `blockfed config set`, with `values` by key. None restores a key's default."""
+        change = SettingsChange.model_construct(values=dict(values))  # the leader validates it
+        return self.call(CHANGE_SETTINGS, change, timeout)
 
     def close_round(self, timeout: float | None = None) -> int:
         """Close the open round now, and return its version's number once it is committed."""

@@ -169,7 +169,8 @@ class SubmitRequest(WitnessReport):
     fault: Refusal | None = None  # a fault that the client found in its own tensors
     wait_while: tuple[UpdateState, ...] = ()
     poll_seconds: PollSeconds = POLL_SECONDS
-    upload_bytes_per_second: PositiveNumber | None = None  # the site's estimate, for admission
+    # For admission: the update's size in the schema's encoding, divided by its estimated duration.
+    upload_bytes_per_second: PositiveNumber | None = None
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
 
 
@@ -205,6 +206,7 @@ class SiteProfile(Record):
     encoded_schema: str
     modalities: tuple[str, ...]
     feature_level: int = 1  # a request may have the fields of protocol versions up to this one
+    upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's
 
 
 class VersionRequest(WitnessReport):
@@ -225,6 +227,7 @@ class VersionOffer(Record):
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
     attestation: Attestation | None = None  # of the latest version
     feature_level: int = 1  # as in `SiteProfile`
+    upload_encodings: tuple[str, ...] = ()  # likewise
 
 
 class ChunkRequest(Record):

@@ -40,6 +40,8 @@ class Submission:
     def __init__(self, session: Session, update: PendingUpdate) -> None:
         self.update_id = update.declaration.update_id
         self.base_version = update.declaration.base.number
+        self.encoding = update.declaration.encoding
+        self.size_ratios = update.size_ratios
         self._session = session
         self._update = update
 

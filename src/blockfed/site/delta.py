@@ -63,13 +63,19 @@ class DeltaEncoder:
             detail = f"the model has no tensor {format_names(unknown_names)}"
             self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
 
-    def encode_chunks(self, consume: Callable[[Chunk, Payload], None]) -> None:
-        """Pass each chunk's payload to `consume`, from several threads and in any order."""
+    def encode_chunks(self, consume: Callable[[Chunk, Payload, Payload], None]) -> None:
+        """Pass each chunk's payload to `consume`, from several threads and in any order.
+
+        The last argument is the payload in the schema's encoding, which identifies the update.
+        """
 
         def encode_chunk(item: _ChunkInput) -> str | None:
             chunk, values = item[0], self._compute_values(*item)
             payload = encode_values(values, chunk.select_encoding(self._precision))
-            consume(chunk, payload)
+            is_same = payload.encoding is chunk.upload_encoding
+            consume(
+                chunk, payload, payload if is_same else encode_values(values, chunk.upload_encoding)
+            )
             is_finite = math.isfinite(compute_payload_squared_norm(payload))
             return None if is_finite else _describe_values(chunk, values, payload.encoding)
 

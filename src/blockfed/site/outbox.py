@@ -19,7 +19,7 @@ from blockfed.codec.kernels import compress_payload
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
-from blockfed.model.layout import Chunk
+from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record, compute_digest
 from blockfed.model.schema import TensorKind
@@ -61,6 +61,11 @@ class OutboxEntry:
         self.record = record
         self.file = file
 
+    def estimate_size(self, layout: Layout, precision: Encoding = Encoding.FLOAT32) -> int:
+        """Return the bytes of the payloads, as they are or in a lower `precision`."""
+        limits = {i: layout.chunks[i].get_payload_size(precision) for i in self.record.checksums}
+        return sum(min(self.record.sizes.get(i, limit), limit) for i, limit in limits.items())
+
     async def read_payload(self, chunk: Chunk) -> Payload:
         content = self.file.read_upload(chunk, self.record.sizes.get(chunk.index))
         if compute_chunk_checksum(chunk.index, content) != self.record.checksums[chunk.index]:
@@ -96,11 +101,11 @@ class Outbox:
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
-        def write_chunk(chunk: Chunk, payload: Payload) -> None:
-            index, content = chunk.index, payload.content
+        def write_chunk(chunk: Chunk, payload: Payload, schema_payload: Payload) -> None:
+            index, content = chunk.index, schema_payload.content
             checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
             if chunk.kind is TensorKind.PARAMETER and not is_size_fixed:
-                payload = compress_payload(payload)
+                payload = compress_payload(payload, is_legacy=trained_counts is None)
             if payload.content is not content:
                 checksum = compute_chunk_checksum(index, content := payload.content)
             checksums[index], sizes[index] = checksum, len(content)
@@ -116,7 +121,7 @@ class Outbox:
             raise
         if encoder.faults:
             delete_draft()
-        # The ID depends on nothing but the uncompressed content, so submitting it again is a retry.
+        # The ID depends on the content and not on its encoding, so submitting it again is a retry.
         faults = [fault.detail for fault in encoder.faults]
         identity = [
             base.number,
@@ -165,6 +170,9 @@ class Outbox:
         finally:
             _delete_draft(temporary_path)
         sync_directory(self._directory)
+
+    def discard_draft(self, temporary_path: Path) -> None:
+        _delete_draft(temporary_path)
 
     def load_entries(self) -> list[OutboxEntry]:
         """Return the stored updates, oldest base first, and delete what a crash left behind."""

@@ -1,6 +1,7 @@
 """The open round on a site's own clock, and the latest safe time to start an update."""
 
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from blockfed.protocol.rounds import GET_ROUND, RoundRequest, RoundStatus
@@ -9,6 +10,7 @@ from blockfed.transport.leader import LeaderClient
 UPLOAD_SAFETY_FACTOR = 1.5
 MARGIN_FRACTION = 0.1  # of the round's duration
 MAX_MARGIN_SECONDS = 10
+MAX_BLOCKING_FRACTION = 1 / 3  # for a site that cannot train while it uploads
 ESTIMATE_DECAY = 0.7  # per update, after a slow one
 
 
@@ -35,8 +37,22 @@ class UploadTimer:
         self._download_seconds = download_seconds
         self._upload_seconds: float | None = None
 
-    def record_upload(self, seconds: float, info: RoundInfo) -> None:
-        """The limit of one round keeps an outage from distorting many later estimates."""
+    def record_upload(
+        self,
+        seconds: float,
+        info: RoundInfo,
+        size_ratios: Iterable[float] = (),
+        max_fraction: float = MAX_BLOCKING_FRACTION,
+    ) -> None:
+        """Reserve time for the most exact encoding that takes `max_fraction` of a round at most.
+
+        `size_ratios` are the submission's. Without them, a short upload would leave time only for
+        the same encoding. The limit of one round keeps an outage from distorting many estimates.
+        """
+        max_seconds = max_fraction * info.status.duration_seconds
+        seconds *= max(
+            (ratio for ratio in size_ratios if seconds * ratio <= max_seconds), default=1
+        )
         seconds = min(seconds, info.status.duration_seconds)
         self._upload_seconds = max(seconds, ESTIMATE_DECAY * (self._upload_seconds or 0))
 

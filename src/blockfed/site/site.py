@@ -16,6 +16,7 @@ from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
 from blockfed.concurrency import cancel_tasks, run_all, run_until_first
 from blockfed.errors import BlockfedError
+from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
@@ -38,6 +39,7 @@ from blockfed.site.delta import DeltaEncoder
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
 from blockfed.site.policy import check_lookup_tables, read_policy
+from blockfed.site.precision import PrecisionSelector, RateSample, list_precisions
 from blockfed.site.upload import UpdateSender
 from blockfed.storage.records import read_record, write_record
 from blockfed.transport.leader import LeaderClient
@@ -55,6 +57,7 @@ class PendingUpdate:
         self.entry = entry
         self.declaration = entry.declaration
         self.is_resumed = is_resumed  # an earlier process submitted it
+        self.size_ratios: tuple[float, ...] = ()  # of each more exact allowed encoding to its own
         self.sender: UpdateSender | None = None
         self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
         self.task: asyncio.Task[Outcome]
@@ -83,7 +86,7 @@ class Site:
         self._outbox = Outbox(directory / "outbox")
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
-        self._upload_bytes_per_second: float | None = None
+        self._selector = PrecisionSelector(leader)
 
     async def resume_updates(self) -> None:
         for entry in self._outbox.load_entries():
@@ -128,7 +131,11 @@ class Site:
             except BaseException:
                 cache.close_files()
                 raise
-            self._profile = profile = replace(profile, feature_level=fetcher.feature_level)
+            self._profile = profile = replace(
+                profile,
+                feature_level=fetcher.feature_level,
+                upload_encodings=fetcher.upload_encodings,
+            )
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
@@ -184,11 +191,13 @@ class Site:
         valid_metrics = validate_metrics(metrics or {})
         step_count = validate_step_count(step_count)
 
-        def encode_update(base: Version) -> tuple[DeltaEncoder, OutboxEntry, Path]:
+        def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             check_lookup_tables(
                 self._directory, layout, base, tensors, example_counts, lookup_tables
             )
-            encoder = DeltaEncoder(layout, base, tensors, example_counts, buffer_only_blocks)
+            encoder = DeltaEncoder(
+                layout, base, tensors, example_counts, buffer_only_blocks, precision
+            )
             return encoder, *self._outbox.encode_update(
                 base.id,
                 encoder,
@@ -198,22 +207,37 @@ class Site:
                 read_policy(self._directory).fixed_upload_size,
             )
 
-        if base.file is None:
-            base = await self.reopen_version(base.id)
-        try:
-            encoder, entry, temporary_path = await asyncio.to_thread(encode_update, base)
-        except CorruptBaseError as error:
-            logger.warning("%s; downloading it again", error.strerror)
-            base = await self.reopen_version(base.id)
-            encoder, entry, temporary_path = await asyncio.to_thread(encode_update, base)
-        if fault := select_refusal(encoder.faults):
-            refusal = await self._report_fault(entry.declaration, fault)
-            raise UpdateRefusedError(refusal.reason, refusal.detail)
+        async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
+            nonlocal base
+            if base.file is None:
+                base = await self.reopen_version(base.id)
+            try:
+                encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
+            except CorruptBaseError as error:
+                logger.warning("%s; downloading it again", error.strerror)
+                base = await self.reopen_version(base.id)
+                encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
+            if fault := select_refusal(encoder.faults):
+                refusal = await self._report_fault(entry.declaration, fault)
+                raise UpdateRefusedError(refusal.reason, refusal.detail)
+            return entry, temporary_path
+
+        # Only the encoded update shows what compression and unchanged tensors save.
+        precisions = list_precisions(profile)
+        entry, temporary_path = await write_draft(precision := precisions[0])
+        sizes = {other: entry.estimate_size(layout, other) for other in precisions}
+        if len(set(sizes.values())) > 1:
+            precision = await self._selector.select_precision(sizes)
+        if precision is not precisions[0]:
+            await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
+            entry, temporary_path = await write_draft(precision)
         # The upload overlaps the sync, but reports its completion only after it.
         storing = asyncio.create_task(
             asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
         )
         update = self._start_update(entry, on_progress, storing)
+        size = max(sizes[precision], 1)
+        update.size_ratios = tuple(other / size for other in sizes.values() if other > size)
         await asyncio.shield(storing)
         return update
 
@@ -274,18 +298,25 @@ class Site:
                 await asyncio.shield(storing)
 
         layout = (await self.get_profile()).layout
+        # The sender's rate counts the bytes of the schema's encoding, and a sample those sent.
+        schema_bytes = sum(layout.chunks[i].max_upload_bytes for i in entry.record.checksums)
+        sent_bytes, sample = entry.estimate_size(layout), self._selector.sample
+        estimated_rate = None
+        if sample and sample.predicts_duration(sent_bytes):
+            estimated_rate = schema_bytes / sample.estimate_seconds(sent_bytes) or None
         sender = update.sender = UpdateSender(
             self._leader,
             layout,
             entry,
             on_progress,
-            self._upload_bytes_per_second,
+            estimated_rate,
             wait_until_stored,
             entry.record.checksums,
         )
         try:
             await sender.wait_until_accepted()
-            self._upload_bytes_per_second = sender.bytes_per_second
+            if (rate := sender.bytes_per_second) and rate != estimated_rate:
+                self._selector.sample = RateSample(sent_bytes, schema_bytes / rate)
             update.accepted_or_done.set()
             outcome = await sender.wait_until_committed()
         except (UpdateRefusedError, CorruptOutboxError):

@@ -186,7 +186,9 @@ class TrainingRound:
                 self._upload = submission
                 self._kept_blocks.record_offer(update)
             submission.wait_until_accepted(session.timeout)
-            self._timer.record_upload(time.monotonic() - started_at, self._info)
+            self._timer.record_upload(
+                time.monotonic() - started_at, self._info, submission.size_ratios
+            )
             self._submission, self._has_completed_submit = submission, True
         if not self._submission:
             self._upload = None

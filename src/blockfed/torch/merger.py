@@ -132,7 +132,9 @@ class Merger:
         base_number, self.base, self._transfer = transfer.base.number, result.version, None
         self._record_info(result.info)
         if transfer.upload_seconds is not None:
-            self._timer.record_upload(transfer.upload_seconds, result.info)
+            self._timer.record_upload(
+                transfer.upload_seconds, result.info, transfer.size_ratios, max_fraction=1
+            )
         if self.base.number == base_number:  # the base already contained the resumed update
             return None
         self._session.save_private_blocks(is_submitted=False)

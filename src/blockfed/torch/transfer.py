@@ -34,6 +34,7 @@ class BackgroundTransfer:
         self.update_id = resumed_update_id  # of the snapshot's update; set before `encoded`
         self.is_refused = False
         self.upload_seconds: float | None = None
+        self.size_ratios: tuple[float, ...] = ()  # the submission's
         self.error: BaseException | None = None  # of the upload; set before the events
         self.encoded = threading.Event()  # in the outbox, or never to be sent
         self.accepted = threading.Event()  # likewise
@@ -48,7 +49,7 @@ class BackgroundTransfer:
             if update.selection.example_counts:
                 with log_refusal(update.base.number):
                     submission = update.start_upload(self._session.client, arrays, None)
-                    self.update_id = submission.update_id
+                    self.update_id, self.size_ratios = submission.update_id, submission.size_ratios
                     self.encoded.set()
                     submission.wait_until_accepted()
                     self.upload_seconds = time.monotonic() - started_at

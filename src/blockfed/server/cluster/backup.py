@@ -15,6 +15,7 @@ from blockfed.aggregation.evaluation_means import add_reports
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import select_best_versions
 from blockfed.model.evaluation import Evaluations, Summaries
+from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, Record
@@ -216,9 +217,9 @@ def restore_backup(
     with tempfile.TemporaryDirectory(dir=create_directory(data_directory.parent)) as temporary:
         draft, values = VersionDirectory(Path(temporary, "data")), dict(snapshot.values)
         backup_number = state.latest.number
-        state = _repeat_history(source, latest, snapshot, values, state)
+        state = _repeat_history(federation.layout, source, latest, snapshot, values, state)
         for action in new_actions:
-            state = _repeat_action(action, values, state)
+            state = _repeat_action(federation.layout, action, values, state)
         evaluations = _build_evaluations(source, backup_number, snapshot, state)
         state = state.mark_lost_versions(latest.number + 1, highest_number)
         if survivor_directory is None:
@@ -267,6 +268,7 @@ def _open_source(
 
 
 def _repeat_history(
+    layout: Layout,
     source: VersionDirectory,
     latest: VersionId,
     snapshot: Snapshot,
@@ -286,21 +288,25 @@ def _repeat_history(
             continue
         for action in record.ledger.actions:
             if action not in snapshot.actions:
-                state = _repeat_action(action, values, state)
+                state = _repeat_action(layout, action, values, state)
         if is_restored:
             state = state.replace(has_recent_evaluations=bool(record.ledger.evaluations.summaries))
             state = state.apply_commit(version, record.manifest, record.manifest.created_at)
     return state
 
 
-def _repeat_action(action: Action, values: dict[str, str], state: ClusterState) -> ClusterState:
+def _repeat_action(
+    layout: Layout, action: Action, values: dict[str, str], state: ClusterState
+) -> ClusterState:
     """Apply a revocation, a pin or a setting to `state`, and to the site records in `values`."""
     arguments: dict[str, Any] = action.arguments
     credential_ids, pinned_numbers = set(state.revoked_credentials), set(state.pinned_versions)
     if action.command == RENEWAL_COMMAND:
         return state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
     if action.command == "config set":
-        return apply_change(state, SettingsChange.model_construct(values=arguments["values"]))
+        return apply_change(
+            layout, state, SettingsChange.model_construct(values=arguments["values"])
+        )
     if action.command == "node revoke":
         credential_ids.add(arguments["credential_id"])
     elif action.command == "version pin":

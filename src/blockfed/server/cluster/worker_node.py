@@ -83,9 +83,7 @@ def resolve_staging_budgets(
 ) -> tuple[int, int]:
     """Return each process's (memory, disk) budget. Together they must hold any one update."""
     layout = federation.layout
-    update_bytes = sum(
-        chunk.max_upload_bytes for chunk in layout.get_trainable_chunks(layout.blocks)
-    )
+    update_bytes = layout.compute_transfer_size(layout.blocks, layout.schema.encodings.upload)
     memory_bytes, disk_bytes = config.staging_memory_bytes, config.staging_disk_bytes
     if memory_bytes is None:
         share_count = max(process_count, os.cpu_count() or 1)

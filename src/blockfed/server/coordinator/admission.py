@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.protocol.sites import POLL_SECONDS, UpdateState
 from blockfed.protocol.workers import WorkerReport
@@ -30,8 +31,8 @@ RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 class _Demand(NamedTuple):
     """What an upload needs. It is computed once, because every admission visits every upload."""
 
-    size: NDArray[np.int64]
-    total_bytes: int
+    size: NDArray[np.int64]  # in the declared encoding
+    total_bytes: int  # in the schema's encoding, like the site's rate
     exceeds_memory: bool
     min_site_count: int  # of its rarest block
     declared_second: int
@@ -47,9 +48,8 @@ class Admission:
         self._rare_site_count = RARE_BLOCK_FRACTION * max(site_counts.values(), default=0)
         self._memory_budget = np.array([worker.memory_bytes for worker in placement.workers])
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
-        self._block_sizes = {name: np.zeros_like(self._memory_budget) for name in layout.blocks}
-        for chunk in layout.get_trainable_chunks(layout.blocks):
-            self._block_sizes[chunk.block][placement.owners[chunk.index]] += chunk.max_upload_bytes
+        self._layout, self._owners = layout, placement.owners
+        self._block_sizes: dict[tuple[str, Encoding], NDArray[np.int64]] = {}
         self._demands: dict[PendingUpload, _Demand] = {}
         self._busy_at = -math.inf
 
@@ -117,10 +117,21 @@ class Admission:
 
     def _compute_demand(self, upload: PendingUpload, now: float) -> _Demand:
         blocks = upload.declaration.example_counts
-        size = np.sum([self._block_sizes[block] for block in blocks], axis=0)
+        schema_encoding = self._layout.schema.encodings.upload
+        size, schema_size = (
+            np.sum([self._get_block_size(block, encoding) for block in blocks], axis=0)
+            for encoding in (upload.declaration.encoding or schema_encoding, schema_encoding)
+        )
         exceeds_memory = bool((size > self._memory_budget).any())
         min_site_count = min(self._site_counts[block] for block in blocks)
-        return _Demand(size, int(size.sum()), exceeds_memory, min_site_count, int(now))
+        return _Demand(size, int(schema_size.sum()), exceeds_memory, min_site_count, int(now))
+
+    def _get_block_size(self, block: str, encoding: Encoding) -> NDArray[np.int64]:
+        if (size := self._block_sizes.get((block, encoding))) is None:
+            size = self._block_sizes[block, encoding] = np.zeros_like(self._memory_budget)
+            for chunk in self._layout.blocks[block].trainable_chunks:
+                size[self._owners[chunk.index]] += chunk.get_payload_size(encoding)
+        return size
 
     def _estimate_seconds(self, upload: PendingUpload) -> float:
         rate = upload.bytes_per_second

@@ -21,6 +21,7 @@ from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
 from blockfed.protocol.workers import LastBatchIds
+from blockfed.server.coordinator.encodings import check_upload_encoding
 from blockfed.server.coordinator.guard import Guard
 from blockfed.server.coordinator.metrics import average_training_metrics
 from blockfed.server.coordinator.state import BatchRecord, ClusterState
@@ -74,7 +75,7 @@ class OpenRound:
             self._check_base(state, site, declaration, base_digest)
             or self._check_blocks(site, declaration.example_counts)
             or self._check_buffer_only_blocks(declaration)
-            or self._check_encoding(declaration)
+            or check_upload_encoding(self.layout, state, declaration)
         )
 
     def build_accepted_update(
@@ -103,6 +104,7 @@ class OpenRound:
             buffer_only_blocks=declaration.buffer_only_blocks,
             trained_counts=declaration.trained_counts,
             unchanged_mask=declaration.unchanged_mask,
+            encoding=declaration.encoding or self.layout.schema.encodings.upload,
         )
 
     def compute_total_weights(
@@ -188,13 +190,6 @@ class OpenRound:
         else:
             return None
         return build_refusal(reason, f"{detail}; train on a newer version")
-
-    def _check_encoding(self, declaration: Declaration) -> Refusal | None:
-        encodings = self.layout.schema.encodings
-        if encodings.allows_upload(declaration.encoding):
-            return None
-        detail = f"the update has the encoding {declaration.encoding}; expected {encodings.upload}"
-        return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
 
     def _check_buffer_only_blocks(self, declaration: Declaration) -> Refusal | None:
         for name in set(declaration.buffer_only_blocks):

@@ -1,13 +1,14 @@
 """The keys and values in etcd."""
 
-from typing import Literal, Self
+from typing import Annotated, Literal, Self
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.codec import Encoding
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.sites import Refusal, SequenceId
@@ -64,6 +65,8 @@ class ClusterState(_StateHeader):
     grant_key: str
     is_paused: bool = False
     min_base_version: int = 0  # the last rollback's version
+    # By upload encoding that the operator has removed: the latest version at that time.
+    removed_encodings: Annotated[dict[Encoding, int], OMIT_IF_EMPTY] = {}
     lost_versions: tuple[tuple[int, int], ...] = ()  # each restore's first and last lost number
     voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
     revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys

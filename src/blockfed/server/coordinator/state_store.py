@@ -9,6 +9,7 @@ from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from blockfed.concurrency import run_to_completion
+from blockfed.model.config import EncodingSettings
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
@@ -130,6 +131,10 @@ class StateStore:
         self.state.check_retained(number)
         return await self.history.read_version(number)
 
+    @property
+    def encodings(self) -> EncodingSettings:
+        return self.state.settings.get_encodings(self.round.layout.schema.encodings)
+
     async def look_up_update(self, site: str, declaration: Declaration) -> UpdateStatus | None:
         """Return the update's recorded state, if it has one at the instant of the return."""
         while True:
@@ -173,6 +178,8 @@ class StateStore:
         """Append `batch` to the round. Returns False if `is_still_valid` abandons it."""
         if not is_still_valid():
             return False
+        if self.state.feature_level < 2:
+            batch = batch.replace(updates=tuple(u.replace(encoding=None) for u in batch.updates))
         records = self._build_refusals(refusals)
         key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
         await self._leadership.write_transaction(

@@ -6,6 +6,7 @@ from pydantic import ValidationError
 
 from blockfed.concurrency import run_to_completion
 from blockfed.model.config import Settings, list_modalities
+from blockfed.model.layout import Layout
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.control import (
     PauseRequest,
@@ -19,6 +20,7 @@ from blockfed.protocol.rpc import Empty, Peer
 from blockfed.server.coordinator import state as keys
 from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.encodings import replace_encodings, validate_encodings
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
@@ -64,8 +66,11 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
     known_modalities = list_modalities(context.layout.schema.blocks)
 
     def replace_settings(state: ClusterState) -> ClusterState:
-        old, state = state.settings, apply_change(state, request)
+        old, state = state.settings, apply_change(context.layout, state, request)
         new = state.settings
+        if new.encodings != old.encodings:
+            workers = (member.info for member in context.pool.list_responsive_members())
+            validate_encodings(context.layout, state, workers)
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
@@ -90,17 +95,20 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
 
     await context.confirm_leadership()
     await run_to_completion(apply_settings())  # the caller may disconnect between its two steps
-    return context.state_store.state.settings
+    return context.state_store.state.settings.replace(encodings=context.state_store.encodings)
 
 
-def apply_change(state: ClusterState, change: SettingsChange) -> ClusterState:
+def apply_change(layout: Layout, state: ClusterState, change: SettingsChange) -> ClusterState:
     """Return `state` with the new settings. Only a key in `[retention]` shortens retention."""
     peak_staleness = 0
     if "retention.recent_versions" not in change.values:
         # Release 0.1.0 did not store the peak.
         age = state.latest.number - state.oldest_recent_version
         peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
-    settings = _build_settings(state.settings, change)
+    encodings = state.settings.get_encodings(layout.schema.encodings)
+    settings = _build_settings(state.settings.replace(encodings=encodings), change)
+    state = replace_encodings(layout, state, settings.encodings or encodings)
+    settings = settings.replace(encodings=state.settings.encodings)
     return state.replace(settings=settings, peak_staleness=peak_staleness)
 
 
@@ -115,7 +123,7 @@ def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
         if section not in document or not name or bool(modality) != (section == "modalities"):
             detail = (
                 f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
-                "min_examples.BLOCK or modalities.NAME.KEY"
+                "encodings.KEY, min_examples.BLOCK or modalities.NAME.KEY"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         table = document[section].setdefault(modality, {}) if modality else document[section]

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from blockfed.model.capacity import find_capacity_fault
+from blockfed.model.codec import Encoding
 from blockfed.model.config import list_modalities
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -140,12 +141,11 @@ async def repeat_revocations(context: LeaderContext, peer: Peer, request: Revoca
 async def get_requirements(context: LeaderContext, peer: Peer, _: Empty) -> RoundRequirements:
     layout = context.layout
     block_names = layout.get_permitted_blocks((await context.get_enrolled_site(peer)).modalities)
+    encodings = context.state_store.encodings
     return RoundRequirements(
         workers=tuple(member.info.address for member in context.pool.list_responsive_members()),
-        upload_bytes=sum(c.max_upload_bytes for c in layout.get_trainable_chunks(block_names)),
-        download_bytes=sum(
-            c.download_size for name in block_names for c in layout.blocks[name].chunks
-        ),
+        upload_bytes=layout.compute_transfer_size(block_names, encodings.upload[-1]),
+        download_bytes=layout.compute_transfer_size(block_names, Encoding(encodings.download)),
         duration_seconds=context.state_store.state.settings.rounds.duration_seconds,
     )
 

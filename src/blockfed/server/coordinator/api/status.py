@@ -40,7 +40,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         waiting_for=None if _get_due_time(context) is None else context.activity,
         is_paused=state.is_paused,
-        settings=state.settings,
+        settings=state.settings.replace(encodings=context.state_store.encodings),
         site_count=len(state_store.sites),
         update_counts=count_updates(context),
         blocks=blocks,

@@ -23,6 +23,7 @@ async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfi
         encoded_schema=context.federation.encoded_schema,
         modalities=modalities,
         feature_level=context.state_store.state.feature_level,
+        upload_encodings=context.state_store.encodings.upload,
     )
 
 
@@ -46,6 +47,7 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
         routing=context.routing,
         modalities=modalities,
         poll_seconds=poll_seconds,
+        upload_encodings=state_store.encodings.upload,
     )
 
 
