@@ -13,7 +13,8 @@ DEFAULT_MIN_MIXED_EXAMPLES = 512
 REMEDIES = (
     "A step from fewer examples can reveal their words. To train the block, add sites, train on "
     "more distinct examples in each round, freeze the text encoder and train a block above it, or "
-    "have the operator lower the threshold; see docs/privacy.md"
+    "have the operator lower the threshold. In join_continuously, a step's examples count only "
+    "with finish_step(example_count=batch_size); see docs/privacy.md"
 )
 
 # The modalities of a token table's block: usually one, and none if every site has the tokens.

@@ -7,7 +7,6 @@ import logging
 import sys
 from collections.abc import Collection, Mapping
 
-from blockfed.model.lookup_tables import IndexSource
 from blockfed.site.counts import (
     add_modality_counts,
     list_explicit_blocks,
@@ -40,8 +39,7 @@ class ExampleCounter:
         self.step_counts: Counts = {}  # since the last snapshot or merge
         self._schema = schema = binding.schema
         self._is_warning_due = any(
-            source is IndexSource.DATA and schema.tensors[name].block in binding.permitted_blocks
-            for name, source in schema.lookup_tables.items()
+            schema.tensors[name].block in binding.permitted_blocks for name in schema.token_tables
         )
 
     def count_step(self, counts: Counts) -> None:
@@ -51,7 +49,8 @@ class ExampleCounter:
             self._is_warning_due = False
             logger.warning(
                 "finish_step has no example_count, so this site's steps add no examples toward "
-                "the example threshold, and blocks that read text may be held"
+                "the example threshold, and blocks that read text may be held in every round; "
+                "call finish_step(example_count=batch_size), with the step's total over all ranks"
             )
 
     def get_block_counts(self, block: str) -> Counts:

@@ -16,7 +16,8 @@ from blockfed.torch.steps import list_parameters, observe_step_starts, observer_
 # The state keys of published optimizers. Other keys are recognized by value, which cannot work
 # while the weights are still zero.
 SLOW_WEIGHT_KEYS = {"lookahead_slow_buff", "slow_buffer", "slow_params", "cached_params"}
-ITERATE_KEYS = {"z", "x0", "p0"}  # schedule-free, MADGRAD, Prodigy
+ITERATE_KEYS = {"z", "x0", "p0", "ref", "trac"}  # schedule-free, MADGRAD, Prodigy, Mechanic, TRAC
+MAX_STATE_DEPTH = 3  # as in optimizer.state["_mechanic"][parameter]["ref"]
 MAX_COPY_DISTANCE = 0.5  # from the weights, in their standard deviations
 COMPARED_ELEMENT_COUNT = 1024
 
@@ -40,7 +41,7 @@ def discover_optimizers() -> None:
         classes += base_class.__subclasses__()
     # `gc.get_objects` would reference tuples that other threads are still building.
     for referrer in gc.get_referrers(*classes):
-        if issubclass(type(referrer), Optimizer) and "param_groups" in vars(referrer):
+        if issubclass(type(referrer), Optimizer) and hasattr(referrer, "param_groups"):
             _registry.record_step_start(referrer)
 
 
@@ -176,16 +177,37 @@ def _find_state_copies(
     optimizer: Optimizer, owner_ids: set[int]
 ) -> Iterator[tuple[Tensor, Tensor, bool]]:
     """Yield each optimized tensor with a state entry that copies it, and `is_shifted`."""
-    entries: dict[Any, list[tuple[Tensor, Tensor]]] = defaultdict(list)
-    for owner, state in list(getattr(optimizer, "state", {}).items()):
-        for key, value in state.items() if id(owner) in owner_ids else ():
-            if torch.is_tensor(value) and value.shape == owner.shape and value.is_floating_point():
-                entries[key].append((owner, get_local_values(value)))
-    for key, pairs in entries.items():
+    entries: dict[tuple[str, ...], list[tuple[Tensor, Tensor]]] = defaultdict(list)
+    state = getattr(optimizer, "state", {})
+    for path, owner, value in _walk_state(state, owner_ids, MAX_STATE_DEPTH):
+        entries[path].append((owner, get_local_values(value)))
+    for (*_, key), pairs in entries.items():
         if key in SLOW_WEIGHT_KEYS | ITERATE_KEYS or (
             not is_builtin_optimizer(optimizer) and _are_near_weights(pairs)
         ):
-            yield from ((owner, values, key not in SLOW_WEIGHT_KEYS) for owner, values in pairs)
+            for owner, values in pairs:
+                if values.data_ptr() != get_local_values(owner).data_ptr():  # else an alias
+                    yield owner, values, key not in SLOW_WEIGHT_KEYS
+
+
+def _walk_state(
+    value: Any,
+    owner_ids: set[int],
+    max_depth: int,
+    path: tuple[str, ...] = (),
+    owner: Tensor | None = None,
+) -> Iterator[tuple[tuple[str, ...], Tensor, Tensor]]:
+    """Yield the tensors in nested dictionaries that have an owner of their shape as one key."""
+    if isinstance(value, dict) and max_depth:
+        for key, item in list(value.items()):
+            if id(key) in owner_ids:
+                yield from _walk_state(item, owner_ids, max_depth - 1, path, key)
+            elif isinstance(key, str):
+                yield from _walk_state(item, owner_ids, max_depth - 1, (*path, key), owner)
+    elif owner is not None and torch.is_tensor(value) and value.is_floating_point():
+        is_optimized = isinstance(value, nn.Parameter) or id(value) in owner_ids
+        if value.shape == owner.shape and not is_optimized:
+            yield path, owner, value
 
 
 def _are_near_weights(pairs: Sequence[tuple[Tensor, Tensor]]) -> bool:

@@ -202,7 +202,8 @@ def _read_chunk(model: Checkpoint, chunk: Chunk) -> memoryview:
         if chunk.kind is not TensorKind.CONSTANT and not np.isfinite(stored).all():
             raise ConfigurationError(
                 f"tensor {piece.name!r} has a NaN or an infinity; if it is a mask or another "
-                "fixed value, list it in model.constants"
+                "fixed value, list it in model.constants; if it is a quantization observer's "
+                "range, call the module on one batch before writing the model"
             )
         if chunk.kind is TensorKind.BUFFER and np.abs(stored).max() > MAX_INITIAL_BUFFER_VALUE:
             raise ConfigurationError(
