@@ -49,6 +49,21 @@ raises if a block is overwritten before its first gradient.
 `python -m benchmarks.revert_check`, with 1,536 tensors on one thread of an overloaded CPU, took 5.2-7.2 ms for each
 step, 17-19 ms for each load, and 74-84 ms for joining. A step's cost does not depend on the tensors' sizes.
 
+## Wrappers and a program's own average
+
+Published optimizers and averages ran for three rounds of 14 steps, beside a site that alone moved some columns. The
+error is that of those columns' committed values, over the norm of the other site's change.
+
+| Set-up | At first | Cause | Now |
+|---|---|---|---|
+| TRAC; Mechanic | Errors of 128 and 12, without a message | They rescale the distance from a reference in `state[name][parameter]`, which amplifies a load. The check looks only for a return. | Nested dictionaries of `state` are searched: 0.00 |
+| `pytorch_optimizer.Lookahead` | Raised | Its `param_groups` is a property, which the discovery ignored. | 0.00 |
+| An EMA of 0.8 or 0.9, copied into the module | Errors of 0.01 and 0.06, without a message | The jump mostly retracts the site's own steps. | Raises, with shares of 4% and 23%, which equal `decay ** 14` |
+| The mean of a round's own steps, with conflicting labels | Raised falsely | It can be nearer an earlier state than the last step is. | Passes for 30 rounds |
+
+The last two use one fact: an average or a checkpoint of the steps since a load leaves each element within its range
+since that load. A jump without an excess over that range passes, and an excess on the side of an earlier state raises.
+
 ## Buffers
 
 Spectral normalization's vectors cannot be constants, because the weights move, and normalizing their mean does not

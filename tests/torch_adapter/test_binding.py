@@ -91,7 +91,9 @@ def test_mismatch_names_every_fault():
         ModelBinding(model, schema, MODALITIES)
 
     assert (error.value.missing, error.value.unexpected) == (["fusion.0.bias"], ["extra"])
-    assert str(error.value).endswith(
+    faults, remedy = str(error.value).split(". ")
+    assert "write_initial_model" in remedy
+    assert faults.endswith(
         "missing: 'fusion.0.bias'; unexpected: 'extra'; "
         "incompatible: 'fusion.0.weight has shape (8, 9), not (8, 8)'"
     )

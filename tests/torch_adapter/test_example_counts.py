@@ -89,6 +89,7 @@ def test_examples_of_the_steps_are_sent_beside_the_declared_weight(
 
     assert sent_counts == [({"text": DATA_SET_SIZE, "head": DATA_SET_SIZE}, expected_counts)]
     assert ("finish_step has no example_count" in caplog.text) == (example_count is None)
+    assert ("call finish_step(example_count=" in caplog.text) == (example_count is None)
 
 
 @pytest.mark.parametrize(("is_held", "expected_count"), [(True, 24), (False, 8)])

@@ -44,7 +44,11 @@ class ModelMismatchError(ConfigurationError):
             "incompatible": self.conflicts,
         }
         details = (f"{label}: {format_names(names)}" for label, names in faults.items() if names)
-        return f"the module does not match the federation's model; {'; '.join(details)}"
+        return (
+            f"the module does not match the federation's model; {'; '.join(details)}. If the "
+            "architecture is right, the operator should write that model from the module, with "
+            "write_initial_model: a published file may have other tensor names"
+        )
 
 
 class ModelBinding:

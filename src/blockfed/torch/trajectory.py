@@ -24,6 +24,10 @@ MIN_JUMP_FACTOR = 2  # the norm of a jump over those of the adjacent changes
 MIN_SLOWDOWN_FACTOR = 4  # the rate of approach in a jump over that of the next change
 MAX_DECAY_FACTOR = 20  # of successive steps that converge at a constant rate
 MIN_REPLACED_SHARE = 0.9  # of the elements
+RANGE_TOLERANCE = 1e-5  # relative, for the rounding of an average
+MIN_EXCESS_COUNT = 64  # elements that a jump left outside their range since the load
+MIN_EXCESS_AGREEMENT = 0.9  # the share of that excess that points to one earlier state
+MIN_EXCESS_SHARE = 0.02  # of those elements' way to that state
 
 
 class Interval(Enum):
@@ -41,6 +45,7 @@ class _Jump(NamedTuple):
     norm: float
     distance_ratio: float
     change_index: int
+    excess_share: float = 0  # see `_find_stale_averages`
 
     def is_continued(self, previous: Tensor, sample: Tensor, interval: Interval) -> bool:
         """Return whether a following change has a similar norm or rate, as training steps do."""
@@ -56,6 +61,8 @@ class Trajectory:
 
     def __init__(self, sample: Tensor) -> None:
         self._loaded = self._current = sample
+        self._range = sample, sample  # each element's minimum and maximum since the load
+        self._last_interval = Interval.UNKNOWN  # of the last change
         self._version: Tensor | None = None
         self._states: deque[Tensor] = deque(maxlen=HISTORY_LENGTH)  # that lack a later version
         self._is_first_version = True
@@ -72,7 +79,7 @@ class Trajectory:
             self._states += [self._loaded, before]
             self._is_first_version = False
         self._version, self._loaded, self._current = version, after, after
-        self._first_changes, self._jumps = [], []
+        self._first_changes, self._jumps, self._range = [], [], (after, after)
 
     def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
         """`gradient` is the last one of the first elements of `sample`, on any device."""
@@ -94,18 +101,31 @@ class Trajectory:
             or not jump.is_continued(previous, sample, interval)
         ]
         is_training = interval in (Interval.GRADIENT_STEP, Interval.UNKNOWN)
+        jumps = []
         if not is_training and norm > MIN_JUMP_FACTOR * max(self._last_norms, default=0):
-            self._jumps += [
-                jump
-                for jump in self._find_jumps(previous, norm, interval)[:1]
-                if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
-            ]
+            # A checkpoint or an average of the steps since the load has no excess.
+            excess = sample - sample.clamp(*self._range)
+            excess[excess.abs() <= RANGE_TOLERANCE * sample.abs()] = 0
+            if excess.any():
+                jumps = [
+                    jump
+                    for jump in self._find_jumps(previous, norm, interval)[:1]
+                    if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
+                ] or self._find_stale_averages(previous, norm, excess)[:1]
+        if not jumps:
+            self._range = sample.minimum(self._range[0]), sample.maximum(self._range[1])
+        self._jumps += jumps
         self._last_norms.append(norm)
+        self._last_interval = interval
 
     def compute_reverted_share(self) -> float:
         """Return the share of the way to an earlier state that a jump has left undone, or 0."""
-        share = max((self._project(self._current, jump.state) for jump in self._jumps), default=0)
-        return min(share, 1) if share >= MIN_REVERTED_SHARE else 0
+        shares = [jump.excess_share for jump in self._jumps]
+        for jump in self._jumps:
+            share = self._project(self._current, jump.state)
+            if share >= MIN_REVERTED_SHARE and not jump.excess_share:
+                shares.append(share)
+        return min(max(shares, default=0), 1)
 
     @property
     def is_replaced_before_training(self) -> bool:
@@ -130,6 +150,24 @@ class Trajectory:
             if ratio <= max_ratio and share >= MIN_REVERTED_SHARE:
                 jumps.append(_Jump(state, norm, ratio, self._change_count))
         return sorted(jumps, key=lambda jump: jump.distance_ratio)
+
+    def _find_stale_averages(self, previous: Tensor, norm: float, excess: Tensor) -> list[_Jump]:
+        """Return a jump for each state that the last change seems to have averaged in.
+
+        The jump mostly retracts the site's own steps, so only its `excess` points at the state.
+        """
+        is_retraction = _compute_distance_ratio(previous, self._current, self._loaded) < 1
+        is_outside, jumps = excess != 0, []
+        if self._last_interval is Interval.GRADIENT_STEP and is_retraction:
+            excess = excess[is_outside]
+            for state in reversed(self._states) if len(excess) >= MIN_EXCESS_COUNT else ():
+                offset = (state - self._loaded)[is_outside]
+                agreement = excess[excess * offset > 0].abs().sum() / excess.abs().sum()
+                share = float(excess @ offset / (offset @ offset))
+                if agreement >= MIN_EXCESS_AGREEMENT and share >= MIN_EXCESS_SHARE:
+                    ratio = _compute_distance_ratio(previous, self._current, state)
+                    jumps.append(_Jump(state, norm, ratio, self._change_count, share))
+        return jumps
 
     def _project(self, sample: Tensor, state: Tensor) -> float:
         """Return the position of `sample` on the line from the loaded values (0) to `state` (1)."""

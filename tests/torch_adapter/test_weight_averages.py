@@ -1,0 +1,53 @@
+"""A program's own weight average, which it copies into the module before it submits."""
+
+import pytest
+import torch
+from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
+
+from blockfed.torch import StaleWeightsError, register_load_hook
+from tests.torch_adapter.test_weight_copies import Site
+
+
+def train_and_load_average(site, average, optimizer, step_count, compute_loss=None):
+    for _ in range(step_count):
+        site.train(optimizer, 1, compute_loss)
+        average.update_parameters(site.model)
+    site.model.load_state_dict(average.module.state_dict())
+
+
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_average_with_a_small_stale_share_raises_unless_a_hook_restarts_it(is_continuous):
+    site = Site(is_continuous)
+    optimizer = torch.optim.Adam(site.model.parameters(), lr=3e-3)
+    average = AveragedModel(site.model, multi_avg_fn=get_ema_multi_avg_fn(0.9))
+
+    def restart_average(name, change):
+        average.module.state_dict()[name].copy_(site.model.state_dict()[name])
+
+    with register_load_hook(site.model, restart_average):
+        for _ in range(3):
+            site.load_version(0.05)
+            train_and_load_average(site, average, optimizer, 21)
+            site.verify()
+
+    site.load_version(0.1)
+    train_and_load_average(site, average, optimizer, 21)  # 11% of the average precedes the load
+    with pytest.raises(StaleWeightsError, match="register_load_hook"):
+        site.verify()
+
+
+def test_average_of_the_steps_since_the_load_passes():
+    site = Site(is_continuous=False)
+    optimizer, optimum = torch.optim.SGD(site.model.parameters(), lr=0.3), site.copy_state()
+    version = site.load_version()
+    targets = iter([optimum] * 20 + [version] * 20)
+
+    def compute_loss():
+        target = next(targets)
+        return sum(
+            (x - target[name]).square().sum() / 2 for name, x in site.model.named_parameters()
+        )
+
+    train_and_load_average(site, AveragedModel(site.model), optimizer, 40, compute_loss)
+
+    site.verify()
