@@ -64,6 +64,10 @@ error is that of those columns' committed values, over the norm of the other sit
 The last two use one fact: an average or a checkpoint of the steps since a load leaves each element within its range
 since that load. A jump without an excess over that range passes, and an excess on the side of an earlier state raises.
 
+Pruning, clipping or shrinking the weights at the end of each round raised falsely, because the site's earlier states
+had the same edit. Requiring the jump to retract the site's own steps did not help: in a steady state these edits do.
+A change that enlarges no element now passes, if a jump to the state would have enlarged some.
+
 ## Buffers
 
 Spectral normalization's vectors cannot be constants, because the weights move, and normalizing their mean does not

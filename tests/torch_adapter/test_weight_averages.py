@@ -51,3 +51,14 @@ def test_average_of_the_steps_since_the_load_passes():
     train_and_load_average(site, AveragedModel(site.model), optimizer, 40, compute_loss)
 
     site.verify()
+
+
+@pytest.mark.parametrize("edit", [lambda x: x.clamp(-0.1, 0.1), lambda x: 0.5 * x])
+def test_shrinking_the_weights_in_every_round_passes(edit):
+    site = Site(is_continuous=False)
+    optimizer = torch.optim.Adam(site.model.parameters(), lr=1e-4)
+    for _ in range(4):
+        site.load_version()
+        site.train(optimizer, 5)
+        site.model.load_state_dict({name: edit(x) for name, x in site.copy_state().items()})
+        site.verify()

@@ -28,6 +28,7 @@ RANGE_TOLERANCE = 1e-5  # relative, for the rounding of an average
 MIN_EXCESS_COUNT = 64  # elements that a jump left outside their range since the load
 MIN_EXCESS_AGREEMENT = 0.9  # the share of that excess that points to one earlier state
 MIN_EXCESS_SHARE = 0.02  # of those elements' way to that state
+MIN_RETRACTION_COSINE = 0.6  # with the site's own steps since the load
 
 
 class Interval(Enum):
@@ -112,6 +113,7 @@ class Trajectory:
                     for jump in self._find_jumps(previous, norm, interval)[:1]
                     if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
                 ] or self._find_stale_averages(previous, norm, excess)[:1]
+                jumps = [jump for jump in jumps if not _is_shrinkage(previous, sample, jump.state)]
         if not jumps:
             self._range = sample.minimum(self._range[0]), sample.maximum(self._range[1])
         self._jumps += jumps
@@ -156,17 +158,21 @@ class Trajectory:
 
         The jump mostly retracts the site's own steps, so only its `excess` points at the state.
         """
-        is_retraction = _compute_distance_ratio(previous, self._current, self._loaded) < 1
         is_outside, jumps = excess != 0, []
-        if self._last_interval is Interval.GRADIENT_STEP and is_retraction:
-            excess = excess[is_outside]
-            for state in reversed(self._states) if len(excess) >= MIN_EXCESS_COUNT else ():
-                offset = (state - self._loaded)[is_outside]
-                agreement = excess[excess * offset > 0].abs().sum() / excess.abs().sum()
-                share = float(excess @ offset / (offset @ offset))
-                if agreement >= MIN_EXCESS_AGREEMENT and share >= MIN_EXCESS_SHARE:
-                    ratio = _compute_distance_ratio(previous, self._current, state)
-                    jumps.append(_Jump(state, norm, ratio, self._change_count, share))
+        if self._last_interval is not Interval.GRADIENT_STEP or is_outside.sum() < MIN_EXCESS_COUNT:
+            return []
+        for state in reversed(self._states):
+            offset = state - self._loaded
+            agreement = excess[excess * offset > 0].abs().sum() / excess.abs().sum()
+            share = float(excess @ offset / offset[is_outside].square().sum())
+            retraction = self._current - share * offset - previous
+            if (
+                agreement >= MIN_EXCESS_AGREEMENT
+                and share >= MIN_EXCESS_SHARE
+                and _compute_cosine(retraction, self._loaded - previous) >= MIN_RETRACTION_COSINE
+            ):
+                ratio = _compute_distance_ratio(previous, self._current, state)
+                jumps.append(_Jump(state, norm, ratio, self._change_count, share))
         return jumps
 
     def _project(self, sample: Tensor, state: Tensor) -> float:
@@ -191,6 +197,12 @@ def _compute_descent_cosine(change: Tensor, gradient: Tensor | None) -> float:
         return 0
     part, descent = change[: len(gradient)], -gradient.cpu()
     return max(_compute_cosine(part, descent), _compute_cosine(part, descent.sign()))
+
+
+def _is_shrinkage(previous: Tensor, sample: Tensor, state: Tensor) -> bool:
+    """Pruning, clipping and decay enlarge no element, even where a jump to `state` would."""
+    has_larger_elements = (state.abs() > previous.abs()).sum() >= MIN_ELEMENT_COUNT
+    return bool(has_larger_elements and (sample.abs() <= previous.abs()).all())
 
 
 def _compute_cosine(first: Tensor, second: Tensor) -> float:
