@@ -5,8 +5,9 @@ import contextlib
 import math
 from typing import NamedTuple
 
-from blockfed.codec.kernels import view_bytes, view_values
+from blockfed.codec.kernels import decode_values, encode_values
 from blockfed.concurrency import run_all
+from blockfed.model.codec import Payload
 from blockfed.protocol import persistence, replicas, sites, workers
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame, Role
@@ -310,9 +311,10 @@ class Injector:
 
     def blend_uploads(self, *_):
         """Repeat the latest uploads with other values, as a site's faulty second process would."""
+        layout = self._fabric.layout
         for node, *upload in list(self._fabric.recent_uploads):
             if node.is_running:
-                node.loop.create_task(_upload_negated_frames(node.network, *upload))
+                node.loop.create_task(_upload_negated_frames(layout, node.network, *upload))
 
     def _may_corrupt(self, node):
         """Return whether the replicas that have lost data would still be a minority."""
@@ -328,10 +330,14 @@ class Injector:
             blocked_until[link] = max(blocked_until.get(link, 0), end)
 
 
-async def _upload_negated_frames(network, address, grant, frames):
+async def _upload_negated_frames(layout, network, address, grant, frames):
     async def generate_frames():
-        for index, payload, _ in frames:
-            yield Frame(index, view_bytes(-view_values(payload)))
+        for index, content, encoding in frames:
+            chunk = layout.chunks[index]
+            values = decode_values(Payload(encoding, chunk.value_count, memoryview(content)))
+            declared = chunk.select_encoding(grant.declaration.encoding or chunk.upload_encoding)
+            negated = encode_values(-values, declared.precision)
+            yield Frame(index, negated.content, negated.encoding)
 
     with contextlib.suppress(RequestError):
         await network.upload(address, sites.STAGE_CHUNKS, grant, generate_frames(), timeout=10)

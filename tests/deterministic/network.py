@@ -157,7 +157,7 @@ class _Connection:
         """Return the frames that were sent, decompressed."""
         sent_frames = []
         async for frame in frames:
-            sent_frames.append(Frame(frame.index, self._decompress_frame(frame, request)))
+            sent_frames.append(self._decompress_frame(frame, request))
             payload = bytearray(frame.payload)
             self._check_privacy(sent_frames[-1].payload)
             is_checksummed = "accumulators" not in self._endpoint.path
@@ -168,12 +168,16 @@ class _Connection:
         return sent_frames
 
     def _decompress_frame(self, frame, request):
-        if isinstance(request, Grant) and request.declaration.encoding is Encoding.LOSSLESS:
-            chunk = self._fabric.layout.chunks[frame.index]
-            if len(frame.payload) < chunk.size:
+        """Return a copy of `frame`. That of an update's chunk names its encoding."""
+        index, payload, encoding = frame
+        if isinstance(request, Grant):
+            chunk, declared = self._fabric.layout.chunks[index], request.declaration.encoding
+            encoding = encoding or chunk.infer_legacy_encoding(declared, len(payload))
+            if encoding is Encoding.LOSSLESS:
                 with contextlib.suppress(ValueError):  # a worker forwards corrupted frames
-                    return decode_lossless(frame.payload, chunk.value_count).tobytes()
-        return bytes(frame.payload)
+                    values = decode_lossless(payload, chunk.value_count)
+                    return Frame(index, values.tobytes(), Encoding.FLOAT32)
+        return Frame(index, bytes(payload), encoding)
 
     def end_frames(self):
         if not self._is_reset:
