@@ -27,6 +27,7 @@ from blockfed.testing.history.events import (
     Steps,
     Submit,
 )
+from blockfed.testing.history.probe import STEP_BLOCK
 from blockfed.testing.record import Recorder, RecordReader
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -84,11 +85,13 @@ class Experiment:
     def wait_for_continuous_updates(self) -> None:
         """Wait until each continuous site has committed an update whose base is a future version.
 
-        While a fault slows the sites, they may miss each other's rounds, which holds their block.
+        Its delta must not be zero, and its block must advance unless it has fewer than K sites:
+        while a fault slows them, they may miss each other's rounds.
         """
         if not (absent_names := set(self.plan.probe.continuous_site_names)):
             return
         number = initial_number = self.get_status().latest.number
+        min_contributors = self.plan.probe.min_contributors
 
         def are_committed() -> bool:
             nonlocal number
@@ -96,9 +99,11 @@ class Experiment:
             while number < latest_number:
                 number += 1
                 ledger = self.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).ledger
-                absent_names.difference_update(
-                    update.site for update in ledger.updates if update.base_version > initial_number
-                )
+                updates = [update for update in ledger.updates if update.norms.get(STEP_BLOCK)]
+                if len(updates) < min_contributors or ledger.blocks[STEP_BLOCK].step_norm:
+                    absent_names.difference_update(
+                        update.site for update in updates if update.base_version > initial_number
+                    )
             return not absent_names
 
         if not poll_until(are_committed, RECOVERY_TIMEOUT_SECONDS, self.plan.round_seconds):
