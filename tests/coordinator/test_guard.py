@@ -76,7 +76,7 @@ def run_round(updates, sites=None, parent=None, feature_level=2, **round_config)
 @pytest.mark.parametrize(
     ("fields", "reason"),
     [
-        ({"count": 2 * 10**6}, COUNT),
+        ({"count": 10**6 + 1}, COUNT),
         ({"count": 10**12}, COUNT),
         ({"norm": 1000}, NORM),
         ({"buffer_norm": 1000}, NORM),
@@ -90,6 +90,19 @@ def test_fault_is_refused_in_any_order_and_round(fields, reason, offline_count, 
     first_reasons, ledger = run_round(updates, sites)
 
     assert first_reasons == run_round(updates, sites, ledger)[0] == {"faulty": reason}
+
+
+@pytest.mark.parametrize("index", [0, 1, 2, 12])
+@pytest.mark.parametrize("other_count", [2, 12])
+@pytest.mark.parametrize("offline_count", [0, 100])
+def test_largest_plausible_count_is_limited_in_any_order(offline_count, other_count, index):
+    updates = create_updates(other_count)
+    updates.insert(index, create_update("large", 10**6))
+    sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
+
+    first_limits, ledger = run_round(updates, sites)
+
+    assert first_limits == run_round(updates, sites, ledger)[0] == {"large": 4000 * other_count}
 
 
 @pytest.mark.parametrize("fields", [{"count": 10**7}, {"norm": 1000}, {"buffer_norm": 1000}])
