@@ -76,7 +76,7 @@ def run_round(updates, sites=None, parent=None, feature_level=2, **round_config)
 @pytest.mark.parametrize(
     ("fields", "reason"),
     [
-        ({"count": 10**6 + 1}, COUNT),
+        ({"count": 1000 * 1024 + 1}, COUNT),
         ({"count": 10**12}, COUNT),
         ({"norm": 1000}, NORM),
         ({"buffer_norm": 1000}, NORM),
@@ -95,7 +95,7 @@ def test_fault_is_refused_in_any_order_and_round(fields, reason, offline_count, 
 @pytest.mark.parametrize("index", [0, 1, 2, 12])
 @pytest.mark.parametrize("other_count", [2, 12])
 @pytest.mark.parametrize("offline_count", [0, 100])
-def test_largest_plausible_count_is_limited_in_any_order(offline_count, other_count, index):
+def test_count_just_below_a_refusal_is_limited(offline_count, other_count, index):
     updates = create_updates(other_count)
     updates.insert(index, create_update("large", 10**6))
     sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
