@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from blockfed.site.exchange import BASE_VERSION_KEY
+from blockfed.client.version_file import BASE_VERSION_KEY
 from blockfed.storage.model_file import ModelFile
 from blockfed.testing import LocalCluster
 from tests.support import build_command, write_init_inputs

@@ -60,7 +60,10 @@ def test_init_cluster_up_close_and_export(tmp_path):
     assert {k: (v.dtype, v.shape, v.tobytes()) for k, v in exported.items()} == {
         k: (v.dtype, v.shape, v.tobytes()) for k, v in expected.items()
     }
-    assert safe_open(tmp_path / "out.safetensors", "numpy").metadata() == {"format": "pt"}
+    metadata = safe_open(tmp_path / "out.safetensors", "numpy").metadata()
+    version_id = json.loads(metadata.pop("blockfed.base_version"))
+    assert version_id == {"number": 1, "digest": shown["digest"]}
+    assert metadata == {"format": "pt"}
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 from blockfed import Client
+from blockfed.client.revocations import read_revocations
 from blockfed.protocol.membership import (
     LIST_SITES,
     REVOKE_CREDENTIAL,
@@ -14,7 +15,6 @@ from blockfed.protocol.membership import (
 )
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
-from blockfed.server.replica.revocations import read_revocations
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import capture_error, run_command, start_cluster, submit_delta

@@ -12,7 +12,6 @@ from blockfed.cli.output import (
     print_result,
 )
 from blockfed.operator.operator import Operator
-from blockfed.protocol.control import SET_PAUSED, PauseRequest
 
 
 def close_round(
@@ -31,7 +30,7 @@ def pause_rounds(
 ) -> None:
     """Keep the round open past its deadline. Sites can still fetch and submit."""
     with Operator(directory) as operator:
-        operator.call(SET_PAUSED, PauseRequest(is_paused=True), timeout)
+        operator.pause_rounds(timeout)
     print("Rounds are paused. Only `blockfed round close` commits a version.")
 
 
@@ -40,5 +39,5 @@ def resume_rounds(
 ) -> None:
     """Close rounds on their deadlines again. An overdue round closes now."""
     with Operator(directory) as operator:
-        operator.call(SET_PAUSED, PauseRequest(is_paused=False), timeout)
+        operator.resume_rounds(timeout)
     print("Rounds close on their deadlines.")

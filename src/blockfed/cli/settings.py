@@ -30,7 +30,7 @@ def show_config(
 ) -> None:
     """Show the settings that can change while the cluster runs."""
     with Operator(directory) as operator:
-        _print_settings(operator.get_status(timeout).settings, as_json)
+        _print_settings(operator.get_settings(timeout), as_json)
 
 
 def set_config(

@@ -27,10 +27,7 @@ from blockfed.model.schema import format_names
 from blockfed.operator.invitation import invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
 from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
-from blockfed.protocol import membership
-from blockfed.protocol.membership import Registry, SiteChange, SiteName, SiteRecord, SiteState
-from blockfed.protocol.rpc import Empty
-from blockfed.server.cluster.expansion import record_revocations
+from blockfed.protocol.membership import Registry, SiteRecord, SiteState
 from blockfed.storage.files import create_directory, write_file_durably
 
 COLUMNS = ("name", "state", "modalities", "weight_multiplier")
@@ -65,7 +62,7 @@ def create_invitations(
         raise ConfigurationError(f"--valid-days must be above 0 and at most 90; got {valid_days}")
     paths = {}
     with Operator(directory) as operator:
-        registry = operator.call(membership.LIST_SITES, Empty(), timeout)
+        registry = operator.get_registry(timeout)
         if roster:
             entries = _select_new_entries(read_roster(roster, registry.modalities), registry)
         else:
@@ -89,7 +86,7 @@ def list_sites(
 ) -> None:
     """List the invited, enrolled and revoked sites. The CSV output is a valid roster."""
     with Operator(directory) as operator:
-        sites = operator.call(membership.LIST_SITES, Empty(), timeout).sites
+        sites = operator.get_registry(timeout).sites
     if as_json:
         print_json(sites)
     elif as_csv:
@@ -112,10 +109,11 @@ def update_site(
         raise ConfigurationError("give --modalities, --weight-multiplier or both")
     build_entry(name, (), 1 if weight_multiplier is None else weight_multiplier)  # validates both
     with Operator(directory) as operator:
-        known_names = operator.call(membership.LIST_SITES, Empty(), timeout).modalities
+        known_names = operator.get_registry(timeout).modalities
         names = parse_modalities(",".join(modalities), known_names) if modalities else None
-        change = SiteChange(name=name, modalities=names, weight_multiplier=weight_multiplier)
-        site = operator.call(membership.UPDATE_SITE, change, timeout)
+        site = operator.update_site(
+            name, modalities=names, weight_multiplier=weight_multiplier, timeout=timeout
+        )
     if as_json:
         print_json(site)
     else:
@@ -128,12 +126,9 @@ def revoke_site(
     timeout: TimeoutOption = REVOCATION_TIMEOUT_SECONDS,
 ) -> None:
     """Refuse a site's key or token on every node, and drop its update from the open round."""
-    request = SiteName(name=build_entry(name, (), 1).name)
     with Operator(directory) as operator:
-        result = operator.call(membership.REVOKE_SITE, request, timeout)
-        sites = operator.call(membership.LIST_SITES, Empty(), timeout).sites
+        result = operator.revoke_site(name, timeout)
     print(f"Revoked {name!r}. No later version counts it.")
-    record_revocations(directory, (s.credential_id for s in sites if s.state is SiteState.REVOKED))
     if result.is_update_dropped:
         print("Its accepted update is dropped, and the open round is rebuilt without it.")
     if result.replayed_count:

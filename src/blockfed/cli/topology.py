@@ -17,7 +17,6 @@ from blockfed.cli.options import (
 from blockfed.client.connection import GATEWAY_FILE_NAME, Gateway, read_site_connection
 from blockfed.errors import ConfigurationError
 from blockfed.operator.operator import Operator
-from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
 from blockfed.protocol.rpc import Role
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster import expansion
@@ -84,20 +83,10 @@ def _revoke_previous_keys(
             status = operator.get_status(timeout)
             if status.replicas.get(name) or any(w.address.node == name for w in status.workers):
                 return f"{name} still runs. {deferred}"
-            _revoke_credentials(operator, name, credential_ids, timeout)
+            operator.revoke_credentials(name, credential_ids, timeout)
     except TimeoutError:
         return f"The cluster of {name} does not answer. {deferred}"
     return "Revoked the old key."
-
-
-def _revoke_credentials(
-    operator: Operator, name: str, credential_ids: Sequence[str], timeout: float | None
-) -> None:
-    for credential_id in credential_ids:
-        operator.call(
-            REVOKE_CREDENTIAL, Revocation(name=name, credential_id=credential_id), timeout
-        )
-    expansion.record_revocations(operator.directory, credential_ids)
 
 
 def revoke_node(
@@ -114,7 +103,7 @@ def revoke_node(
         )
     credential_ids = (*list_previous_ids(peer.credential_id), peer.credential_id)
     with Operator(directory) as operator:
-        _revoke_credentials(operator, peer.name, credential_ids, timeout)
+        operator.revoke_credentials(peer.name, credential_ids, timeout)
     print(f"Revoked {peer.name!r}.")
 
 

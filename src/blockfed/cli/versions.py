@@ -21,13 +21,17 @@ from blockfed.cli.output import (
     print_table,
     show_transfer,
 )
+from blockfed.errors import ConfigurationError
+from blockfed.model.best_versions import Direction
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.version import VersionRecord
+from blockfed.operator.evaluations import EvaluationRow
 from blockfed.operator.operator import Operator
-from blockfed.protocol.control import SET_PINNED, PinRequest
-from blockfed.protocol.evaluation import GET_EVALUATION
-from blockfed.protocol.operators import VersionNumber
 
 NumberArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest.")]
+DirectionOption = Annotated[
+    Direction | None, typer.Option(help="Which extreme is best. Default: by the metric's name.")
+]
 
 
 def list_versions(
@@ -79,7 +83,7 @@ def show_version(
     with Operator(directory) as operator:
         number = operator.get_status(timeout).latest.number if number is None else number
         record = operator.get_record(number, timeout)
-        evaluation = operator.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
+        evaluation = operator.get_evaluation(number, timeout)
     summary, ledger = _summarize_version(record), record.ledger
     blocks = {
         name: {"revision": entry.revision}
@@ -119,18 +123,60 @@ def show_version(
         )
 
 
+def compare_versions(
+    metrics: Annotated[list[str] | None, typer.Argument(help="Default: every metric.")] = None,
+    limit: Annotated[
+        int, typer.Option(min=0, help="How many of the newest versions, besides the retained ones.")
+    ] = MAX_REPORT_DELAY_ROUNDS,
+    direction: DirectionOption = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Show each metric's evaluation at the sites by version, and mark the best version."""
+    if direction and not metrics:
+        raise ConfigurationError("--direction needs the names of the metrics that it applies to")
+    with Operator(directory) as operator:
+        table = operator.compare_versions(limit, timeout)
+    rows = {name: table.list_rows(name, direction) for name in metrics or table.metric_names}
+    if as_json or not rows:
+        print_result(rows, "No site has reported an evaluation of these versions.", as_json)
+        return
+    for name in rows:
+        print_table(("version", name, "sites", "examples", ""), map(_format_evaluation, rows[name]))
+        console.print()
+
+
 def export_version(
     output: OutputFileOption,
     number: NumberArgument = None,
+    best: Annotated[
+        str | None, typer.Option(metavar="METRIC", help="Export the version that is best in it.")
+    ] = None,
+    direction: DirectionOption = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
     """Write a retained version's shared tensors as a safetensors file."""
+    if best is not None and number is not None:
+        raise ConfigurationError("give either a version number or --best METRIC")
+    if direction and best is None:
+        raise ConfigurationError("--direction needs --best METRIC")
     with Operator(directory) as operator, show_transfer("Exporting") as on_progress:
+        if best is not None:
+            number = operator.find_best_version(best, direction=direction, timeout=timeout)
         number = operator.export_version(output, number, timeout=timeout, on_progress=on_progress)
-    text = f"Wrote version {number} to {output}."
-    print_result({"version_number": number, "path": output}, text, as_json)
+        digest = operator.get_record(number, timeout).digest
+        evaluation = operator.get_evaluation(number, timeout)
+    text = f"Wrote version {number} to {output}. Its digest is {digest}."
+    if best is not None and (summary := evaluation.get(best)):
+        text += (
+            f"\nIts {best} is {summary.mean:.6g}, over {summary.site_count} sites and "
+            f"{summary.example_count:,} examples."
+        )
+    result = {"version_number": number, "digest": digest, "path": output, "evaluation": evaluation}
+    print_result(result, text, as_json)
 
 
 def roll_back(
@@ -153,7 +199,7 @@ def pin_version(
 ) -> None:
     """Keep a version's tensors on every replica, and in backups, until it is unpinned."""
     with Operator(directory) as operator:
-        operator.call(SET_PINNED, PinRequest(number=number, is_pinned=True), timeout)
+        operator.pin_version(number, timeout)
     print(f"Version {number} is pinned.")
 
 
@@ -164,8 +210,18 @@ def unpin_version(
 ) -> None:
     """Return a version to ordinary retention, which may delete its tensors at once."""
     with Operator(directory) as operator:
-        operator.call(SET_PINNED, PinRequest(number=number, is_pinned=False), timeout)
+        operator.unpin_version(number, timeout)
     print(f"Version {number} is not pinned.")
+
+
+def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
+    notes = {
+        "best": row.is_best,
+        "few sites": not row.is_comparable,
+        "deleted": not row.is_retained,
+    }
+    text = ", ".join(note for note, applies in notes.items() if applies)
+    return row.version_number, f"{row.mean:.6g}", row.site_count, row.example_count, text
 
 
 def _summarize_version(record: VersionRecord) -> dict[str, Any]:

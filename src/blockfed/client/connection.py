@@ -8,6 +8,8 @@ from blockfed.storage.records import read_record
 from blockfed.transport.threaded import ThreadedNetwork
 from blockfed.transport.tls import Credentials
 
+NODES_DIRECTORY_NAME = "nodes"
+REPLICA_FILE_NAME = "replica.json"
 CONNECTION_FILE_NAME = "connection.json"
 GATEWAY_FILE_NAME = "gateway.json"  # in the operator's directory, if sites use a gateway
 

@@ -4,6 +4,7 @@ import contextlib
 import math
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from pydantic import JsonValue, ValidationError
@@ -12,16 +13,33 @@ from blockfed.client.connection import CONNECTION_FILE_NAME
 from blockfed.client.fetch import VersionFetcher, fetch_profile
 from blockfed.client.leases import lease_versions
 from blockfed.client.progress import ProgressCallback
+from blockfed.client.revocations import record_revocations
 from blockfed.client.session import Session
-from blockfed.client.version_cache import VersionCache
+from blockfed.client.version_cache import Version, VersionCache
+from blockfed.client.version_file import write_version_file
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
+from blockfed.model.best_versions import (
+    Direction,
+)
 from blockfed.model.config import Settings
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
 from blockfed.model.record import Digest, describe_validation_error
+from blockfed.model.schema import Schema
 from blockfed.model.version import VersionRecord
-from blockfed.protocol import operators
-from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.operator.evaluations import EvaluationTable
+from blockfed.operator.roster import build_entry
+from blockfed.protocol import membership, operators
+from blockfed.protocol.control import (
+    CHANGE_SETTINGS,
+    SET_PAUSED,
+    SET_PINNED,
+    PauseRequest,
+    PinRequest,
+    SettingsChange,
+)
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.protocol.operators import (
     ClusterStatus,
@@ -35,7 +53,6 @@ from blockfed.security.authority import (
     CertificateAuthority,
     generate_credential_id,
 )
-from blockfed.storage.model_file import write_safetensors
 from blockfed.storage.records import write_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
 from blockfed.transport.leader import Backoff, LeaderClient
@@ -110,12 +127,52 @@ class Operator(Session):
         """Return the manifest and the ledger of a version. Both are kept forever."""
         return self.call(operators.GET_RECORD, VersionNumber(number=number), timeout)
 
+    def get_evaluation(self, number: int, timeout: float | None = None) -> Summaries:
+        """Return each metric's mean, site count and example count for a version."""
+        return self.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
+
+    def compare_versions(
+        self, recent_count: int = MAX_REPORT_DELAY_ROUNDS, timeout: float | None = None
+    ) -> EvaluationTable:
+        """Return the evaluations of the retained versions and of the `recent_count` latest."""
+        status = self.get_status(timeout)
+        end, retained = status.latest.number + 1, frozenset(status.retained_versions)
+        numbers = sorted(retained.union(range(max(0, end - recent_count), end)))
+        return EvaluationTable({n: self.get_evaluation(n, timeout) for n in numbers}, retained)
+
+    def find_best_version(
+        self,
+        metric_name: str,
+        *,
+        direction: Direction | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Return the retained version with the best evaluation in a metric that is not a loss."""
+        return self.compare_versions(timeout=timeout).find_best_version(metric_name, direction)
+
+    def pin_version(self, number: int, timeout: float | None = None) -> None:
+        """Keep a retained version's tensors until `unpin_version`."""
+        self.call(SET_PINNED, PinRequest(number=number, is_pinned=True), timeout)
+
+    def unpin_version(self, number: int, timeout: float | None = None) -> None:
+        self.call(SET_PINNED, PinRequest(number=number, is_pinned=False), timeout)
+
+    def get_settings(self, timeout: float | None = None) -> Settings:
+        return self.get_status(timeout).settings
+
     def change_settings(
         self, values: Mapping[str, JsonValue], timeout: float | None = None
     ) -> Settings:
         """Like `blockfed config set`, with `values` by key. None restores a key's default."""
         change = SettingsChange.model_construct(values=dict(values))  # the leader validates it
         return self.call(CHANGE_SETTINGS, change, timeout)
+
+    def pause_rounds(self, timeout: float | None = None) -> None:
+        """Keep the round open past its deadline, until `close_round` or `resume_rounds`."""
+        self.call(SET_PAUSED, PauseRequest(is_paused=True), timeout)
+
+    def resume_rounds(self, timeout: float | None = None) -> None:
+        self.call(SET_PAUSED, PauseRequest(is_paused=False), timeout)
 
     def close_round(self, timeout: float | None = None) -> int:
         """Close the open round now, and return its version's number once it is committed."""
@@ -148,22 +205,49 @@ class Operator(Session):
     ) -> int:
         """Write a retained version, by default the latest, as safetensors. Returns its number."""
         path = Path(path)
-        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
-        schema, block_names = profile.layout.schema, list(profile.layout.blocks)
-        with contextlib.ExitStack() as stack:
-            directory = stack.enter_context(tempfile.TemporaryDirectory(dir=path.parent))
-            while number is None:  # a slow export that followed the latest version might never end
-                latest = self.call(operators.GET_LATEST, Empty(), timeout).number
-                if stack.enter_context(self.lease_versions([latest], timeout)):
-                    number = latest
-            cache = VersionCache(Path(directory), profile.layout)
-            fetch = VersionFetcher(self._leader, profile).fetch_version(
-                cache, block_names, number=number, on_progress=on_progress
-            )
-            version = cache.open_version(*self.run_coroutine(fetch, timeout), block_names)
-            headers = {name: schema.tensors[name] for name in version.tensors}
-            write_safetensors(path, headers, version.tensors.__getitem__, schema.file_metadata)
+        schema, version = self._download_version(path.parent, number, timeout, on_progress)
+        write_version_file(path, schema, version)
         return version.number
+
+    def get_registry(self, timeout: float | None = None) -> membership.Registry:
+        """Return the invited, enrolled and revoked sites, and the model's modalities."""
+        return self.call(membership.LIST_SITES, Empty(), timeout)
+
+    def update_site(
+        self,
+        name: str,
+        *,
+        modalities: Sequence[str] | None = None,
+        weight_multiplier: float | None = None,
+        timeout: float | None = None,
+    ) -> SiteRecord:
+        """Replace the values that are not None, from the site's next update on."""
+        multiplier = 1 if weight_multiplier is None else weight_multiplier
+        entry = build_entry(name, modalities or (), multiplier)
+        change = membership.SiteChange(
+            name=name,
+            modalities=None if modalities is None else entry.modalities,
+            weight_multiplier=weight_multiplier,
+        )
+        return self.call(membership.UPDATE_SITE, change, timeout)
+
+    def revoke_site(self, name: str, timeout: float | None = None) -> membership.RevocationResult:
+        """Refuse a site's key or token on every node, and drop its update from the open round."""
+        request = membership.SiteName(name=build_entry(name, (), 1).name)
+        result = self.call(membership.REVOKE_SITE, request, timeout)
+        sites = self.get_registry(timeout).sites
+        revoked_sites = (site for site in sites if site.state is membership.SiteState.REVOKED)
+        record_revocations(self.directory, (site.credential_id for site in revoked_sites))
+        return result
+
+    def revoke_credentials(
+        self, node_name: str, credential_ids: Sequence[str], timeout: float | None = None
+    ) -> None:
+        """Refuse the certificates of a node or a monitor that have one of `credential_ids`."""
+        for credential_id in credential_ids:
+            request = membership.Revocation(name=node_name, credential_id=credential_id)
+            self.call(membership.REVOKE_CREDENTIAL, request, timeout)
+        record_revocations(self.directory, credential_ids)
 
     def enroll_sites(
         self,
@@ -198,6 +282,29 @@ class Operator(Session):
                 authority.issue_credentials(peer, output_directory / site.name)
                 write_record(output_directory / site.name / CONNECTION_FILE_NAME, self.connection)
         return {name: output_directory / name for name in sites}
+
+    def _download_version(
+        self,
+        parent_directory: Path,
+        number: int | None,
+        timeout: float | None,
+        on_progress: ProgressCallback | None,
+    ) -> tuple[Schema, Version]:
+        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
+        schema, block_names = profile.layout.schema, list(profile.layout.blocks)
+        with contextlib.ExitStack() as stack:
+            directory = stack.enter_context(tempfile.TemporaryDirectory(dir=parent_directory))
+            while number is None:  # a slow export that followed the latest version might never end
+                latest = self.call(operators.GET_LATEST, Empty(), timeout).number
+                if stack.enter_context(self.lease_versions([latest], timeout)):
+                    number = latest
+            cache = VersionCache(Path(directory), profile.layout)
+            stack.callback(cache.close_files)  # NFS cannot remove a directory with an open file
+            fetch = VersionFetcher(self._leader, profile).fetch_version(
+                cache, block_names, number=number, on_progress=on_progress
+            )
+            version_id, manifest = self.run_coroutine(fetch, timeout)
+            return schema, replace(cache.open_version(version_id, manifest, block_names), file=None)
 
     async def _write_credential(self) -> None:
         """Sign locally if possible, which also replaces a certificate that has expired."""

@@ -10,25 +10,21 @@ from numpy.typing import NDArray
 from pydantic import ValidationError
 
 from blockfed.client.version_cache import Version
+from blockfed.client.version_file import BASE_VERSION_KEY, write_version_file
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.site.tensor_names import match_names
 from blockfed.storage.checkpoint import Checkpoint
-from blockfed.storage.model_file import write_safetensors
-
-BASE_VERSION_KEY = "blockfed.base_version"
 
 
 def write_base_file(path: Path, schema: Schema, version: Version) -> None:
     """Write the tensors of `version`, with its identity in the file's metadata."""
-    headers = {name: schema.tensors[name] for name in version.tensors}
-    metadata = {**schema.file_metadata, BASE_VERSION_KEY: version.id.model_dump_json()}
     previous_status = None
     with contextlib.suppress(ConfigurationError):  # there may be no such file
         if read_version_id(path) == version.id:
             previous_status = path.stat()
-    write_safetensors(path, headers, version.tensors.__getitem__, metadata)
+    write_version_file(path, schema, version)
     if previous_status:  # `read_base_version` takes this as the time of the version's first fetch
         os.utime(path, ns=(previous_status.st_atime_ns, previous_status.st_mtime_ns))
 

@@ -4,9 +4,9 @@ import logging
 from pathlib import Path
 
 from blockfed.client.version_cache import Version
+from blockfed.client.version_file import BASE_VERSION_KEY
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
-from blockfed.site.exchange import BASE_VERSION_KEY
 from blockfed.torch.arrays import convert_to_array
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.progress import write_tensors

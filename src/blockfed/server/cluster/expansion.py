@@ -1,13 +1,11 @@
 """Adds and replaces nodes in a federation's directory, after `blockfed init`."""
 
 import itertools
-from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.rpc import Address
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster.data_directory import move_data_directory
@@ -17,7 +15,6 @@ from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.server.metadata.peers import MemberSpec
-from blockfed.server.replica.revocations import store_revocations
 from blockfed.storage.records import read_record, write_record
 from blockfed.transport.tls import Credentials
 
@@ -38,13 +35,6 @@ def read_worker_configs(directory: Path) -> dict[Path, WorkerConfig]:
 def read_replica_configs(directory: Path) -> dict[Path, ReplicaConfig]:
     paths = directory.glob(f"{nodes.NODES_DIRECTORY_NAME}/*/{nodes.REPLICA_FILE_NAME}")
     return {path: read_record(path, ReplicaConfig) for path in sorted(paths)}
-
-
-def record_revocations(directory: Path, credential_ids: Iterable[str]) -> None:
-    """Add `credential_ids` to the replicas' directories, from which new machines would start."""
-    revocations = RevocationList(revoked_credentials=tuple(credential_ids))
-    for path in read_replica_configs(directory):
-        store_revocations(path.parent, revocations)
 
 
 def add_worker(directory: Path, host: str, port: int) -> Path:

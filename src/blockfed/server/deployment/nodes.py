@@ -3,15 +3,15 @@
 from pathlib import Path
 from typing import Literal
 
+from blockfed.client.connection import NODES_DIRECTORY_NAME as NODES_DIRECTORY_NAME
+from blockfed.client.connection import REPLICA_FILE_NAME as REPLICA_FILE_NAME
 from blockfed.model.record import Count, PositiveCount, PositiveNumber, Record
 from blockfed.protocol.rpc import Address
 from blockfed.server.metadata.peers import MemberSpec
 
-NODES_DIRECTORY_NAME = "nodes"
 ETCD_AUTHORITY_DIRECTORY_NAME = "etcd-authority"
 
 FEDERATION_FILE_NAME = "federation.json"
-REPLICA_FILE_NAME = "replica.json"
 WORKER_FILE_NAME = "worker.json"
 ETCD_CREDENTIALS_DIRECTORY_NAME = "etcd-credentials"
 DATA_DIRECTORY_NAME = "data"

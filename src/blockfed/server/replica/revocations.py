@@ -4,40 +4,23 @@ A cluster that continues from a backup or from an old disk learns them again fro
 """
 
 import asyncio
-import fcntl
 import logging
 import time
 from pathlib import Path
 from typing import NoReturn
 
+from blockfed.client.revocations import read_revocations, store_revocations
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import GET_REVOCATIONS, REPEAT_REVOCATIONS, RevocationList
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.replica.service import POLL_INTERVAL_SECONDS, Replica
-from blockfed.storage.records import read_record, write_record
 from blockfed.transport.leader import LeaderClient
 
-REVOCATIONS_FILE_NAME = "revocations.json"
-LOCK_FILE_NAME = "revocations.lock"
 RETRY_SECONDS = 5
 
 logger = logging.getLogger(__name__)
-
-
-def read_revocations(directory: Path) -> RevocationList:
-    path = directory / REVOCATIONS_FILE_NAME
-    return read_record(path, RevocationList) if path.exists() else RevocationList()
-
-
-def store_revocations(directory: Path, revocations: RevocationList) -> None:
-    """Add `revocations` to the file. An operator's command and the replica may both write it."""
-    with (directory / LOCK_FILE_NAME).open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        stored = read_revocations(directory)
-        if (merged := stored.merge_list(revocations, time.time())) != stored:
-            write_record(directory / REVOCATIONS_FILE_NAME, merged)
 
 
 class RevocationSynchronizer:

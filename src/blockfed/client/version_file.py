@@ -1,0 +1,20 @@
+"""A version as a safetensors file that names it."""
+
+from pathlib import Path
+
+from blockfed.client.version_cache import Version
+from blockfed.model.schema import Schema
+from blockfed.storage.model_file import write_safetensors
+
+BASE_VERSION_KEY = "blockfed.base_version"
+
+
+def build_version_metadata(version: Version) -> dict[str, str]:
+    return {BASE_VERSION_KEY: version.id.model_dump_json()}
+
+
+def write_version_file(path: Path, schema: Schema, version: Version) -> None:
+    """Write the tensors of `version`, with its number and digest in the file's metadata."""
+    headers = {name: schema.tensors[name] for name in version.tensors}
+    metadata = schema.file_metadata | build_version_metadata(version)
+    write_safetensors(path, headers, version.tensors.__getitem__, metadata)

@@ -1,0 +1,78 @@
+"""The evaluations of several versions, and the choice among them."""
+
+import logging
+from dataclasses import dataclass
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.best_versions import (
+    Direction,
+    MetricSeries,
+    find_optimum,
+    get_series,
+    is_loss_metric,
+    list_directions,
+    resolve_sign,
+    select_comparable,
+)
+from blockfed.model.evaluation import Summaries
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class EvaluationRow:
+    version_number: int
+    mean: float
+    site_count: int
+    example_count: int
+    is_comparable: bool  # False: too few of the metric's sites evaluated this version
+    is_retained: bool
+    is_best: bool  # `find_best_version` returns it
+
+
+@dataclass(frozen=True)
+class EvaluationTable:
+    summaries: dict[int, Summaries]  # by version
+    retained_versions: frozenset[int]
+
+    @property
+    def metric_names(self) -> list[str]:
+        return sorted({name for metrics in self.summaries.values() for name in metrics})
+
+    def list_rows(
+        self, metric_name: str, direction: Direction | None = None
+    ) -> list[EvaluationRow]:
+        """Return a row for each evaluated version. A loss or an unknown direction has no best."""
+        series, best_number = get_series(self.summaries, metric_name), None
+        comparable = select_comparable(series)
+        has_direction = direction or len(list_directions(metric_name)) == 1
+        candidates = self._select_retained(comparable)
+        if candidates and has_direction and not is_loss_metric(metric_name):
+            best_number = find_optimum(candidates, resolve_sign(metric_name, direction))
+        return [
+            EvaluationRow(
+                version_number=number,
+                **dict(summary),
+                is_comparable=number in comparable,
+                is_retained=number in self.retained_versions,
+                is_best=number == best_number,
+            )
+            for number, summary in series.items()
+        ]
+
+    def find_best_version(self, metric_name: str, direction: Direction | None = None) -> int:
+        """Return the best comparable version that is retained. Warns if a deleted one is better."""
+        series = select_comparable(get_series(self.summaries, metric_name))
+        sign = resolve_sign(metric_name, direction)
+        if not (candidates := self._select_retained(series)):
+            raise ConfigurationError(
+                f"no retained version has an evaluation of {metric_name!r} by enough sites"
+            )
+        number, optimum = find_optimum(candidates, sign), find_optimum(series, sign)
+        if series[optimum].mean != series[number].mean:
+            message = "version %d has a better %r than version %d, but is no longer retained"
+            logger.warning(message, optimum, metric_name, number)
+        return number
+
+    def _select_retained(self, series: MetricSeries) -> MetricSeries:
+        return {n: summary for n, summary in series.items() if n in self.retained_versions}
