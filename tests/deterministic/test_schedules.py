@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from blockfed.protocol.replicas import LIST_ANCESTORS
+from blockfed.server.replica import history
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.schedule import run_schedule
 
@@ -22,6 +24,16 @@ def test_schedules_keep_every_promise(first_seed):
         result = run_schedule(seed)
         if result.failures:
             pytest.fail(result.format_report(), pytrace=False)
+
+
+def test_schedules_keep_every_promise_if_replicas_vote_without_old_records(monkeypatch):
+    monkeypatch.setattr(history, "RECENT_RECORD_COUNT", 1)
+    monkeypatch.setattr(history, "MAX_CHAIN_LENGTH", 1)
+
+    results = [run_schedule(seed) for seed in range(SEEDS_PER_TEST)]
+
+    assert [result.format_report() for result in results if result.failures] == []
+    assert any(LIST_ANCESTORS.path in line for r in results for line in r.format_trace())
 
 
 @pytest.mark.parametrize("name", MUTATIONS)

@@ -5,10 +5,15 @@ import pytest
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.replicas import Chain
+from blockfed.protocol.replicas import LIST_ANCESTORS, Chain
 from blockfed.protocol.rpc import Address
 from blockfed.server.replica import record_store
-from blockfed.server.replica.history import MAX_CHAIN_LENGTH, ForkedHistoryError, History
+from blockfed.server.replica.history import (
+    MAX_CHAIN_LENGTH,
+    RECENT_RECORD_COUNT,
+    ForkedHistoryError,
+    History,
+)
 from blockfed.server.replica.record_store import RecordStore
 
 
@@ -36,18 +41,28 @@ class PeerNetwork:
         self._histories = [History(store, self, []) for store in stores]
         self._alter_reply = alter_reply
 
-    async def call(self, address, _endpoint, request, _timeout):
+    async def call(self, address, endpoint, request, _timeout):
         self.call_count += 1
         history = self._histories[self.peers.index(address)]
+        if endpoint is LIST_ANCESTORS:
+            return history.list_ancestors(request.newest, request.max_count)
         records = await history.read_local_chain(request.newest, request.max_count)
         return Chain(records=self._alter_reply(records))
 
 
-def catch_up(store, network, latest):
+async def prepare_vote(store, network, latest, feature_level=2, retained_numbers=()):
+    history = History(store, network, network.peers)
+    history.feature_level = feature_level
+    await history.load_chain(latest.id)
+    await history.save_records(retained_numbers)
+    return history
+
+
+def catch_up(store, network, latest, feature_level=1):
     async def load_and_save():
-        history = History(store, network, network.peers)
-        await history.load_chain(latest.id)
-        await history.save_records()
+        history = await prepare_vote(store, network, latest, feature_level)
+        await history.save_old_records()
+        assert history.has_old_records
 
     asyncio.run(load_and_save())
 
@@ -75,12 +90,13 @@ def test_replica_copies_missing_records_in_batches(tmp_path, stored_records, cal
     assert network.call_count == call_count
 
 
-def test_peers_with_different_gaps_supply_the_whole_chain(tmp_path):
+@pytest.mark.parametrize("feature_level", [1, 2])
+def test_peers_with_different_gaps_supply_the_whole_chain(tmp_path, feature_level):
     first = create_store(tmp_path / "first", RECORDS[:30] + RECORDS[40:])
     second = create_store(tmp_path / "second", RECORDS[20:100])
     store = create_store(tmp_path / "own")
 
-    catch_up(store, PeerNetwork(first, second), RECORDS[-1])
+    catch_up(store, PeerNetwork(first, second), RECORDS[-1], feature_level)
 
     assert_stored(store, RECORDS)
 
@@ -118,12 +134,14 @@ def test_interrupted_load_continues_where_it_stopped(tmp_path):
     assert network.call_count == 4
 
 
-def test_disk_of_another_history_is_refused_and_unchanged(tmp_path):
+@pytest.mark.parametrize("feature_level", [1, 2])
+def test_disk_of_another_history_is_refused_and_unchanged(tmp_path, feature_level):
     forked_records = RECORDS[:5] + build_chain(3, RECORDS[4], created_at=1)
     store = create_store(tmp_path / "own", forked_records)
+    network = PeerNetwork(create_store(tmp_path / "peer", RECORDS))
 
     with pytest.raises(ForkedHistoryError, match="version 7"):
-        catch_up(store, PeerNetwork(create_store(tmp_path / "peer", RECORDS)), RECORDS[-1])
+        asyncio.run(prepare_vote(store, network, RECORDS[-1], feature_level))
 
     assert_stored(store, forked_records)
 
@@ -144,3 +162,45 @@ def test_corrupt_candidate_is_not_committed(tmp_path):
     catch_up(store, PeerNetwork(create_store(tmp_path / "peer", RECORDS[:1])), RECORDS[0])
 
     assert_stored(store, RECORDS[:1])
+
+
+@pytest.mark.parametrize("version_count", [100, 400])
+def test_vote_needs_the_same_calls_for_any_history_and_a_restart_resumes(tmp_path, version_count):
+    records, store = build_chain(version_count), create_store(tmp_path / "own")
+    network = PeerNetwork(create_store(tmp_path / "peer", records))
+
+    history = asyncio.run(prepare_vote(store, network, records[-1], retained_numbers=[7]))
+
+    assert network.call_count == 4
+    assert [history.get_digest(n) for n in range(version_count)] == [r.digest for r in records]
+    assert not history.has_old_records
+    assert_stored(store, [records[7], *records[-RECENT_RECORD_COUNT:]])
+    catch_up(store, network, records[-1], feature_level=2)
+    assert_stored(store, records)
+
+
+def test_chain_corrects_a_wrong_digest_in_a_peers_list(tmp_path):
+    wrong_record = build_chain(1, RECORDS[4], created_at=1)[0]
+    first = create_store(tmp_path / "first", [*RECORDS[:5], wrong_record, *RECORDS[6:]])
+    network = PeerNetwork(first, create_store(tmp_path / "second", RECORDS[:6]))
+    store = create_store(tmp_path / "own")
+
+    catch_up(store, network, RECORDS[-1], feature_level=2)
+
+    assert_stored(store, RECORDS)
+
+
+def test_record_that_no_peer_has_blocks_neither_a_vote_nor_older_records(tmp_path):
+    network = PeerNetwork(create_store(tmp_path / "peer", RECORDS))
+    next((tmp_path / "peer" / "versions").glob("00000020-*")).write_text("corrupt")
+    store = create_store(tmp_path / "own")
+
+    async def copy_records():
+        history = await prepare_vote(store, network, RECORDS[-1])
+        with pytest.raises(RequestError, match="record of version 20"):
+            await history.save_old_records()
+        assert not history.has_old_records
+
+    asyncio.run(copy_records())
+
+    assert_stored(store, RECORDS[:20] + RECORDS[21:])

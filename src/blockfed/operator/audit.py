@@ -1,7 +1,7 @@
 """Reads the audit trail, and verifies it against every replica's disk."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from blockfed.errors import BlockfedError
@@ -13,7 +13,7 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol import control
 from blockfed.protocol.control import MAX_ITEMS_PER_CHECK, StoredItems
 from blockfed.protocol.replicas import GET_REPLICA_STATUS
-from blockfed.protocol.rpc import Address, Empty
+from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
 
 POLL_INTERVAL_SECONDS = 0.1
 
@@ -85,70 +85,82 @@ def walk_chain(
     expected_digest: Digest | None = latest.digest
     for number in range(latest.number, -1, -1):
         record = operator.get_record(number, timeout)
-        if not record.matches_digest(expected_digest or "") or record.manifest.number != number:
+        if not record.matches_digest(expected_digest or "") or record.header.number != number:
             raise BrokenChainError(f"version {number} does not have the digest {expected_digest}")
-        expected_digest = record.manifest.parent_digest
+        expected_digest = record.header.parent_digest
         yield record
 
 
 def verify_history(operator: Operator, timeout: float | None = None) -> Verification:
     """Have every replica reread all records and all retained chunks. Raises for a broken chain."""
     status = operator.get_status(timeout)
+    checks = [_StorageCheck(operator, address, timeout) for address in operator.connection.replicas]
+    for check in checks:
+        check.wait_until_stored(status.latest.number)
     versions, retained_digests = [], {}
     for record in walk_chain(operator, status.latest, timeout):
-        versions.append(record.id)
-        if record.manifest.number in status.retained_versions:
-            retained_digests[record.manifest.number] = record.chunk_digests
-    digests = sorted(frozenset[Digest]().union(*retained_digests.values()))
-
-    def check_replica(address: Address) -> list[str]:
-        try:
-            _wait_until_stored(operator, address, status.latest.number, timeout)
-            corrupt_versions, corrupt_digests = _find_corrupt_items(
-                operator, address, versions, digests, timeout
-            )
-        except TimeoutError as error:
-            return [f"not checked: {error}"]
-        # Retention may have deleted chunks during the check.
-        numbers = retained_digests.keys() & operator.get_status(timeout).retained_versions
-        return [
-            f"the record of version {version.number} is missing or corrupt"
-            for version in corrupt_versions
-        ] + [
-            f"version {number} has {len(corrupt)} missing or corrupt chunks"
-            for number in sorted(numbers)
-            if (corrupt := retained_digests[number] & corrupt_digests)
-        ]
-
-    faults = {address.node: check_replica(address) for address in operator.connection.replicas}
+        versions.append(version := record.id)
+        if version.number in status.retained_versions:
+            retained_digests[version.number] = record.chunk_digests
+        if version.number % MAX_ITEMS_PER_CHECK == 0:
+            for check in checks:
+                check.verify_items(StoredItems(versions=tuple(versions)))
+            versions.clear()
+    digests = tuple(sorted(frozenset[Digest]().union(*retained_digests.values())))
+    for start in range(0, len(digests), MAX_ITEMS_PER_CHECK):
+        items = StoredItems(chunk_digests=digests[start : start + MAX_ITEMS_PER_CHECK])
+        for check in checks:
+            check.verify_items(items)
+    # Retention may have deleted chunks during the check.
+    numbers = retained_digests.keys() & operator.get_status(timeout).retained_versions
+    retained_digests = {number: retained_digests[number] for number in sorted(numbers)}
+    faults = {check.address.node: check.list_faults(retained_digests) for check in checks}
     return Verification(status.latest, len(digests), faults)
 
 
-def _wait_until_stored(
-    operator: Operator, address: Address, number: int, timeout: float | None
-) -> None:
-    """Give a replica that did not vote for version `number` up to `timeout` to copy it."""
-    start_time = time.monotonic()
-    while timeout is None or time.monotonic() - start_time < timeout:
-        status = operator.call_replica(address, GET_REPLICA_STATUS, Empty(), timeout)
-        if status.stored_version is not None and status.stored_version >= number:
-            return
-        time.sleep(POLL_INTERVAL_SECONDS)
+class _StorageCheck:
+    """Collects what one replica lacks. After a timeout, that replica is not called again."""
 
+    def __init__(self, operator: Operator, address: Address, timeout: float | None) -> None:
+        self.address = address
+        self._operator = operator
+        self._timeout = timeout
+        self._error: TimeoutError | None = None
+        self._corrupt_numbers: list[int] = []
+        self._corrupt_digests: set[Digest] = set()
 
-def _find_corrupt_items(
-    operator: Operator,
-    address: Address,
-    versions: Sequence[VersionId],
-    digests: Sequence[Digest],
-    timeout: float | None,
-) -> tuple[list[VersionId], set[Digest]]:
-    corrupt_versions: list[VersionId] = []
-    corrupt_digests: set[Digest] = set()
-    for start in range(0, max(len(versions), len(digests)), MAX_ITEMS_PER_CHECK):
-        batch = slice(start, start + MAX_ITEMS_PER_CHECK)
-        items = StoredItems(versions=tuple(versions[batch]), chunk_digests=tuple(digests[batch]))
-        corrupt_items = operator.call_replica(address, control.CHECK_STORAGE, items, timeout)
-        corrupt_versions += corrupt_items.versions
-        corrupt_digests.update(corrupt_items.chunk_digests)
-    return corrupt_versions, corrupt_digests
+    def wait_until_stored(self, number: int) -> None:
+        """Give the replica up to the timeout to copy version `number` and the earlier records."""
+        start_time = time.monotonic()
+        while self._timeout is None or time.monotonic() - start_time < self._timeout:
+            if (status := self._call_replica(GET_REPLICA_STATUS, Empty())) is None:
+                return
+            is_stored = status.stored_version is not None and status.stored_version >= number
+            if is_stored and (status.is_caught_up or status.alerts):
+                return
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def verify_items(self, items: StoredItems) -> None:
+        if corrupt_items := self._call_replica(control.CHECK_STORAGE, items):
+            self._corrupt_numbers += (version.number for version in corrupt_items.versions)
+            self._corrupt_digests.update(corrupt_items.chunk_digests)
+
+    def list_faults(self, retained_digests: Mapping[int, frozenset[Digest]]) -> list[str]:
+        if self._error:
+            return [f"not checked: {self._error}"]
+        return [
+            f"the record of version {number} is missing or corrupt"
+            for number in self._corrupt_numbers
+        ] + [
+            f"version {number} has {len(corrupt)} missing or corrupt chunks"
+            for number, digests in retained_digests.items()
+            if (corrupt := digests & self._corrupt_digests)
+        ]
+
+    def _call_replica(self, endpoint: Call[Request, Reply], request: Request) -> Reply | None:
+        if self._error is None:
+            try:
+                return self._operator.call_replica(self.address, endpoint, request, self._timeout)
+            except TimeoutError as error:
+                self._error = error
+        return None

@@ -1,7 +1,9 @@
-"""Calls to the leader through another replica, for a caller that cannot connect to the leader."""
+"""For a caller that the leader does not answer: a follower relays, or reports a new leader."""
 
 from blockfed.model.record import Record
 from blockfed.protocol.rpc import Call, Peer, Role
+
+WATCH_POLL_SECONDS = 60
 
 
 class RelayRequest(Record):
@@ -17,6 +19,10 @@ class RelayReply(Record):
     message_json: str
 
 
+class LeaderName(Record):
+    node: str
+
+
 _CALLERS = {Role.SITE, Role.OPERATOR, Role.REPLICA, Role.WORKER}
 
 # Served by every replica.
@@ -25,3 +31,5 @@ RELAY = Call("/v1/relay", _CALLERS, RelayRequest, RelayReply, accepts_replaced_k
 FORWARD = Call(
     "/v1/replica/forward", {Role.REPLICA}, ForwardedRequest, RelayReply, max_request_bytes=2 << 20
 )
+# From feature level 2. Returns another leader than the request's, or that one at the poll's end.
+WATCH_LEADER = Call("/v1/leader", _CALLERS, LeaderName, LeaderName, accepts_replaced_key=True)

@@ -41,6 +41,10 @@ class Chain(Record):
     records: tuple[VersionRecord, ...]  # the requested version, then some of its ancestors
 
 
+class AncestorList(Record):
+    digests: str  # concatenated, oldest first; the last is that of the requested version's parent
+
+
 class ReplicaStatus(Record):
     name: str
     stored_version: int | None  # the latest version whose chunks are all on its disk
@@ -71,4 +75,5 @@ _REPLICAS = {Role.REPLICA}
 
 VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=MAX_RECORD_BYTES)
 READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
+LIST_ANCESTORS = Call("/v1/replica/ancestors", _REPLICAS, ChainRequest, AncestorList)  # level 2
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

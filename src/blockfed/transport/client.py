@@ -10,6 +10,7 @@ import h11
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE
+from blockfed.protocol.relay import LeaderName
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import (
     Address,
@@ -214,7 +215,8 @@ def _select_slot_policy(
 ) -> _SlotPolicy:
     if not isinstance(endpoint, Call):
         return _SlotPolicy(Priority.TRANSFER)
-    if isinstance(request, RoundRequest) and request.after is not None:  # it runs all the time
+    is_round_poll = isinstance(request, RoundRequest) and request.after is not None
+    if is_round_poll or isinstance(request, LeaderName):  # these run all the time
         return _SlotPolicy(Priority.BACKGROUND, is_evictable=True)
     return _SlotPolicy(Priority.CALL, hasattr(request, "poll_seconds"), reserved_seconds)
 

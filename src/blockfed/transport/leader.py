@@ -11,9 +11,10 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import RELAY, RelayRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role
-from blockfed.protocol.sites import POLL_SECONDS
+from blockfed.protocol.sites import POLL_SECONDS, SiteProfile, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.transport.framing import decode_message
+from blockfed.transport.leader_watch import LeaderWatch
 from blockfed.transport.outage import OutageLog
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
@@ -46,6 +47,7 @@ class LeaderClient:
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
         self._outage_log = OutageLog()
         self._relayed_until: dict[str, float] = {}  # by replica that led but was unreachable
+        self._watch = LeaderWatch(network, replicas, self._select_reported_leader)
 
     @property
     def presumed_leader(self) -> Address:
@@ -60,8 +62,24 @@ class LeaderClient:
         """
         if isinstance(request, WitnessReport):
             request = request.replace(attestation=self.attestation)
-        backoff = Backoff(max_seconds=1)
         timeout = timeout or self.poll_seconds * CALL_TIMEOUT_FACTOR
+        if RELAYED_ROLES.isdisjoint(endpoint.roles):
+            return await self._call_replicas(endpoint, request, timeout)
+        while True:
+            async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
+                reply = await self._call_replicas(endpoint, request, timeout)
+                if isinstance(reply, SiteProfile | VersionOffer):
+                    self._watch.is_supported = reply.feature_level >= 2
+                return reply
+
+    def describe_errors(self) -> str | None:
+        """Return each replica's last error, if the last call has not succeeded yet."""
+        return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
+
+    async def _call_replicas(
+        self, endpoint: Call[Request, Reply], request: Request, timeout: float
+    ) -> Reply:
+        backoff = Backoff(max_seconds=1)
         while True:
             for _ in self.replicas:
                 address = self.presumed_leader
@@ -81,10 +99,6 @@ class LeaderClient:
                     return reply
             await backoff.sleep()
 
-    def describe_errors(self) -> str | None:
-        """Return each replica's last error, if the last call has not succeeded yet."""
-        return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
-
     async def _call_replica(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
@@ -96,7 +110,7 @@ class LeaderClient:
         except RequestError as error:
             is_relayed = (
                 error.code is ErrorCode.NOT_LEADER
-                and get_monotonic_time() < self._relayed_until.get(error.node or "", -math.inf)
+                and self._is_relayed(error.node)
                 and not RELAYED_ROLES.isdisjoint(endpoint.roles)
             )
             if not is_relayed:
@@ -115,6 +129,8 @@ class LeaderClient:
         named_leaders = {e.node for e in self._errors.values() if e.code is ErrorCode.NOT_LEADER}
         if error.code in CONNECTION_ERROR_CODES and address.node in named_leaders:
             self._relayed_until[address.node] = get_monotonic_time() + RELAY_SECONDS
+        if error.code in CONNECTION_ERROR_CODES:
+            self._watch.deprioritize_replica(address.node)
         self._errors[address.node] = error
         self._outage_log.record_failure(self.describe_errors())
 
@@ -126,3 +142,14 @@ class LeaderClient:
             hinted_error = self._errors.get(error.node)
             if hinted_error is None:
                 self._candidates.rotate(-names.index(error.node))
+
+    def _select_reported_leader(self, name: str) -> bool:
+        """Move to replica `name`, and return whether the running calls go elsewhere."""
+        names = [address.node for address in self._candidates]
+        if name not in names[1:] or self._is_relayed(name):
+            return False
+        self._candidates.rotate(-names.index(name))
+        return True
+
+    def _is_relayed(self, name: str | None) -> bool:
+        return get_monotonic_time() < self._relayed_until.get(name or "", -math.inf)

@@ -66,8 +66,10 @@ class EarlierBackups(Record):
 class VersionDirectory:
     """The records and the chunks in a backup, or in a replica's data directory."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, fallback_path: Path | None = None) -> None:
+        """`fallback_path` supplies the old records that a replica had not copied yet."""
         self.path = path
+        self._fallback_records = [RecordStore(fallback_path)] if fallback_path else []
         self.records = RecordStore(path)
         self.chunks = ChunkStore(path / "chunks")
         self.versions = {
@@ -75,8 +77,9 @@ class VersionDirectory:
         }
 
     def read_record(self, version: VersionId) -> VersionRecord:
-        if record := self.records.read_record(version):
-            return record
+        for records in (self.records, *self._fallback_records):
+            if record := records.read_record(version):
+                return record
         detail = f"the record of version {version.number} is missing or corrupt"
         raise ConfigurationError(f"{self.path}: {detail}")
 
@@ -255,7 +258,7 @@ def _open_source(
         return VersionDirectory(backup_directory), state.latest
     if not (survivor_directory / "versions").is_dir():
         raise ConfigurationError(f"{survivor_directory} is not a replica's data directory")
-    survivor = VersionDirectory(survivor_directory)
+    survivor = VersionDirectory(survivor_directory, backup_directory)
     if survivor.versions.get(state.latest.number) == state.latest:
         for number in range(max(survivor.versions), state.latest.number - 1, -1):
             record = number in survivor.versions and survivor.records.read_record(

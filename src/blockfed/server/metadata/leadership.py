@@ -151,9 +151,9 @@ class Election:
             self._leader = name
             self._leader_changed.notify()
 
-    async def wait_for_change(self, leader: str) -> None:
-        """Return once this replica no longer observes `leader`."""
-        await self._leader_changed.wait_until(lambda: self._leader != leader)
+    async def wait_for_change(self, leader: str, timeout: float | None = None) -> None:
+        """Return once this replica no longer observes `leader`, or after `timeout`."""
+        await self._leader_changed.wait_until(lambda: self._leader != leader, timeout)
 
     async def resign_leadership(self) -> None:
         """Let another replica take over at once. Call this only after the last term has ended."""

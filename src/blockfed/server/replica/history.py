@@ -1,21 +1,28 @@
 """The chain of committed versions, from this replica's disk or from its peers."""
 
 import asyncio
-from collections.abc import Iterable, Iterator, Sequence
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from blockfed.concurrency import run_all
+from blockfed.concurrency import Result, run_all
 from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.replicas import READ_CHAIN, ChainRequest
-from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.replicas import LIST_ANCESTORS, READ_CHAIN, AncestorList, ChainRequest
+from blockfed.protocol.rpc import Address, Call, Network, Reply
+from blockfed.server.replica.digest_table import DIGEST_BYTES, DigestTable, EntryState
 from blockfed.server.replica.record_store import RecordStore
 
 CACHED_RECORD_COUNT = 8
 MAX_CHAIN_LENGTH = 64  # records that are read in one call, and then synced concurrently
+RECENT_RECORD_COUNT = 64  # that a replica verifies before it leads, and stores before it votes
+MAX_LISTED_DIGEST_COUNT = 1 << 16  # in one call
+MAX_SKIPPED_RECORD_COUNT = 16  # in one pass; more suggest that the peers are down
 PEER_TIMEOUT_SECONDS = 3
+
+_UNSAVED_STATES = (EntryState.LISTED, EntryState.UNSAVED)
 
 
 class ForkedHistoryError(BlockfedError):
@@ -23,32 +30,47 @@ class ForkedHistoryError(BlockfedError):
 
 
 class History:
-    """Knowing a version needs no disk write, so a leader with a full disk can still lead."""
+    """Knowing a version needs no disk write, so a leader with a full disk can still lead.
+
+    Neither leading nor voting waits for old records. See journal/long-histories.md.
+    """
 
     def __init__(self, store: RecordStore, network: Network, peers: Sequence[Address]) -> None:
+        self.feature_level = 1  # as last read from etcd
         self._store = store
         self._network = network
         self._peers = list(peers)
-        self._digests = {
-            version.number: version.digest for version in store.list_committed_versions()
-        }
-        self._unsaved_numbers: set[int] = set()
+        self._table = table = DigestTable()
+        for number, digest in store.scan_committed_versions():
+            table.set_digests(number, bytes.fromhex(digest), EntryState.SAVED)
         # The versions whose parent is unknown, or has not been compared with their record yet.
-        self._unlinked_numbers = {n for n in self._digests if n and n - 1 not in self._digests}
+        self._unlinked_numbers: set[int] = set()
+        number = table.highest_number
+        while (number := table.find_last(number, EntryState.UNKNOWN)) >= 0:
+            self._unlinked_numbers.add(number + 1)
+            number = table.find_last(number, EntryState.SAVED)
         self._cache: dict[Digest, VersionRecord] = {}
         self._save_lock = asyncio.Lock()
 
     @property
     def highest_number(self) -> int:
-        return max(self._digests, default=-1)
+        return self._table.highest_number
 
     @property
     def highest_version(self) -> VersionId | None:
-        number = self.highest_number
-        return VersionId(number=number, digest=self._digests[number]) if self._digests else None
+        return self._get_version(self.highest_number) if self.highest_number >= 0 else None
+
+    @property
+    def has_old_records(self) -> bool:
+        """Whether this disk holds every record that `save_old_records` is responsible for."""
+        return self._table.find_last(self._first_recent_number, *_UNSAVED_STATES) < 0
+
+    @property
+    def _first_recent_number(self) -> int:
+        return max(self.highest_number + 1 - RECENT_RECORD_COUNT, 0)
 
     def get_digest(self, number: int) -> Digest | None:
-        return self._digests.get(number)
+        return self._table.get_digest(number)
 
     def append_record(self, record: VersionRecord) -> None:
         self._mark_committed(record.id)
@@ -57,34 +79,50 @@ class History:
     async def load_chain(self, latest: VersionId) -> None:
         self._mark_committed(latest)
         while number := max((n for n in self._unlinked_numbers if n <= latest.number), default=0):
-            for record in await self._read_unsaved_chain(number):
-                if parent := record.header.parent_id:
-                    self._mark_committed(parent)
-                self._unlinked_numbers.discard(record.header.number)
+            is_old = latest.number - number >= RECENT_RECORD_COUNT
+            if not (is_old and self.feature_level >= 2 and await self._load_digests(number)):
+                await self._read_unsaved_chain(number)
 
-    async def save_records(self) -> None:
-        """Put the record of every known version on this replica's disk."""
+    async def save_records(self, retained_numbers: Iterable[int] = ()) -> None:
+        """Put the recent versions' records, and those of `retained_numbers`, on this disk."""
+        first_number = self._first_recent_number
+        numbers = {*retained_numbers, *range(first_number, self.highest_number + 1)}
         async with self._save_lock:
-            for number in sorted(self._unsaved_numbers, reverse=True):
-                if number in self._unsaved_numbers:
-                    records = await self._read_unsaved_chain(number)
-                    await run_all(asyncio.to_thread(self._store.commit_record, r) for r in records)
-                    await asyncio.to_thread(self._store.sync_records)
-                    self._unsaved_numbers.difference_update(r.header.number for r in records)
+            for number in sorted(numbers, reverse=True):
+                if self._table.get_state(number) in _UNSAVED_STATES:
+                    await self._write_records(await self._read_unsaved_chain(number, first_number))
+
+    async def save_old_records(self) -> None:
+        """Copy and verify all other records. One that no peer has does not block older ones."""
+        number, errors = self._first_recent_number, list[RequestError]()
+        while (number := self._table.find_last(number, *_UNSAVED_STATES)) >= 0:
+            try:
+                records = await self._read_unsaved_chain(number)
+            except RequestError as error:
+                errors.append(error)
+                if len(errors) > MAX_SKIPPED_RECORD_COUNT:
+                    break
+            else:
+                async with self._save_lock:
+                    await self._write_records(records)
+        if errors:
+            raise errors[0]
 
     async def verify_record(self, number: int) -> bool:
-        """Return whether the record of version `number` is intact. `save_records` repairs it."""
-        version = VersionId(number=number, digest=self._digests[number])
-        if await asyncio.to_thread(self._store.read_record, version) is None:
-            self._unsaved_numbers.add(number)
-            return False
-        return True
+        """Return whether the record of version `number` is intact. The next save repairs it."""
+        if await asyncio.to_thread(self._store.read_record, self._get_version(number)):
+            return True
+        if self._table.get_state(number) is EntryState.SAVED:
+            self._table.set_state(number, EntryState.UNSAVED)
+        return False
 
     async def read_version(self, number: int) -> VersionRecord:
-        return await self.read_record(VersionId(number=number, digest=self._digests[number]))
+        return await self.read_record(self._get_version(number))
 
     async def read_record(self, version: VersionId) -> VersionRecord:
-        return (await self._read_chain(version, 1))[0]
+        record = (await self._read_chain(version, 1))[0]
+        self._cache_record(record)
+        return record
 
     async def read_local_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
         """Return `newest` and some of its ancestors. Empty: this replica lacks `newest`."""
@@ -94,43 +132,93 @@ class History:
         records = await asyncio.to_thread(self._store.read_chain, newest, max_count)
         return records or ([cached_record] if cached_record else [])
 
-    async def _read_unsaved_chain(self, number: int) -> list[VersionRecord]:
-        """Return version `number`, and some of the ancestors that this disk lacks."""
-        count = 1
-        while count <= min(number, MAX_CHAIN_LENGTH - 1) and not self._is_saved(number - count):
-            count += 1
-        return await self._read_chain(VersionId(number=number, digest=self._digests[number]), count)
+    def list_ancestors(self, newest: VersionId, max_count: int) -> AncestorList:
+        """Return the digests that directly precede `newest`, as far as they are linked to it."""
+        if self.get_digest(newest.number) != newest.digest:
+            return AncestorList(digests="")
+        unlinked_numbers = (n for n in self._unlinked_numbers if n <= newest.number)
+        start = max(0, newest.number - max_count, *unlinked_numbers)
+        return AncestorList(digests=self._table.get_digests(start, newest.number).hex())
 
-    async def _read_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
-        records = await self.read_local_chain(newest, max_count)
-        records = records or await self._read_from_peers(newest, max_count)
-        self._cache_record(records[0])
+    async def _load_digests(self, number: int) -> bool:
+        """Return whether a peer has listed the unknown digests below version `number`."""
+
+        def count_unknown_ancestors() -> int:
+            return number - 1 - self._table.find_last(number, EntryState.SAVED, *_UNSAVED_STATES)
+
+        if not (count := min(count_unknown_ancestors(), MAX_LISTED_DIGEST_COUNT)):
+            return False
+        request = ChainRequest(newest=self._get_version(number), max_count=count)
+        digests = await self._call_peers(
+            LIST_ANCESTORS, request, lambda reply: bytes.fromhex(reply.digests)
+        )
+        # A concurrent call may have found some of them.
+        if not digests or (count := len(digests) // DIGEST_BYTES) > count_unknown_ancestors():
+            return False
+        self._table.set_digests(number - count, digests, EntryState.LISTED)
+        self._unlinked_numbers.discard(number)
+        self._unlinked_numbers.add(number - count)  # its record exposes a disk of another history
+        return True
+
+    async def _read_unsaved_chain(self, number: int, min_number: int = 0) -> list[VersionRecord]:
+        """Return version `number` and some ancestors that this disk lacks, and link each one."""
+        count, max_count = 1, min(number + 1 - min_number, MAX_CHAIN_LENGTH)
+        while count < max_count and self._table.get_state(number - count) is not EntryState.SAVED:
+            count += 1
+        records = await self._read_chain(self._get_version(number), count)
+        for record in records:
+            if parent := record.header.parent_id:
+                self._mark_committed(parent)
+            self._unlinked_numbers.discard(record.header.number)
+        if number >= self._first_recent_number:
+            self._cache_record(records[0])
         return records
 
-    async def _read_from_peers(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
+    async def _read_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
         request = ChainRequest(newest=newest, max_count=max_count)
+        records = await self.read_local_chain(newest, max_count) or await self._call_peers(
+            READ_CHAIN, request, lambda reply: list(_verify_chain(reply.records, newest))
+        )
+        if not records:
+            detail = f"no reachable replica has the record of version {newest.number}"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)
+        return records
+
+    async def _call_peers(
+        self,
+        endpoint: Call[ChainRequest, Reply],
+        request: ChainRequest,
+        parse_reply: Callable[[Reply], Result],
+    ) -> Result | None:
+        """Return the first result that is not empty. A peer without one is asked last next time."""
         for peer in list(self._peers):
-            try:
-                chain = await self._network.call(peer, READ_CHAIN, request, PEER_TIMEOUT_SECONDS)
-                if records := list(_verify_chain(chain.records, newest)):
-                    return records
-            except RequestError:
-                pass
+            with contextlib.suppress(RequestError):
+                reply = await self._network.call(peer, endpoint, request, PEER_TIMEOUT_SECONDS)
+                if result := parse_reply(reply):
+                    return result
             self._peers.remove(peer)
             self._peers.append(peer)
-        detail = f"no reachable replica has the record of version {newest.number}"
-        raise RequestError(ErrorCode.UNAVAILABLE, detail)
+        return None
 
-    def _is_saved(self, number: int) -> bool:
-        return number in self._digests and number not in self._unsaved_numbers
+    async def _write_records(self, records: Sequence[VersionRecord]) -> None:
+        await run_all(asyncio.to_thread(self._store.commit_record, record) for record in records)
+        await asyncio.to_thread(self._store.sync_records)
+        for record in records:
+            self._table.set_state(record.header.number, EntryState.SAVED)
+
+    def _get_version(self, number: int) -> VersionId:
+        if (digest := self.get_digest(number)) is None:
+            raise KeyError(number)
+        return VersionId(number=number, digest=digest)
 
     def _mark_committed(self, version: VersionId) -> None:
-        known_digest = self._digests.get(version.number)
-        if known_digest is None:
-            self._digests[version.number] = version.digest
-            self._unsaved_numbers.add(version.number)
+        state = self._table.get_state(version.number)
+        if state is EntryState.UNKNOWN:
             self._unlinked_numbers.add(version.number)
-        elif known_digest != version.digest:
+        if state in (EntryState.UNKNOWN, EntryState.LISTED):
+            digest = bytes.fromhex(version.digest)
+            self._table.set_digests(version.number, digest, EntryState.UNSAVED)
+        elif (known_digest := self.get_digest(version.number)) != version.digest:
             raise ForkedHistoryError(
                 f"version {version.number} is {known_digest} on this disk, but {version.digest} "
                 "in the cluster; move the data directory aside to rejoin"

@@ -1,16 +1,19 @@
 """Manifests and ledgers on disk, one file for each version. Every method blocks."""
 
 import contextlib
-import fnmatch
 import logging
 import os
+import re
+from collections.abc import Iterator
 from pathlib import Path
 
 from blockfed.model.manifest import VersionId
+from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
 
 MAX_CHAIN_BYTES = 4 << 20
+FILE_NAME_PATTERN = re.compile(r"(\d{8,})-([0-9a-f]{64})\.jsonl")
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +29,12 @@ class RecordStore:
                 path.unlink()
 
     def list_committed_versions(self) -> list[VersionId]:
-        return _list_versions(self._committed_directory)
+        entries = sorted(self.scan_committed_versions())
+        return [VersionId(number=number, digest=digest) for number, digest in entries]
+
+    def scan_committed_versions(self) -> Iterator[tuple[int, Digest]]:
+        """Yield each number with its digest, in any order and with constant memory."""
+        return _scan_versions(self._committed_directory)
 
     def read_record(self, version: VersionId) -> VersionRecord | None:
         """Return the record if it is intact."""
@@ -63,8 +71,9 @@ class RecordStore:
         sync_directory(self._committed_directory)
 
     def remove_candidates(self, max_number: int) -> None:
-        for version in _list_versions(self._candidate_directory):
-            if version.number <= max_number:
+        for number, digest in sorted(_scan_versions(self._candidate_directory)):
+            if number <= max_number:
+                version = VersionId(number=number, digest=digest)
                 with contextlib.suppress(FileNotFoundError):
                     os.unlink(_get_path(self._candidate_directory, version))
 
@@ -95,7 +104,8 @@ def _get_path(directory: Path, version: VersionId) -> str:
     return os.path.join(directory, f"{version.number:08d}-{version.digest}.jsonl")
 
 
-def _list_versions(directory: Path) -> list[VersionId]:
-    names = sorted(fnmatch.filter(os.listdir(directory), "*-*.jsonl"))
-    parts = (name.removesuffix(".jsonl").partition("-") for name in names)
-    return [VersionId(number=int(number), digest=digest) for number, _, digest in parts]
+def _scan_versions(directory: Path) -> Iterator[tuple[int, Digest]]:
+    with os.scandir(directory) as entries:
+        for entry in entries:
+            if match := FILE_NAME_PATTERN.fullmatch(entry.name):
+                yield int(match[1]), match[2]

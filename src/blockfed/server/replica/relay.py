@@ -4,7 +4,16 @@ from collections.abc import Sequence
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.relay import FORWARD, RELAY, ForwardedRequest, RelayReply, RelayRequest
+from blockfed.protocol.relay import (
+    FORWARD,
+    RELAY,
+    WATCH_LEADER,
+    WATCH_POLL_SECONDS,
+    ForwardedRequest,
+    LeaderName,
+    RelayReply,
+    RelayRequest,
+)
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Router
 from blockfed.protocol.sites import MAX_POLL_SECONDS
 from blockfed.server.metadata.leadership import Election
@@ -43,5 +52,12 @@ def add_relay_routes(
         reply = await handler(request.peer, framing.decode_message(endpoint.request_type, content))
         return RelayReply(message_json=reply.model_dump_json())
 
+    async def watch_leader(_: Peer, known: LeaderName) -> LeaderName:
+        await election.wait_for_change(known.node, WATCH_POLL_SECONDS)
+        if election.leader is None:  # another follower may see the election sooner
+            raise RequestError(ErrorCode.NO_QUORUM, "the watched replica knows no leader")
+        return LeaderName(node=election.leader)
+
+    router.add_call(WATCH_LEADER, watch_leader)
     router.add_call(RELAY, relay_request)
     router.add_call(FORWARD, answer_request)

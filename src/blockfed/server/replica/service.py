@@ -13,7 +13,14 @@ from blockfed.codec.steps import recompute_step
 from blockfed.concurrency import Signal, cancel_tasks, get_monotonic_time, run_until_first
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.replicas import Chain, ChainRequest, ReplicaStatus, Vote, VoteRequest
+from blockfed.protocol.replicas import (
+    AncestorList,
+    Chain,
+    ChainRequest,
+    ReplicaStatus,
+    Vote,
+    VoteRequest,
+)
 from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
 from blockfed.protocol.sites import ChunkRequest, SequenceId
 from blockfed.security.chunk_reads import add_chunk_route
@@ -104,6 +111,7 @@ class Replica:
 
         router.add_call(endpoints.VOTE, self._handle_vote_request)
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
+        router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
@@ -116,6 +124,7 @@ class Replica:
             await run_until_first(
                 self._follow_state(),
                 self._maintain_disk(),
+                self._copy_old_records(),
                 self._scrub_disk(),
                 self.coordinator.run(),
             )
@@ -138,6 +147,7 @@ class Replica:
                 if numbers != old_numbers or not self._is_registered:  # not for each lease
                     self._request_maintenance()
                 self.state, self._is_registered = state, True
+                self.history.feature_level = state.feature_level if state else 1
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _register_incarnation(self) -> None:
@@ -161,6 +171,19 @@ class Replica:
                 lambda: self._is_maintenance_due,
                 REPAIR_INTERVAL_SECONDS if self._is_caught_up else POLL_INTERVAL_SECONDS,
             )
+
+    async def _copy_old_records(self) -> NoReturn:
+        """No vote waits for this, but the replica is not reported as caught up before it ends."""
+        await self._changed.wait_until(lambda: self._is_caught_up)
+        while True:
+            try:
+                await self.history.save_old_records()
+            except (RequestError, OSError) as error:
+                self._raise_alert("records", f"cannot copy old records: {error}")
+                await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+            else:
+                self._alerts.pop("records", None)
+                await self._changed.wait_until(lambda: not self.history.has_old_records)
 
     def _request_maintenance(self) -> None:
         self._is_maintenance_due = True
@@ -231,7 +254,7 @@ class Replica:
     async def _store_candidate(
         self, request: VoteRequest, previous_task: asyncio.Task[RequestError | None] | None
     ) -> RequestError | None:
-        """Sync the candidate and all of its ancestors' records. Returns the reason to decline."""
+        """Sync the candidate and its recent ancestors' records. Returns the reason to decline."""
         await cancel_tasks([previous_task] if previous_task else [])
         # Without a decline, the coordinator would wait for this vote until the fault ends.
         await self._changed.wait_until(lambda: self._is_caught_up or "synchronize" in self._alerts)
@@ -261,6 +284,9 @@ class Replica:
     async def _read_chain(self, _: Peer, request: ChainRequest) -> Chain:
         records = await self.history.read_local_chain(request.newest, request.max_count)
         return Chain(records=tuple(records))
+
+    async def _list_ancestors(self, _: Peer, request: ChainRequest) -> AncestorList:
+        return self.history.list_ancestors(request.newest, request.max_count)
 
     async def _read_chunks(self, _: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
         for position, digest in enumerate(request.digests):
@@ -304,7 +330,7 @@ class Replica:
         return ReplicaStatus(
             name=self.name,
             stored_version=self._version_store.stored_version,
-            is_caught_up=self._is_caught_up,
+            is_caught_up=self._is_caught_up and self.history.has_old_records,
             free_disk_bytes=disk_usage.free,
             total_disk_bytes=disk_usage.total,
             leader=self.coordinator.election.leader,

@@ -117,7 +117,7 @@ class VersionStore:
             for number in state.retained_versions
         }
         await self._collect_garbage(state.latest.number)
-        await self._history.save_records()
+        await self._history.save_records(state.retained_versions)
         await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
 
         all_digests = set[Digest]().union(*(c.chunk_digests for c in self._retained.values()))
