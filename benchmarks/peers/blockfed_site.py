@@ -1,4 +1,4 @@
-"""One blockfed site, which fetches, adds its offset and submits: `DIRECTORY SITE_INDEX`."""
+"""One blockfed site, which fetches, adds its delta and submits: `DIRECTORY SITE_INDEX`."""
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +11,7 @@ from blockfed import Client
 
 def run_site(directory, site_index):
     settings = workload.load_settings()
+    delta = workload.generate_delta(settings, site_index)
     example_counts = {"model": workload.get_example_count(site_index)}
 
     def record_commit(submission):
@@ -22,7 +23,7 @@ def run_site(directory, site_index):
         model = {name: np.empty_like(tensor) for name, tensor in version.tensors.items()}
         while version.number < settings.round_count:
             for name, tensor in model.items():
-                np.add(version.tensors[name], workload.get_site_offset(site_index), out=tensor)
+                np.add(version.tensors[name], delta, out=tensor)
             submission = client.submit_update(version, model, example_counts)
             recording = executor.submit(record_commit, submission)
             version = client.wait_for_version(after=version.number)

@@ -30,13 +30,14 @@ class RecordingFedAvg(FedAvg):
             workload.record_result(self._settings, dict(tensors))
 
 
-class OffsetClient(NumPyClient):
+class DeltaClient(NumPyClient):
     def __init__(self, site_index):
         self._site_index = site_index
+        self._delta = workload.generate_delta(workload.load_settings(), site_index)
 
     def fit(self, parameters, config):
         for tensor in parameters:
-            tensor += workload.get_site_offset(self._site_index)
+            tensor += self._delta
         return parameters, workload.get_example_count(self._site_index), {}
 
 
@@ -54,7 +55,7 @@ def run_server(address):
 def run_site(address, site_index):
     start_client(
         server_address=address,
-        client=OffsetClient(site_index).to_client(),
+        client=DeltaClient(site_index).to_client(),
         root_certificates=Path("ca.crt").read_bytes(),
         insecure=False,
     )

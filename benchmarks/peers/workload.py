@@ -9,8 +9,12 @@ import numpy as np
 
 SETTINGS_VARIABLE = "PEER_BENCHMARK_SETTINGS"
 TENSOR_COUNT = 100
-# At 32 sites, omitting any one site in one round moves the result by more than this.
-TOLERANCE = 2e-5
+# At 32 sites, omitting any one site in one round moves some elements by more than this.
+TOLERANCE = 5e-6
+WEIGHT_SCALE = 0.04
+DELTA_SCALE = 3e-4
+GROUP_SIZE = 128  # of weights with one scale, like a layer's row
+COMMON_VARIANCE_FRACTION = 0.3  # of a delta; it keeps the mean of many sites from shrinking
 
 
 @dataclass(frozen=True)
@@ -19,6 +23,10 @@ class Settings:
     parameter_count: int
     round_count: int  # including one warm-up round
     event_path: str
+
+    @property
+    def tensor_size(self):
+        return self.parameter_count // TENSOR_COUNT
 
     @property
     def round_gigabytes(self):
@@ -31,16 +39,27 @@ def load_settings():
 
 
 def create_model(settings):
-    """Return the initial tensors by name: seeded, uniform in [0, 1), float32."""
-    element_count = settings.parameter_count // TENSOR_COUNT
+    """Return the initial float32 tensors by name: normal, with a log-normal scale per group."""
+
+    def generate_weights(generator):
+        scales = generator.lognormal(0, 0.5, settings.tensor_size // GROUP_SIZE + 1)
+        scales = (WEIGHT_SCALE * scales).astype(np.float32).repeat(GROUP_SIZE)
+        return (
+            generator.standard_normal(settings.tensor_size, "f4") * scales[: settings.tensor_size]
+        )
+
     return {
-        f"tensor_{index:03d}": np.random.default_rng(index).random(element_count, np.float32)
+        f"tensor_{index:03d}": generate_weights(np.random.default_rng([0, index]))
         for index in range(TENSOR_COUNT)
     }
 
 
-def get_site_offset(site_index):
-    return 0.01 * (site_index + 1)
+def generate_delta(settings, site_index):
+    """Return what a site adds to each tensor in each round: heavy-tailed, and partly common."""
+    common = np.random.default_rng([1, 0]).standard_normal(settings.tensor_size)
+    own, spread = np.random.default_rng([2, site_index]).standard_normal((2, settings.tensor_size))
+    noise = COMMON_VARIANCE_FRACTION**0.5 * common + (1 - COMMON_VARIANCE_FRACTION) ** 0.5 * own
+    return (DELTA_SCALE * np.exp(0.3 * spread) * noise).astype(np.float32)
 
 
 def get_example_count(site_index):
@@ -60,12 +79,13 @@ def record_round(settings, round_number):
 def record_result(settings, tensors):
     """Compare every element of the final `tensors` with the weighted mean of all rounds."""
     site_indexes = range(settings.site_count)
-    total_offset = settings.round_count * np.average(
-        [get_site_offset(index) for index in site_indexes],
+    total_delta = settings.round_count * np.average(
+        [generate_delta(settings, index) for index in site_indexes],
+        axis=0,
         weights=[get_example_count(index) for index in site_indexes],
     )
     errors = [
-        np.abs(np.asarray(tensors[name], np.float64) - initial - total_offset).max()
+        np.abs(np.asarray(tensors[name], np.float64) - initial - total_delta).max()
         for name, initial in create_model(settings).items()
     ]
     record_event(settings, "result", max_error=float(np.max(errors)))
