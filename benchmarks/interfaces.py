@@ -32,6 +32,7 @@ MODELS = {
     "3000-tensors": [(3, 1000, 97, "F32")],
     "30000-tensors": [(3, 10_000, 97, "F32")],
 }
+WEIGHT_SCALE = 0.04
 SITE_SCRIPT = Path(__file__).with_name("interfaces_site.py")
 
 
@@ -52,7 +53,11 @@ def write_inputs(groups, encodings, scale, directory):
                 headers[f"{block}.tensor{index}"] = TensorHeader(dtype=dtype, shape=shape)
     paths = directory / "federation.toml", directory / "model.safetensors"
     paths[0].write_text("\n".join(lines))
-    write_safetensors(paths[1], headers, lambda name: generator.random(headers[name].shape, "f4"))
+    write_safetensors(
+        paths[1],
+        headers,
+        lambda name: WEIGHT_SCALE * generator.standard_normal(headers[name].shape, "f4"),
+    )
     return paths, sum(h.element_count * int(h.dtype[-2:]) // 8 for h in headers.values())
 
 
@@ -79,6 +84,8 @@ def measure_model(paths, directory, arguments):
         paths[1].unlink()
         site = cluster.enroll_site("site")
         yield run_site(arguments.site_kind, site)
+        if arguments.client_only:
+            return
         yield run_site("adapter", site)
         for path in (site / "cache").iterdir():
             path.unlink()
@@ -108,6 +115,7 @@ def main():
     )
     parser.add_argument("--scale", type=float, default=1, help="a factor on the tensor sizes")
     parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--client-only", action="store_true", help="stop after `Client`")
     parser.add_argument("--relay", action="store_true", help="keep `LocalCluster`'s relay")
     parser.add_argument(
         "--busy-thread",

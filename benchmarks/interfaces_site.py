@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 TCP_BYTE_COUNTS = struct.Struct("120xQQ")  # tcpi_bytes_acked and tcpi_bytes_received
+DELTA_SCALE = 3e-4  # relative to the weights, as in real training; it decides the compression
 IDLE_SECONDS = 1  # lets the servers finish storing the previous version
 
 
@@ -74,24 +75,26 @@ def measure_client(site_directory, context=contextlib.nullcontext):
 
     from blockfed import Client
 
-    generator, recorder = np.random.default_rng(1), Recorder()
+    deltas = DELTA_SCALE * np.random.default_rng(1).standard_normal(1_000_003, "f4")
+    recorder = Recorder()
     with Client(site_directory) as client:
         with recorder.measure_step("Client: fetch 0"):
             version = client.fetch_version()
         tensors = {name: np.ones_like(tensor) for name, tensor in version.tensors.items()}
         recorder.user_bytes += sum(tensor.nbytes for tensor in tensors.values())
         counts = dict.fromkeys(version.block_revisions, 1)
-        for round_number in (1, 2):
+        for round_number in (1, 2, 3):
             for name, tensor in tensors.items():
-                tensor[:] = version.tensors[name] + generator.random(tensor.shape, "f4") / 10
+                tensor[:] = version.tensors[name] + np.resize(deltas[: tensor.size], tensor.shape)
             with recorder.measure_step(f"Client: submit {round_number}"), context():
                 submission = client.submit_update(version, tensors, counts)
             number, version = submission.wait().version_number, None
             with recorder.measure_step(f"Client: fetch {round_number}"), context():
                 version = client.fetch_version(number)
             for name, tensor in tensors.items():
-                errors = np.subtract(version.tensors[name][::101], tensor[::101], dtype="f4")
-                np.testing.assert_allclose(errors, 0, atol=0.02)
+                actual, expected = (t[::101].astype("f4") for t in (version.tensors[name], tensor))
+                tolerance = 0 if tensor.itemsize == 4 else 2**-6  # for the rounding to 16 bits
+                np.testing.assert_allclose(actual, expected, tolerance, DELTA_SCALE / 5)
     return recorder.measurements
 
 

@@ -6,6 +6,7 @@ Run it as root on the server's side of a link whose other side is a network name
 import argparse
 import contextlib
 import json
+import os
 import socket
 import socketserver
 import subprocess
@@ -23,6 +24,7 @@ from benchmarks.link_site import (
     DELTA_SEED,
     REQUEST,
     TIMEOUT_SECONDS,
+    WEIGHT_SEED,
     generate_values,
     transfer_bytes,
 )
@@ -33,15 +35,11 @@ from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
 
 GATEWAY_PORT = 8443
-# With float32, the bytes on the wire equal the model's size.
 CONFIG = """
 name = "link"
 [rounds]
 duration_seconds = 3600
 min_contributors = 1
-[encodings]
-upload = "float32"
-download = "float32"
 [[blocks]]
 name = "model"
 tensors = ["*"]
@@ -74,8 +72,30 @@ def run_gateway(cluster: LocalCluster, site_directory: Path, host: str) -> Itera
             process.kill()
 
 
+@contextlib.contextmanager
+def run_proxy(namespace: str, host: str) -> Iterator[None]:
+    command = [
+        "ip",
+        "netns",
+        "exec",
+        namespace,
+        sys.executable,
+        "-m",
+        "benchmarks.link_proxy",
+        host,
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            url = f"http://127.0.0.1:{int(process.stdout.readline())}"
+            with mock.patch.dict(os.environ, https_proxy=url, no_proxy="", NO_PROXY=""):
+                yield
+        finally:
+            process.kill()
+
+
 def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, float]:
-    host, initial = arguments.server_address, generate_values(0, int(arguments.megabytes * 250_000))
+    host = arguments.server_address
+    initial = generate_values(WEIGHT_SEED, int(arguments.megabytes * 250_000))
     paths = directory / "config", directory / "model", directory / "cluster"
     paths[0].write_text(CONFIG)
     save_file({"weight": initial}, paths[1])
@@ -90,10 +110,12 @@ def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, f
             command = ["ip", "netns", "exec", arguments.site_namespace, sys.executable, "-m"]
             site = cluster.enroll_site("site")
             command += ["benchmarks.link_site", str(site), host, str(server.server_address[1])]
-            command += [str(initial.nbytes), arguments.site_algorithm, *arguments.bare]
-            with (
-                run_gateway(cluster, site, host) if arguments.gateway else contextlib.nullcontext()
-            ):
+            command += [str(arguments.idle_seconds), arguments.site_algorithm, *arguments.bare]
+            with contextlib.ExitStack() as stack:
+                if arguments.gateway:
+                    stack.enter_context(run_gateway(cluster, site, host))
+                if arguments.proxy:
+                    stack.enter_context(run_proxy(arguments.site_namespace, host))
                 rates = json.loads(subprocess.check_output(command))
             cluster.close_round(TIMEOUT_SECONDS)
             actual = observer.fetch_version(timeout=TIMEOUT_SECONDS).tensors["weight"]
@@ -110,6 +132,10 @@ def main() -> None:
     parser.add_argument("--megabytes", type=float, default=100)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--gateway", action="store_true", help="connect through HAProxy")
+    parser.add_argument("--proxy", action="store_true", help="connect through a CONNECT proxy")
+    parser.add_argument(
+        "--idle-seconds", type=float, default=0, help="before the submit; above 30, it starts cold"
+    )
     parser.add_argument("--site-algorithm", choices=["bbr", "cubic"], default="bbr")
     parser.add_argument("--bare", nargs="*", default=["bbr:1", "bbr:8"], metavar="ALGORITHM:COUNT")
     with tempfile.TemporaryDirectory() as name:

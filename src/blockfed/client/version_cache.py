@@ -4,25 +4,24 @@ import asyncio
 import contextlib
 import errno
 import itertools
-import mmap
 import os
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.client.tensor_buffer import TensorBuffer
 from blockfed.client.threads import map_chunks
 from blockfed.codec.kernels import Values, view_bytes
 from blockfed.model.checksum import compute_chunk_checksum
-from blockfed.model.dtypes import get_dtype
-from blockfed.model.layout import Block, Chunk, Layout
+from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
-from blockfed.model.schema import TensorKind
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import create_directory
 
@@ -84,7 +83,10 @@ class VersionCache:
         return self._missing.values()
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
+        buffer = self._buffer  # the write may block while a retry selects another version
         self._write_chunk(chunk, payload)
+        if chunk.index not in buffer.checksums:
+            buffer.load_payload(chunk, payload)
         self._step_bases.pop(chunk.index, None)
         del self._missing[chunk.index]
 
@@ -102,11 +104,14 @@ class VersionCache:
     def open_version(
         self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
     ) -> Version:
-        """Read the fetched version, and remove the files of the others."""
+        """Return the fetched version, and remove the files of the others."""
         for path in self._list_other_files(version.digest):
             _delete_in_background(path)
         blocks = [self._layout.blocks[name] for name in block_names]
-        tensors, checksums = self._read_tensors(blocks)
+        buffer, checksums = self._buffer, self._buffer.checksums
+        cached_chunks = [c for block in blocks for c in block.chunks if c.index not in checksums]
+        map_chunks(partial(buffer.load_from_file, self._file), cached_chunks)
+        tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
         revisions = {name: manifest.blocks[name].revision for name in block_names}
         return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
 
@@ -114,7 +119,7 @@ class VersionCache:
         """A traceback may keep this cache alive, and its open files would keep their disk space."""
         self._version, self._step_bases = None, {}
         with contextlib.suppress(AttributeError):
-            del self._file
+            del self._file, self._buffer
 
     def find_manifest(self, version: VersionId) -> Manifest | None:
         """Return the manifest of `version` if this cache holds an intact copy."""
@@ -123,40 +128,6 @@ class VersionCache:
             if compute_digest(content) == version.digest:
                 return ReceivedManifest.decode(content)
         return None
-
-    def _read_tensors(
-        self, blocks: Sequence[Block]
-    ) -> tuple[dict[str, NDArray[Any]], dict[int, int]]:
-        """Return the tensors of `blocks` and the checksums of their chunks.
-
-        The tensors are copies: reading a mapped file that is truncated or unreachable ends the
-        process with SIGBUS. The float32 master values of 16-bit tensors never become resident.
-        """
-        content = _allocate_bytes(self._layout.size)
-        rounded_content, offset = _allocate_bytes(self._layout.size // 2), 0
-        tensors = {}
-        for name in (name for block in blocks for name in block.tensor_names):
-            tensor = self._layout.schema.tensors[name]
-            if tensor.kind is TensorKind.CONSTANT or tensor.dtype == "F32":
-                tensors[name] = self._layout.view_tensor(content, name)
-            else:
-                values = rounded_content[offset : offset + 2 * tensor.element_count]
-                tensors[name] = values.view(get_dtype(tensor.dtype)).reshape(tensor.shape)
-                offset += values.nbytes
-
-        def read_chunk(chunk: Chunk) -> tuple[int, int]:
-            if chunk.kind is TensorKind.CONSTANT or chunk.dtype == "F32":
-                payload = content[chunk.offset : chunk.offset + chunk.size].data
-                self._file.read_into(chunk, payload)
-            else:
-                master = np.empty(chunk.size // 4, np.float32)
-                self._file.read_into(chunk, payload := view_bytes(master))
-                for piece in chunk.slices:
-                    values = tensors[piece.name].reshape(-1)
-                    values[piece.start : piece.stop] = master[piece.chunk_range]
-            return chunk.index, compute_chunk_checksum(chunk.index, payload)
-
-        return tensors, dict(map_chunks(read_chunk, (c for block in blocks for c in block.chunks)))
 
     def _open_file(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
@@ -172,6 +143,7 @@ class VersionCache:
         self._write_with_eviction(lambda: manifest_path.write_bytes(manifest.encode()))
         self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
+        self._buffer = TensorBuffer(self._layout)
         if not is_new:
             missing = self._list_corrupt_chunks(missing)
         # A complete fetch deletes all other versions, so only the oldest one can be complete.
@@ -258,11 +230,6 @@ def _is_written(file: ChunkFile, chunk: Chunk, digest: Digest) -> bool:
     """An unfinished fetch leaves zeros. Only a chunk that ends in zeros is hashed to find out."""
     last_value = os.pread(file.descriptor, 4, chunk.offset + chunk.size - 4)
     return any(last_value) or compute_digest(file.read_chunk(chunk)) == digest
-
-
-def _allocate_bytes(size: int) -> NDArray[np.uint8]:
-    """Only written pages become resident. Unlike malloc, a mapping is returned to the system."""
-    return np.frombuffer(mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE), np.uint8)
 
 
 def _delete_in_background(path: Path) -> None:

@@ -7,7 +7,6 @@ from typing import NamedTuple, Self
 
 import h11
 
-from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE
 from blockfed.protocol.relay import LeaderName
@@ -25,19 +24,20 @@ from blockfed.protocol.rpc import (
     Upload,
 )
 from blockfed.transport import framing
-from blockfed.transport.body import BodyReader, BodyWriter, Head, read_head
+from blockfed.transport.body import BodyReader, Head, read_head
 from blockfed.transport.connection_limit import Priority
 from blockfed.transport.connector import open_stream, read_environment_proxy
 from blockfed.transport.pool import ConnectionPool, PollEvictedError
 from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
 from blockfed.transport.stream import ConnectionLostError, TlsStream
 from blockfed.transport.tls import Credentials, get_server_name
+from blockfed.transport.upload_body import UploadBody
 from blockfed.transport.versioning import VERSION_QUERY, check_server_version
 
 MAX_REPLY_BYTES = 1 << 30
 MIN_POLL_DELAY_SECONDS = 0.25  # after an eviction; it doubles with each further one
 MAX_POLL_DELAY_SECONDS = 4
-# The interim reply exposes a dead pooled connection before any frame is consumed.
+# The interim reply exposes a dead pooled connection while the body can still be repeated.
 UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
 
 
@@ -132,18 +132,17 @@ class HttpNetwork:
         description = f"the message for {endpoint.path}"
         framing.check_size(description, len(message), endpoint.max_request_bytes)
         policy = _select_slot_policy(endpoint, request, reserved_seconds)
+        upload = None if frames is None else UploadBody(message, frames)
         stream, parser, head = await self._start_request(
-            address, endpoint, message, timeout, policy
+            address, endpoint, upload or message, timeout, policy
         )
         body = None
         try:
             is_site = self.credentials.peer.role == Role.SITE
             stream.is_low_priority = is_site and not isinstance(endpoint, Call)
-            is_sent = frames is None
-            if frames is not None and isinstance(head, h11.InformationalResponse):
-                is_sent = await run_until_first(
-                    _send_upload(stream, message, frames), _detect_early_reply(stream)
-                )
+            is_sent = upload is None
+            if upload and isinstance(head, h11.InformationalResponse):
+                is_sent = await upload.send_remainder(stream)
                 head = await read_head(stream, parser)
             check_server_version(address, head)
             body = BodyReader(stream, head, on_end=lambda: None)
@@ -164,11 +163,11 @@ class HttpNetwork:
         self,
         address: Address,
         endpoint: Endpoint[Request],
-        message: bytes,
+        content: bytes | UploadBody,
         timeout: float,
         policy: _SlotPolicy,
     ) -> tuple[TlsStream, h11.Connection, Head]:
-        """Send all but an upload's body, and read the first head of the reply.
+        """Send all but the remainder of an upload, and read the first head of the reply.
 
         A pooled connection may have died while idle. Then the request goes to a new one.
         """
@@ -176,12 +175,12 @@ class HttpNetwork:
         if stream := self.pool.take_idle_stream(address, self.credentials.context):
             stream.timeout, stream.is_low_priority = timeout, False
             try:
-                return await self._send_head(stream, address, endpoint, message, policy)
+                return await self._send_head(stream, address, endpoint, content, policy)
             except ConnectionLostError:
                 if self.pool.close_count != close_count:  # `close` ended it
                     raise
         stream = await self.pool.open_stream(address, timeout, policy.priority)
-        return await self._send_head(stream, address, endpoint, message, policy)
+        return await self._send_head(stream, address, endpoint, content, policy)
 
     async def _open_stream(self, address: Address, timeout: float) -> TlsStream:
         return await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)
@@ -191,17 +190,23 @@ class HttpNetwork:
         stream: TlsStream,
         address: Address,
         endpoint: Endpoint[Request],
-        message: bytes,
+        content: bytes | UploadBody,
         policy: _SlotPolicy,
     ) -> tuple[TlsStream, h11.Connection, Head]:
-        is_upload = isinstance(endpoint, Upload)
         headers = [("Host", get_server_name(address))]
-        headers += UPLOAD_HEADERS if is_upload else [("Content-Length", str(len(message)))]
+        if isinstance(content, UploadBody):
+            headers, message = headers + UPLOAD_HEADERS, b""
+        else:
+            headers, message = [*headers, ("Content-Length", str(len(content)))], content
         parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
         try:
             head = parser.send(h11.Request(method="POST", target=target, headers=headers))
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
-                await stream.write(head, b"" if is_upload else message)
+                await stream.write(head, message)
+            # A node's frames may come from another connection, whose loss must not cause a retry.
+            is_site = self.credentials.peer.role is Role.SITE
+            if isinstance(content, UploadBody) and is_site and self.has_long_path():
+                await content.send_start(stream)
             eviction = self.pool.allow_poll_eviction(stream, policy.reserved_seconds)
             with eviction if policy.is_evictable else nullcontext():
                 return stream, parser, await read_head(stream, parser)
@@ -219,26 +224,6 @@ def _select_slot_policy(
     if is_round_poll or isinstance(request, LeaderName):  # these run all the time
         return _SlotPolicy(Priority.BACKGROUND, is_evictable=True)
     return _SlotPolicy(Priority.CALL, hasattr(request, "poll_seconds"), reserved_seconds)
-
-
-async def _send_upload(stream: TlsStream, message: bytes, frames: AsyncIterable[Frame]) -> bool:
-    """Return whether all was sent. If the connection broke, the server may have replied first."""
-    writer = BodyWriter(stream)
-    try:
-        await writer.write_chunk(framing.MESSAGE_LENGTH.pack(len(message)), message)
-        async for frame in frames:
-            await writer.write_chunk(*framing.encode_frame(frame))
-        await writer.finish_body()
-    except ConnectionLostError:
-        if not stream.is_broken:  # raised by `frames`
-            raise
-        return False
-    return True
-
-
-async def _detect_early_reply(stream: TlsStream) -> bool:
-    await stream.wait_for_data()
-    return False
 
 
 async def _read_reply(body: BodyReader, reply_type: type[Reply]) -> Reply:
