@@ -1,6 +1,8 @@
 """The tensors of one version in a site's memory. See journal/site-throughput.md."""
 
+import contextlib
 import mmap
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -13,6 +15,8 @@ from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
 from blockfed.storage.chunk_file import ChunkFile
 
+MIN_HUGE_PAGE_TENSOR_BYTES = 1 << 20  # adjacent tensors can share a huge page
+
 
 class TensorBuffer:
     """Several threads fill it, chunk by chunk. Only the loaded chunks become resident.
@@ -21,19 +25,24 @@ class TensorBuffer:
     with SIGBUS. The float32 master values of 16-bit tensors are not kept.
     """
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, chunks: Iterable[Chunk]) -> None:
+        """`chunks` are those that will be loaded."""
         self.tensors: dict[str, NDArray[Any]] = {}
         self.checksums: dict[int, int] = {}  # of the loaded chunks, by index
-        self._content = _allocate_bytes(layout.size)
-        rounded_content, offset = _allocate_bytes(layout.size // 2), 0
+        stored, rounded, offset = _Mapping(layout.size), _Mapping(layout.size // 2), 0
+        self._content = stored.content
+        block_names = {chunk.block for chunk in chunks}
         for name in (name for block in layout.blocks.values() for name in block.tensor_names):
             tensor = layout.schema.tensors[name]
             if tensor.kind is TensorKind.CONSTANT or tensor.dtype == "F32":
-                self.tensors[name] = layout.view_tensor(self._content, name)
+                mapping, values = stored, layout.view_tensor(stored.content, name)
             else:
-                values = rounded_content[offset : offset + 2 * tensor.element_count]
-                self.tensors[name] = values.view(get_dtype(tensor.dtype)).reshape(tensor.shape)
-                offset += values.nbytes
+                content = rounded.content[offset : offset + 2 * tensor.element_count]
+                mapping, values = rounded, content.view(get_dtype(tensor.dtype))
+                offset += content.nbytes
+            if tensor.block in block_names and values.nbytes >= MIN_HUGE_PAGE_TENSOR_BYTES:
+                mapping.request_huge_pages(values)
+            self.tensors[name] = values.reshape(tensor.shape)
 
     def load_payload(self, chunk: Chunk, payload: memoryview) -> None:
         if _is_rounded(chunk):
@@ -60,6 +69,16 @@ def _is_rounded(chunk: Chunk) -> bool:
     return chunk.kind is not TensorKind.CONSTANT and chunk.dtype != "F32"
 
 
-def _allocate_bytes(size: int) -> NDArray[np.uint8]:
+class _Mapping:
     """Only written pages become resident. Unlike malloc, a mapping is returned to the system."""
-    return np.frombuffer(mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE), np.uint8)
+
+    def __init__(self, size: int) -> None:
+        self._memory = mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE)
+        self.content = np.frombuffer(self._memory, np.uint8)
+
+    def request_huge_pages(self, view: NDArray[Any]) -> None:
+        """Faulting in small pages costs four times as much as the copy that fills them."""
+        start = view.ctypes.data - self.content.ctypes.data
+        padding = start % mmap.PAGESIZE
+        with contextlib.suppress(AttributeError, OSError):
+            self._memory.madvise(mmap.MADV_HUGEPAGE, start - padding, padding + view.nbytes)

@@ -143,7 +143,7 @@ class VersionCache:
         self._write_with_eviction(lambda: manifest_path.write_bytes(manifest.encode()))
         self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
-        self._buffer = TensorBuffer(self._layout)
+        self._buffer = TensorBuffer(self._layout, chunks)
         if not is_new:
             missing = self._list_corrupt_chunks(missing)
         # A complete fetch deletes all other versions, so only the oldest one can be complete.
