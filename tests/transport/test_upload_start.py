@@ -31,7 +31,9 @@ def test_small_upload_is_complete_before_any_reply(tmp_path, monkeypatch):
     async def run():
         async with start_pair(tmp_path) as pair:
             frames = generate_frames([bytes(5000)] * 2)
-            assert await pair.network.upload(pair.address, UPLOAD, Text(), frames, 10) == Text(text="2")
+            assert await pair.network.upload(pair.address, UPLOAD, Text(), frames, 10) == Text(
+                text="2"
+            )
 
     asyncio.run(run())
 

@@ -20,19 +20,18 @@ def map_chunks(
     function: Callable[[Item], Result],
     items: Iterable[Item],
     get_size: Callable[[Item], int] = operator.attrgetter("size"),
-    thread_count: int = THREAD_COUNT,
 ) -> list[Result]:
     """Return the results in order. `items` is read only as fast as the threads finish them."""
     results: list[Result] = []
     futures: deque[Future[list[Result]]] = deque()
     batch, batch_bytes = [], 0
-    with ThreadPoolExecutor(thread_count, "blockfed") as executor:
+    with ThreadPoolExecutor(THREAD_COUNT, "blockfed") as executor:
         for item in items:
             batch.append(item)
             if (batch_bytes := batch_bytes + get_size(item)) >= BATCH_BYTES:
                 futures.append(executor.submit(list, map(function, batch)))
                 batch, batch_bytes = [], 0
-            if len(futures) > thread_count:
+            if len(futures) > THREAD_COUNT:
                 results += futures.popleft().result()
         last_results = list(map(function, batch))
     return [*results, *(result for future in futures for result in future.result()), *last_results]

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.client.threads import THREAD_COUNT, map_chunks
+from blockfed.client.threads import map_chunks
 from blockfed.client.version_cache import Version
 from blockfed.codec.kernels import (
     Values,
@@ -24,9 +24,6 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.site.rounding import round_base
-
-# Without 16-bit conversions, more threads only contend for the GIL and the outbox file's lock.
-FLOAT32_THREAD_COUNT = 2
 
 _ChunkInput = tuple[Chunk, list[NDArray[Any]]]  # the trained values of each slice
 
@@ -86,9 +83,7 @@ class DeltaEncoder:
             (chunk, [read_tensor(piece.name)[piece.start : piece.stop] for piece in chunk.slices])
             for chunk in chunks
         )
-        is_float32 = all(chunk.dtype == "F32" for chunk in chunks)
-        thread_count = FLOAT32_THREAD_COUNT if is_float32 else THREAD_COUNT
-        details = map_chunks(encode_chunk, inputs, lambda item: item[0].size, thread_count)
+        details = map_chunks(encode_chunk, inputs, lambda item: item[0].size)
         for detail in filter(None, details):
             self._add_fault(RefusalReason.NON_FINITE_VALUE, detail)
 
