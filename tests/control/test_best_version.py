@@ -5,6 +5,9 @@ from safetensors.numpy import load_file
 
 from blockfed import Client, ConfigurationError, RequestError
 from blockfed.client.revocations import read_revocations
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.protocol.control import GET_DASHBOARD
+from blockfed.protocol.rpc import Empty
 from blockfed.server.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.site.exchange import read_version_id
 from tests.control.harness import create_cluster, run_command
@@ -75,3 +78,69 @@ def test_operator_methods_change_the_cluster(cluster, client):
         client.fetch_version(timeout=60)
     revocations = read_revocations(cluster.federation_directory / "nodes" / "replica-0")
     assert site.credential_id in revocations.revoked_credentials
+
+
+def test_regression_alert_outlasts_the_window_and_a_restart(cluster, client):
+    def commit_evaluations(values):
+        for value in values:
+            client.report_evaluation(client.fetch_version(timeout=60), {"auc": value}, 1000)
+            cluster.close_round()
+        return [alert for alert in cluster.operator.get_status(60).alerts if "'auc'" in alert]
+
+    assert not commit_evaluations([0.5, 0.9] + [0.8] * 4)
+    assert "last 5 evaluated versions: 0.8, against 0.9" in commit_evaluations([0.8])[0]
+    commit_evaluations([0.8] * MAX_REPORT_DELAY_ROUNDS)
+    cluster.replicas[0].kill()
+    cluster.replicas[0].start()
+
+    assert "against 0.9 in version 1" in commit_evaluations([])[0]
+    assert "against 0.9" in cluster.operator.call(GET_DASHBOARD, Empty(), 60).regions["alerts"]
+    assert not commit_evaluations([0.895])
+
+
+def test_late_report_after_a_long_gap_finds_its_version(cluster, client):
+    client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.5}, 10)
+    for _ in range(MAX_REPORT_DELAY_ROUNDS + 2):
+        cluster.close_round()
+    version = run_rounds(cluster, client, 1)
+    run_rounds(cluster, client, 5)  # max_staleness is 1
+
+    client.report_evaluation(version, {"auc": 0.9}, 10)
+
+    assert cluster.operator.find_best_version("auc") == version.number
+
+
+def test_frozen_block_keeps_its_values_and_is_not_sent(cluster, client):
+    def start_increment(blocks=("trunk", "encoder.xray")):
+        base = client.fetch_version(timeout=60)
+        tensors = {name: values + 1 for name, values in base.tensors.items()}
+        return client.submit_update(base, tensors, dict.fromkeys(blocks, 1), timeout=60)
+
+    submission = start_increment()
+    output = run_command(cluster, "config", "set", "frozen.encoder.xray=true")
+    cluster.close_round()
+    outcome = submission.wait(60)
+    assert "frozen.encoder.xray = true" in output
+    assert (outcome.counted_blocks, outcome.held_blocks) == (["trunk"], [])
+    assert outcome.frozen_blocks == ["encoder.xray"]
+    cluster.replicas[0].kill()
+    cluster.replicas[0].start()
+    for _ in range(3):
+        start_increment()
+        ledger = cluster.operator.get_record(cluster.close_round()).ledger
+        assert ledger.updates[0].example_counts == {"trunk": 1}
+        assert ledger.blocks["encoder.xray"].hold_reason == "frozen"
+    assert not [alert for alert in cluster.operator.get_status().alerts if "held" in alert]
+    submission = start_increment(["encoder.xray"])
+    cluster.close_round()
+    assert submission.wait(60).counted_blocks == []
+
+    cluster.operator.change_settings({"frozen.encoder.xray": False})
+    start_increment()
+    cluster.close_round()
+
+    tensors = client.fetch_version(timeout=60).tensors
+    assert (tensors["trunk"][0], tensors["xray"][0]) == (5, 1)
+    for values in ({"frozen.encoder": True}, {"frozen.encoder": False}, {"frozen.trunk": 2}):
+        with pytest.raises(RequestError, match=r"no shared blocks|boolean"):
+            cluster.operator.change_settings(values)

@@ -71,6 +71,7 @@ def test_best_versions_follow_late_reports_and_outlast_a_restart(cluster, client
         cluster.close_round()
     cluster.replicas[0].kill()
     cluster.replicas[0].start()
+    change_settings(cluster, {"retention.recent_versions": None})
     latest = cluster.close_round()
 
     assert list_retained(cluster) == (0, 3, 4, latest - 1, latest)
@@ -83,7 +84,9 @@ def test_best_versions_follow_late_reports_and_outlast_a_restart(cluster, client
 
 def test_provisional_mean_does_not_displace_a_final_one(cluster, client):
     change_settings(cluster, {"retention.recent_versions": 2})
-    client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.8}, 10)
+    client.report_evaluation(version := run_rounds(cluster, client, 1), {"auc": 0.8}, 10)
+    with Client(cluster.enroll_site("second")) as second_client:
+        second_client.report_evaluation(version, {"auc": 0.8}, 10)
     for _ in range(MAX_REPORT_DELAY_ROUNDS):
         cluster.close_round()
     version = run_rounds(cluster, client, 1)

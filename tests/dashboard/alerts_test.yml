@@ -42,6 +42,18 @@ tests:
           - exp_labels: {federation: f, block: mri, severity: warning}
             exp_annotations: {summary: Block mri was held in the last 3 rounds.}
       - {eval_time: 3m, alertname: BlockfedBlockHeld}
+  - name: the fifth version that is worse than the best
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_evaluation_worse_versions{federation="f",metric="auc"}', values: 4 5 0}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: BlockfedEvaluationRegressed}
+      - eval_time: 1m
+        alertname: BlockfedEvaluationRegressed
+        exp_alerts:
+          - exp_labels: {federation: f, metric: auc, severity: warning}
+            exp_annotations: {summary: Metric auc was worse than its best in the last 5 versions.}
+      - {eval_time: 2m, alertname: BlockfedEvaluationRegressed}
   - name: only the replica that stays behind
     interval: 1m
     input_series:

@@ -11,6 +11,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
+from blockfed import Client
 from blockfed.operator.operator import Operator
 from blockfed.protocol import control, operators, replicas, sites
 from blockfed.protocol.errors import RequestError
@@ -30,6 +31,10 @@ def cluster(tmp_path_factory):
         for name, loss in (("st-anne", 1), ("st-bert", 2)):
             site = cluster.enroll_site(name)
             submit_increment(site, {"trunk": EXAMPLE_COUNT}, {METRIC_NAME: loss})
+            with Client(site) as client:
+                client.report_evaluation(
+                    client.fetch_version(), {METRIC_NAME + " auc": loss / 4}, 1
+                )
         cluster.close_round()
         run_command(cluster, "monitoring", "prometheus", cluster.directory / "monitor")
         yield cluster
@@ -63,6 +68,7 @@ def test_nodes_serve_every_metric_that_the_alerts_use(cluster):
 
     assert replica_metrics["blockfed_block_revision", "trunk"] == 1
     assert replica_metrics["blockfed_block_consecutive_holds", "encoder.xray"] == 1
+    assert replica_metrics["blockfed_evaluation_best_mean", METRIC_NAME + " auc"] == 0.375
     assert worker_metrics["blockfed_staging_budget_bytes", "memory"] > 0
     rules = (files("blockfed.server.monitoring") / "alerts.yml").read_text()
     assert set(re.findall(r"blockfed_\w+", rules)) <= {key[0] for key in replica_metrics}

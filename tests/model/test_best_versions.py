@@ -1,6 +1,10 @@
 import pytest
 
-from blockfed.model.best_versions import select_best_versions
+from blockfed.model.best_versions import (
+    compute_regressions,
+    select_best_versions,
+    select_comparable,
+)
 from blockfed.model.evaluation import MetricSummary
 
 
@@ -40,3 +44,33 @@ def test_limit_prefers_current_metrics_with_a_known_direction():
     selections = [select_best_versions(summaries, current_names, count) for count in (0, 1, 3, 4)]
 
     assert selections == [set(), {1}, {1, 2, 3}, {0, 1, 2, 3}]
+
+
+@pytest.mark.parametrize(
+    ("site_counts", "expected"),
+    [([14, 14, 12, 7], {14, 12}), ([14] + [1] * 30, {14}), ([14] + [4] * 32, {14, 4})],
+)
+def test_comparable_versions_have_the_typical_site_count(site_counts, expected):
+    series = {number: MetricSummary(site_count=count) for number, count in enumerate(site_counts)}
+
+    assert {summary.site_count for summary in select_comparable(series).values()} == expected
+
+
+@pytest.mark.parametrize(
+    ("means", "example_count", "expected"),
+    [
+        ({"auc": [0.8, 0.7, 0.8, 0.77, 0.77]}, 10_000, {"auc": 2}),
+        ({"auc": [0.8, 0.7, 0.8, 0.77, 0.77]}, 100, {"auc": 0}),  # the standard error is 0.04
+        ({"auc": [0.6, 0.7, 0.8], "loss": [1, 2, 3]}, 100, {"auc": 0}),
+        ({"unknown": [1, 2, 3], "loss": [1, 2, 3]}, 100, {"loss": 2}),
+    ],
+)
+def test_regressions_count_significantly_worse_versions(means, example_count, expected):
+    recent = {}
+    for name, values in means.items():
+        for number, mean in enumerate(values):
+            recent.setdefault(number, {})[name] = MetricSummary().add_value(mean, example_count)
+
+    regressions = compute_regressions({}, recent)
+
+    assert {name: value.version_count for name, value in regressions.items()} == expected

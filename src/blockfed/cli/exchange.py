@@ -123,12 +123,15 @@ def submit_update(
             timeout=timeout,
             on_progress=on_progress,
         ).wait(timeout)
+        frozen_blocks = sorted(client.get_frozen_blocks(timeout).union(outcome.frozen_blocks))
     if as_json:
         declaration = {"base_version": version.number, "example_counts": declared_counts}
         print_json(outcome.model_dump() | declaration)
     else:
         counted_blocks = ", ".join(outcome.counted_blocks) or "no block"
         print(f"Version {outcome.version_number} counted the update in {counted_blocks}.")
+        if frozen_blocks:
+            print(f"Frozen blocks: {', '.join(frozen_blocks)}.")
         if outcome.held_blocks:
             print(f"Held blocks: {', '.join(outcome.held_blocks)}.")
 

@@ -38,15 +38,15 @@ def set_config(
         list[str],
         typer.Argument(
             metavar="KEY=VALUE...",
-            help="Such as rounds.min_contributors=5 or encodings.upload=lossless,int8. "
-            "The value `default` restores the default.",
+            help="Such as rounds.min_contributors=5, frozen.BLOCK=true or "
+            "encodings.upload=lossless,int8. The value `default` restores the default.",
         ),
     ],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Change K, S, example thresholds, the round's duration, retention or encodings."""
+    """Change K, S, thresholds, the round's duration, retention or encodings, or freeze a block."""
     values = dict(map(_parse_assignment, assignments))
     with Operator(directory) as operator:
         _print_settings(operator.change_settings(values, timeout), as_json)
@@ -80,6 +80,8 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
             print(f"{prefix}.{name} = {'default' if value is None else str(value).lower()}")
     for block, count in settings.min_examples.items():
         print(f"min_examples.{block} = {count}")
+    for block in settings.frozen_blocks:
+        print(f"frozen.{block} = true")
     if settings.encodings:
         print(f"encodings.upload = {','.join(settings.encodings.upload)}")
         print(f"encodings.download = {settings.encodings.download}")

@@ -86,7 +86,9 @@ def _print_status(status: ClusterStatus) -> None:
                 block.contributor_count,
                 block.min_contributors,
                 f"{block.example_count:,} of {block.min_examples:,}" if block.min_examples else "",
-                block.last_round.consecutive_holds,
+                "frozen"
+                if status.settings.frozen.get(name)
+                else block.last_round.consecutive_holds,
                 f"{block.last_round.step_norm:.3g}",
             )
             for name, block in status.blocks.items()

@@ -42,6 +42,7 @@ class Profile:
     modalities: tuple[str, ...]
     feature_level: int = 1  # as of the last fetch
     upload_encodings: tuple[str, ...] = ()  # likewise
+    frozen_blocks: tuple[str, ...] = ()  # likewise
 
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
@@ -49,7 +50,12 @@ async def fetch_profile(leader: LeaderClient) -> Profile:
     layout = Layout(Schema.decode_tolerantly(reply.encoded_schema))
     schema_digest = compute_digest(reply.encoded_schema.encode())
     return Profile(
-        layout, schema_digest, reply.modalities, reply.feature_level, reply.upload_encodings
+        layout,
+        schema_digest,
+        reply.modalities,
+        reply.feature_level,
+        reply.upload_encodings,
+        reply.frozen_blocks,
     )
 
 
@@ -115,6 +121,7 @@ class VersionFetcher:
         self.modalities = profile.modalities  # the site's, as of the last offer
         self.feature_level = profile.feature_level
         self.upload_encodings = profile.upload_encodings
+        self.frozen_blocks = profile.frozen_blocks
         self.last_error: RequestError | None = None
         self._leader = leader
         self._profile = profile
@@ -214,6 +221,7 @@ class VersionFetcher:
             raise
         self.modalities, self.feature_level = reply.modalities, reply.feature_level
         self.upload_encodings = reply.upload_encodings
+        self.frozen_blocks = reply.frozen_blocks
         if previous and reply.digest == previous.version.digest:
             version, manifest = previous.version, previous.manifest
         else:

@@ -9,6 +9,7 @@ from pydantic import (
     AfterValidator,
     BeforeValidator,
     Field,
+    StrictBool,
     ValidationError,
     field_validator,
     model_validator,
@@ -110,7 +111,12 @@ class Settings(Record):
     modalities: dict[Name, ModalityConfig] = {}
     retention: RetentionConfig = RetentionConfig()
     min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
+    frozen: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}  # by block
     encodings: Annotated[EncodingSettings | None, OMIT_IF_NONE] = None  # None: the schema's
+
+    @property
+    def frozen_blocks(self) -> tuple[str, ...]:
+        return tuple(name for name, is_frozen in self.frozen.items() if is_frozen)
 
     def get_encodings(self, schema_encodings: EncodingConfig) -> EncodingSettings:
         return self.encodings or EncodingSettings(**dict(schema_encodings))
@@ -192,6 +198,9 @@ class FederationConfig(Settings):
             raise ValueError(f"no block needs the configured modalities {unused_names}")
         if unknown_names := sorted(self.min_examples.keys() - {b.name for b in self.blocks}):
             raise ValueError(f"min_examples has the unknown blocks {unknown_names}")
+        shared_names = {block.name for block in self.blocks if not block.private}
+        if unknown_names := sorted(self.frozen.keys() - shared_names):
+            raise ValueError(f"frozen has {unknown_names}, which are not shared blocks")
         if all(block.private for block in self.blocks):
             raise ValueError("every block is private; at least one must be shared")
         return self

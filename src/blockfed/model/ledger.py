@@ -61,6 +61,7 @@ class HoldReason(StrEnum):
     # Fewer than K of the contributors trained the parameters, so only the buffers advanced.
     TOO_FEW_PARAMETER_CONTRIBUTORS = "too_few_parameter_contributors"
     NON_FINITE_RESULT = "non_finite_result"
+    FROZEN = "frozen"  # by an operator; needs feature level 2
 
 
 class BlockHealth(Record):

@@ -135,6 +135,8 @@ class Outcome(Record):
     counted_blocks: list[str]
     held_blocks: list[str]
     blocks_below_threshold: list[str] = []  # those of `held_blocks` that had too few examples
+    # Neither counted nor in `held_blocks`, whose progress a site of any release would offer again.
+    frozen_blocks: Annotated[list[str], OMIT_IF_EMPTY] = []
 
 
 class Routing(Record):
@@ -207,6 +209,7 @@ class SiteProfile(Record):
     modalities: tuple[str, ...]
     feature_level: int = 1  # a request may have the fields of protocol versions up to this one
     upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's
+    frozen_blocks: tuple[str, ...] = ()
 
 
 class VersionRequest(WitnessReport):
@@ -228,6 +231,7 @@ class VersionOffer(Record):
     attestation: Attestation | None = None  # of the latest version
     feature_level: int = 1  # as in `SiteProfile`
     upload_encodings: tuple[str, ...] = ()  # likewise
+    frozen_blocks: tuple[str, ...] = ()
 
 
 class ChunkRequest(Record):

@@ -126,6 +126,10 @@ class Client(Session):
         """Return the modalities that this site is enrolled with."""
         return self.run_coroutine(self._site.get_profile(), timeout).modalities
 
+    def get_frozen_blocks(self, timeout: float | None = None) -> frozenset[str]:
+        """Return the blocks that were frozen at the last fetch. Updates omit them."""
+        return frozenset(self.run_coroutine(self._site.get_profile(), timeout).frozen_blocks)
+
     def fetch_version(
         self,
         number: int | None = None,

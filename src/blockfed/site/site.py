@@ -135,6 +135,7 @@ class Site:
                 profile,
                 feature_level=fetcher.feature_level,
                 upload_encodings=fetcher.upload_encodings,
+                frozen_blocks=fetcher.frozen_blocks,
             )
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
@@ -190,6 +191,10 @@ class Site:
         valid_counts = validate_trained_counts(layout.schema, trained_counts or {})
         valid_metrics = validate_metrics(metrics or {})
         step_count = validate_step_count(step_count)
+        # An update of only frozen blocks is sent, because its caller waits for an outcome.
+        if example_counts.keys() - (frozen := set(profile.frozen_blocks)):
+            example_counts = {k: v for k, v in example_counts.items() if k not in frozen}
+            buffer_only_blocks = set(buffer_only_blocks) - frozen
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             check_lookup_tables(

@@ -89,6 +89,7 @@ class ContinuousSite:
     ) -> None:
         self.example_counts = dict(example_counts)  # may change between steps
         self.base_version = 0  # the last version that was merged
+        self.frozen_blocks: frozenset[str] = frozenset()  # as of that version; updates omit them
         self.paused_seconds = 0.0  # the total time in `finish_step`
         self._model = model
         self._steps_per_round = steps_per_round
@@ -269,6 +270,7 @@ class ContinuousSite:
 
     def _load_version(self, number: int) -> None:
         self.base_version = number
+        self.frozen_blocks = self._ranks.run_on_owner(lambda: self._merger.frozen_blocks)
         if self._on_version:
             self._load_base(with_progress=False)
             training_modes = [(module, module.training) for module in self._model.modules()]

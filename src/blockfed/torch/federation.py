@@ -110,6 +110,7 @@ class TrainingRound:
         started_at = time.monotonic()
         base = session.fetch_version(previous.base_version if previous else None, timeout)
         self.base_version: int = base.number
+        self.frozen_blocks = session.frozen_blocks  # `submit` omits them
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._session = session
         self._base_id = base.id
@@ -123,7 +124,7 @@ class TrainingRound:
         self._has_offered_training = self._has_completed_submit = False
         saved_values = {}
         if resumption:
-            blocks = session.binding.permitted_blocks
+            blocks = session.binding.permitted_blocks - session.frozen_blocks
             saved_values = resumption.compute_values(base, self._info.status, blocks)
             self._kept_blocks: KeptBlocks = resumption.kept_blocks
             blocks, self._earlier_step_count = resumption.blocks, resumption.step_count
@@ -227,6 +228,7 @@ class TrainingRound:
     ) -> None:
         drop_reason = find_drop_reason(self.base_version, outcome is None, version, status)
         self._kept_blocks.record_outcome(outcome, drop_reason, version, status)
+        self._kept_blocks.discard_blocks(self._session.frozen_blocks)
         self._upload = self._submission = None  # closes its file
 
     @termination.defer_exit()

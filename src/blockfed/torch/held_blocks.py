@@ -71,6 +71,10 @@ class KeptBlocks:
         self.blocks = {name: self.blocks[name] for name in names - changed - expired}
         self.step_count = self.step_count if self.blocks else 0
 
+    def discard_blocks(self, names: Collection[str]) -> None:
+        self.blocks = {name: block for name, block in self.blocks.items() if name not in names}
+        self.step_count = self.step_count if self.blocks else 0
+
     def count_steps(self, carried_blocks: Collection[str], later_step_count: int) -> int:
         """Return the steps of the progress after a merge, given those since the snapshot."""
         factor = 1 if self.blocks else CARRY_FACTOR if carried_blocks else 0

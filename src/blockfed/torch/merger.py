@@ -70,6 +70,10 @@ class Merger:
         return not self._transfer and bool(self._step_count or self._progress_blocks)
 
     @property
+    def frozen_blocks(self) -> frozenset[str]:
+        return self._session.frozen_blocks
+
+    @property
     def is_merge_due(self) -> bool:
         return self._transfer is not None and self._transfer.result.done()
 
@@ -146,7 +150,9 @@ class Merger:
             self._session.progress_store.delete_progress()
             self.log_dropped_steps(drop_reason)
         carried_blocks = set() if drop_reason else self._find_carried_blocks()
-        self._merge_blocks(carried_blocks.difference(self._kept_blocks.blocks))
+        frozen_blocks = self._session.frozen_blocks
+        self._kept_blocks.discard_blocks(frozen_blocks)
+        self._merge_blocks(carried_blocks.difference(self._kept_blocks.blocks, frozen_blocks))
         return self.base.number
 
     def load_base(self, with_progress: bool) -> None:
@@ -259,7 +265,9 @@ class Merger:
         return {
             block: count
             for block, count in compute_block_counts(binding.schema, self._example_counts).items()
-            if count and block in binding.permitted_blocks
+            if count
+            and block in binding.permitted_blocks
+            and block not in self._session.frozen_blocks
         }
 
     def _record_info(self, info: RoundInfo) -> None:

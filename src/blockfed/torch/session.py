@@ -73,6 +73,7 @@ class SiteSession:
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)
+        self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
         self.revert_check = RevertCheck()
         discover_optimizers()
@@ -109,6 +110,7 @@ class SiteSession:
             site_blocks_only=binding.has_site_blocks_only,
             timeout=timeout,
         )
+        self._update_frozen_blocks(client.get_frozen_blocks(timeout))
         if binding.shared_blocks <= version.block_revisions.keys():
             return version
         del version  # the site lost a modality during the fetch
@@ -140,10 +142,11 @@ class SiteSession:
                 "them; put them in a private block, or set their values before write_initial_model",
                 format_names(changed),
             )
+        block_counts = compute_block_counts(self.binding.schema, example_counts)
         selection = self.selector.select_blocks(
             self.binding,
             lambda name: convert_to_tensor(base.tensors[name]),
-            compute_block_counts(self.binding.schema, example_counts),
+            {k: v for k, v in block_counts.items() if k not in self.frozen_blocks},
             list_explicit_blocks(self.binding.schema, example_counts).union(progress_blocks),
         )
         if not selection.example_counts:
@@ -172,6 +175,14 @@ class SiteSession:
                 self.client.report_evaluation(version, metrics, example_count, timeout=self.timeout)
         except UpdateRefusedError as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
+
+    def _update_frozen_blocks(self, names: frozenset[str]) -> None:
+        if frozen := (names - self.frozen_blocks) & self.binding.permitted_blocks:
+            message = "the operator has frozen blocks %s: their training is discarded at each load"
+            logger.warning(message, format_names(frozen))
+        if unfrozen := (self.frozen_blocks - names) & self.binding.permitted_blocks:
+            logger.info("the operator has unfrozen blocks %s", format_names(unfrozen))
+        self.frozen_blocks = names
 
     def _restore_private_blocks(self) -> None:
         tensors, history = self.binding.private_tensors, self._private_history

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from blockfed.aggregation.evaluation_means import add_reports
-from blockfed.model.best_versions import select_best_versions
+from blockfed.model.best_versions import Regression, compute_regressions, select_best_versions
 from blockfed.model.evaluation import (
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
@@ -63,6 +63,18 @@ class EvaluationHistory:
         record = await self._history.read_version(number + MAX_REPORT_DELAY_ROUNDS)
         return record.ledger.evaluations.summaries.get(number, {})
 
+    def find_regressions(self, latest: VersionRecord) -> dict[str, Regression]:
+        """Compare the recent versions with the best.
+
+        A new leader knows older versions only after `load_best_summaries` or its first commit.
+        """
+        return compute_regressions(self._final_summaries, latest.ledger.evaluations.summaries)
+
+    async def load_best_summaries(self, state: ClusterState) -> None:
+        for number in state.best_versions:
+            if number + MAX_REPORT_DELAY_ROUNDS <= state.latest.number:
+                self._final_summaries[number] = await self.read_final_summaries(number)
+
     async def update_retention(
         self, state: ClusterState, record: VersionRecord, reports: Sequence[EvaluationReport]
     ) -> ClusterState:
@@ -86,5 +98,6 @@ class EvaluationHistory:
         self._final_summaries = {n: summaries[n] for n in best_numbers if n <= last_final}
         self._report_indexes = {n: i for n, i in self._report_indexes.items() if n > last_final}
         return state.replace(
-            best_versions=tuple(sorted(best_numbers)), has_recent_evaluations=bool(recent)
+            best_versions=tuple(sorted(best_numbers)),
+            has_recent_evaluations=state.has_recent_evaluations or bool(recent),
         )

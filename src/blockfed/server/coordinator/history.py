@@ -54,10 +54,14 @@ async def find_outcome(
         for name in update.example_counts
         if record.ledger.blocks[name].is_held_for(name in update.buffer_only_blocks)
     ]
+    frozen_blocks = [
+        name for name in held_blocks if record.ledger.blocks[name].hold_reason is HoldReason.FROZEN
+    ]
     return Outcome(
         version_number=record.manifest.number,
         counted_blocks=[name for name in update.example_counts if name not in held_blocks],
-        held_blocks=held_blocks,
+        held_blocks=[name for name in held_blocks if name not in frozen_blocks],
+        frozen_blocks=frozen_blocks,
         blocks_below_threshold=[
             name
             for name in held_blocks

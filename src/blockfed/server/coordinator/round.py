@@ -112,13 +112,15 @@ class OpenRound:
     ) -> dict[str, float]:
         """Return the denominator of each block whose tensors of `kind` have K contributors.
 
-        Every contributor to a block contributes to its buffers.
+        Every contributor to a block contributes to its buffers. Frozen blocks are omitted.
         """
         weights: dict[str, list[float]] = defaultdict(list)
         for update in self.updates.values():
             for block, weight in update.weights.items():
                 if kind is TensorKind.BUFFER or block not in update.buffer_only_blocks:
                     weights[block].append(weight)
+        for block in settings.frozen_blocks:
+            weights.pop(block, None)
         return {
             block: math.fsum(block_weights)
             for block, block_weights in weights.items()

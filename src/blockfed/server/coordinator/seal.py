@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from blockfed.model.config import Settings
-from blockfed.model.ledger import Ledger
+from blockfed.model.ledger import HoldReason, Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.membership import SiteRecord
@@ -57,9 +57,15 @@ class SealedRound:
             )
         for name in sorted(non_finite_blocks):
             logger.error("block %s is held: its result is not finite", name)
-        return entries, self.round.build_ledger(
+        ledger = self.round.build_ledger(
             step_norms, non_finite_blocks, self.parameter_weights, self.blocks_below_threshold
         )
+        # A freeze is intended, so it resets the count of holds that raises alerts.
+        frozen_health = {
+            name: ledger.blocks[name].replace(hold_reason=HoldReason.FROZEN, consecutive_holds=0)
+            for name in self.settings.frozen_blocks
+        }
+        return entries, ledger.replace(blocks=ledger.blocks | frozen_health)
 
 
 def seal_round(

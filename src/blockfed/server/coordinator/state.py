@@ -80,7 +80,7 @@ class ClusterState(_StateHeader):
     pinned_versions: tuple[int, ...] = ()
     best_versions: tuple[int, ...] = ()
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
-    has_recent_evaluations: bool = False
+    has_recent_evaluations: bool = False  # at any commit since `recent_versions` was last changed
     leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
 
     @classmethod

@@ -30,6 +30,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Block {{ $labels.block }} was held in the last {{ $value }} rounds.
+      - alert: BlockfedEvaluationRegressed
+        expr: max by (federation, metric) (blockfed_evaluation_worse_versions) >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: Metric {{ $labels.metric }} was worse than its best in the last {{ $value }} versions.
       - alert: BlockfedReplicaLagging
         expr: >-
           max by (federation) (blockfed_latest_version)

@@ -13,6 +13,7 @@ from blockfed.protocol.rpc import Router
 from blockfed.server.coordinator.api.status import (
     count_updates,
     describe_blocks,
+    find_regressions,
     get_overdue_seconds,
 )
 from blockfed.server.coordinator.context import LeaderContext
@@ -90,6 +91,7 @@ def _collect_replica(replica: Replica) -> Iterator[Metric]:
     )
     if context:
         yield from _collect_round(context)
+        yield from _collect_evaluations(context)
 
 
 def _collect_round(context: LeaderContext) -> Iterator[Metric]:
@@ -121,6 +123,22 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     ):
         values_by_block = dict(zip(blocks, values, strict=True))
         yield _build_gauges(f"block_{name}", description, "block", values_by_block)
+
+
+def _collect_evaluations(context: LeaderContext) -> Iterator[Metric]:
+    regressions = find_regressions(context)
+    for name, description, field in (
+        ("mean", "Of the latest version that enough sites evaluated.", "latest_mean"),
+        ("best_mean", "Of the best version.", "best_mean"),
+        ("best_version", "The best version's number.", "best_version"),
+        (
+            "worse_versions",
+            "The latest versions that are all worse than the best.",
+            "version_count",
+        ),
+    ):
+        values = {metric: getattr(regression, field) for metric, regression in regressions.items()}
+        yield _build_gauges(f"evaluation_{name}", description, "metric", values)
 
 
 def _collect_worker(worker: Worker) -> Iterator[Metric]:

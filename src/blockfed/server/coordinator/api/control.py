@@ -25,6 +25,7 @@ from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 
+SECTIONS_BY_BLOCK = ("min_examples", "frozen")
 TRANSIENT_KEY_PREFIXES = (
     LEADER_KEY,
     keys.PLACEMENT_KEY,
@@ -75,7 +76,8 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
             detail = f"the modalities {unknown} are not among {known_modalities}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         if unknown := sorted(
-            new.min_examples.keys() - old.min_examples.keys() - context.layout.blocks.keys()
+            (new.min_examples.keys() - old.min_examples.keys()).union(new.frozen)
+            - context.layout.blocks.keys()
         ):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
         level_2_values = [
@@ -84,6 +86,9 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         ]
         if state.feature_level < 2 and any(value is not None for value in level_2_values):
             detail = "min_mixed_examples and has_tokens need feature level 2; upgrade every server"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        if state.feature_level < 2 and new.frozen:
+            detail = "frozen.BLOCK needs feature level 2; upgrade every server"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
         return state.replace(deadline=state.deadline + added_seconds)
@@ -105,6 +110,8 @@ def apply_change(layout: Layout, state: ClusterState, change: SettingsChange) ->
         # Release 0.1.0 did not store the peak.
         age = state.latest.number - state.oldest_recent_version
         peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
+    else:
+        state = state.replace(has_recent_evaluations=False)  # the next commit recomputes it
     encodings = state.settings.get_encodings(layout.schema.encodings)
     settings = _build_settings(state.settings.replace(encodings=encodings), change)
     state = replace_encodings(layout, state, settings.encodings or encodings)
@@ -113,21 +120,21 @@ def apply_change(layout: Layout, state: ClusterState, change: SettingsChange) ->
 
 
 def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
-    document: dict[str, Any] = settings.model_dump()
+    document: dict[str, Any] = {"frozen": {}} | settings.model_dump()
     for key, value in change.values.items():
         # Only the name of a modality or a block can contain a dot.
         section, _, remainder = key.partition(".")
         modality, _, name = remainder.rpartition(".")
-        if section == "min_examples":
+        if section in SECTIONS_BY_BLOCK:
             modality, name = "", remainder
         if section not in document or not name or bool(modality) != (section == "modalities"):
             detail = (
                 f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
-                "encodings.KEY, min_examples.BLOCK or modalities.NAME.KEY"
+                "encodings.KEY, frozen.BLOCK, min_examples.BLOCK or modalities.NAME.KEY"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         table = document[section].setdefault(modality, {}) if modality else document[section]
-        if value is None and (name in table or section == "min_examples"):
+        if value is None and (name in table or section in SECTIONS_BY_BLOCK):
             table.pop(name, None)
         else:
             table[name] = value

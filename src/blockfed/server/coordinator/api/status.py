@@ -1,10 +1,12 @@
 """The snapshot of the cluster that operators see."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.model.best_versions import Regression
 from blockfed.model.evaluation import MAX_METRICS_PER_VERSION
 from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
 from blockfed.model.schema import format_names
@@ -19,6 +21,8 @@ from blockfed.server.coordinator.example_threshold import Cohort, find_smallest_
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 ALERT_HOLD_COUNT = 3
+ALERT_REGRESSION_COUNT = 5  # as in alerts.yml
+MAX_REGRESSION_ALERTS = 5
 # A round is overdue once its commit has taken this share of its duration, within the bounds.
 OVERDUE_FRACTION = 0.05
 MIN_OVERDUE_SECONDS = 5
@@ -28,6 +32,11 @@ MAX_OVERDUE_SECONDS = 30
 async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> ClusterStatus:
     await context.confirm_leadership()
     replicas = await get_replica_statuses(context.network, context.replicas)
+    with contextlib.suppress(TimeoutError, RequestError):  # an old ledger must not delay the status
+        async with asyncio.timeout(REPLICA_STATUS_TIMEOUT_SECONDS):
+            await context.state_store.evaluation_history.load_best_summaries(
+                context.state_store.state
+            )
     state_store, state = context.state_store, context.state_store.state
     blocks = describe_blocks(context)
     return ClusterStatus(
@@ -184,7 +193,26 @@ def _list_alerts(
                 f"block {name} was held in the last {health.consecutive_holds} rounds: "
                 f"{health.hold_reason}"
             )
+    alerts += _list_regression_alerts(context)
     return [*alerts, *_list_limit_alerts(context.state_store.round.parent.ledger)]
+
+
+def find_regressions(context: LeaderContext) -> dict[str, Regression]:
+    return context.state_store.evaluation_history.find_regressions(context.state_store.round.parent)
+
+
+def _list_regression_alerts(context: LeaderContext) -> Iterator[str]:
+    regressions = find_regressions(context)
+    names = [name for name, r in regressions.items() if r.version_count >= ALERT_REGRESSION_COUNT]
+    for name in names[:MAX_REGRESSION_ALERTS]:
+        best_version, best_mean, latest_mean, version_count = regressions[name]
+        yield (
+            f"metric {name!r} was worse than its best in the last {version_count} evaluated "
+            f"versions: {latest_mean:.4g}, against {best_mean:.4g} in version {best_version}; "
+            "see `blockfed version compare`"
+        )
+    if other_names := names[MAX_REGRESSION_ALERTS:]:
+        yield f"the metrics {format_names(other_names)} are also worse than their best"
 
 
 def _list_limit_alerts(ledger: Ledger) -> Iterator[str]:

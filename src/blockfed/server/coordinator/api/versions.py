@@ -24,6 +24,7 @@ async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfi
         modalities=modalities,
         feature_level=context.state_store.state.feature_level,
         upload_encodings=context.state_store.encodings.upload,
+        frozen_blocks=context.state_store.state.settings.frozen_blocks,
     )
 
 
@@ -48,6 +49,7 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
         modalities=modalities,
         poll_seconds=poll_seconds,
         upload_encodings=state_store.encodings.upload,
+        frozen_blocks=state_store.state.settings.frozen_blocks,
     )
 
 
