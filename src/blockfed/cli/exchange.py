@@ -126,7 +126,7 @@ def submit_update(
         frozen_blocks = sorted(client.get_frozen_blocks(timeout).union(outcome.frozen_blocks))
     if as_json:
         declaration = {"base_version": version.number, "example_counts": declared_counts}
-        print_json(outcome.model_dump() | declaration)
+        print_json(outcome.replace(frozen_blocks=frozen_blocks).model_dump() | declaration)
     else:
         counted_blocks = ", ".join(outcome.counted_blocks) or "no block"
         print(f"Version {outcome.version_number} counted the update in {counted_blocks}.")

@@ -41,22 +41,16 @@ TimeoutOption = Annotated[
 ]
 
 
-def _check_parent_directory(path: Path) -> Path:
-    if not path.parent.is_dir():
+def _check_parent_directory(path: Path | None) -> Path | None:
+    if path and not path.parent.is_dir():
         raise typer.BadParameter(f"{path.parent} is not a directory")
     return path
 
 
-OutputFileOption = Annotated[
-    Path,
-    typer.Option(
-        "--output",
-        "-o",
-        dir_okay=False,
-        callback=_check_parent_directory,
-        help="The file to write.",
-    ),
-]
+OUTPUT_FILE_OPTION = typer.Option(
+    "--output", "-o", dir_okay=False, callback=_check_parent_directory, help="The file to write."
+)
+OutputFileOption = Annotated[Path, OUTPUT_FILE_OPTION]
 
 
 def parse_positive_number(text: str) -> float:

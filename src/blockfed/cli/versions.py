@@ -1,5 +1,6 @@
 """Commands on the history of versions."""
 
+from pathlib import Path
 from typing import Annotated, Any
 
 import typer
@@ -8,9 +9,9 @@ from blockfed.cli.options import (
     COMMIT_TIMEOUT_SECONDS,
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
+    OUTPUT_FILE_OPTION,
     DirectoryOption,
     JsonOption,
-    OutputFileOption,
     TimeoutOption,
 )
 from blockfed.cli.output import (
@@ -148,8 +149,11 @@ def compare_versions(
 
 
 def export_version(
-    output: OutputFileOption,
     number: NumberArgument = None,
+    output: Annotated[Path | None, OUTPUT_FILE_OPTION] = None,
+    adapter: Annotated[
+        Path | None, typer.Option(file_okay=False, help="Write a PEFT adapter there instead.")
+    ] = None,
     best: Annotated[
         str | None, typer.Option(metavar="METRIC", help="Export the version that is best in it.")
     ] = None,
@@ -158,7 +162,9 @@ def export_version(
     timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a retained version's shared tensors as a safetensors file."""
+    """Write a retained version's shared tensors as a safetensors file, or its PEFT adapter."""
+    if (path := output or adapter) is None or (output and adapter):
+        raise ConfigurationError("give either --output FILE or --adapter DIRECTORY")
     if best is not None and number is not None:
         raise ConfigurationError("give either a version number or --best METRIC")
     if direction and best is None:
@@ -166,16 +172,17 @@ def export_version(
     with Operator(directory) as operator, show_transfer("Exporting") as on_progress:
         if best is not None:
             number = operator.find_best_version(best, direction=direction, timeout=timeout)
-        number = operator.export_version(output, number, timeout=timeout, on_progress=on_progress)
+        export = operator.export_adapter if adapter else operator.export_version
+        number = export(path, number, timeout=timeout, on_progress=on_progress)
         digest = operator.get_record(number, timeout).digest
         evaluation = operator.get_evaluation(number, timeout)
-    text = f"Wrote version {number} to {output}. Its digest is {digest}."
+    text = f"Wrote version {number} to {path}. Its digest is {digest}."
     if best is not None and (summary := evaluation.get(best)):
         text += (
             f"\nIts {best} is {summary.mean:.6g}, over {summary.site_count} sites and "
             f"{summary.example_count:,} examples."
         )
-    result = {"version_number": number, "digest": digest, "path": output, "evaluation": evaluation}
+    result = {"version_number": number, "digest": digest, "path": path, "evaluation": evaluation}
     print_result(result, text, as_json)
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from pydantic import JsonValue, ValidationError
 
 from blockfed.client.connection import CONNECTION_FILE_NAME
-from blockfed.client.fetch import VersionFetcher, fetch_profile
+from blockfed.client.fetch import Profile, VersionFetcher, fetch_profile
 from blockfed.client.leases import lease_versions
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.revocations import record_revocations
@@ -19,14 +19,15 @@ from blockfed.client.version_cache import Version, VersionCache
 from blockfed.client.version_file import write_version_file
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
+from blockfed.model.adapters import ADAPTERS_KEY
 from blockfed.model.best_versions import (
     Direction,
 )
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
 from blockfed.model.record import Digest, describe_validation_error
-from blockfed.model.schema import Schema
 from blockfed.model.version import VersionRecord
+from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
 from blockfed.operator.evaluations import EvaluationTable
 from blockfed.operator.roster import build_entry
 from blockfed.protocol import membership, operators
@@ -53,6 +54,7 @@ from blockfed.security.authority import (
     CertificateAuthority,
     generate_credential_id,
 )
+from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
 from blockfed.transport.leader import Backoff, LeaderClient
@@ -205,8 +207,31 @@ class Operator(Session):
     ) -> int:
         """Write a retained version, by default the latest, as safetensors. Returns its number."""
         path = Path(path)
-        schema, version = self._download_version(path.parent, number, timeout, on_progress)
+        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
+        schema = profile.layout.schema
+        if path.name == ADAPTER_FILE_NAME and ADAPTERS_KEY in schema.file_metadata:
+            raise ConfigurationError(
+                f"PEFT would ignore the tensor names of a whole version in {path}; "
+                "use --adapter DIRECTORY or Operator.export_adapter"
+            )
+        version = self._download_version(profile, path.parent, number, timeout, on_progress)
         write_version_file(path, schema, version)
+        return version.number
+
+    def export_adapter(
+        self,
+        output_directory: str | Path,
+        number: int | None = None,
+        *,
+        timeout: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> int:
+        """Like `export_version`, but write a directory for `PeftModel.from_pretrained`."""
+        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
+        index = read_adapter_index(profile.layout)
+        directory = create_directory(Path(output_directory))
+        version = self._download_version(profile, directory, number, timeout, on_progress)
+        write_adapters(directory, index, profile.layout.schema, version)
         return version.number
 
     def get_registry(self, timeout: float | None = None) -> membership.Registry:
@@ -285,13 +310,13 @@ class Operator(Session):
 
     def _download_version(
         self,
+        profile: Profile,
         parent_directory: Path,
         number: int | None,
         timeout: float | None,
         on_progress: ProgressCallback | None,
-    ) -> tuple[Schema, Version]:
-        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
-        schema, block_names = profile.layout.schema, list(profile.layout.blocks)
+    ) -> Version:
+        block_names = list(profile.layout.blocks)
         with contextlib.ExitStack() as stack:
             directory = stack.enter_context(tempfile.TemporaryDirectory(dir=parent_directory))
             while number is None:  # a slow export that followed the latest version might never end
@@ -304,7 +329,7 @@ class Operator(Session):
                 cache, block_names, number=number, on_progress=on_progress
             )
             version_id, manifest = self.run_coroutine(fetch, timeout)
-            return schema, replace(cache.open_version(version_id, manifest, block_names), file=None)
+            return replace(cache.open_version(version_id, manifest, block_names), file=None)
 
     async def _write_credential(self) -> None:
         """Sign locally if possible, which also replaces a certificate that has expired."""

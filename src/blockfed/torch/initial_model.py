@@ -25,6 +25,7 @@ from blockfed.model.schema import (
 )
 from blockfed.site.tensor_names import normalize_name
 from blockfed.storage.files import write_file_durably
+from blockfed.torch.adapters import build_adapter_metadata
 from blockfed.torch.arrays import get_dtype_name
 from blockfed.torch.lookup_tables import classify_tables
 from blockfed.torch.naming import find_ties, get_unwrapped_tensors
@@ -61,6 +62,7 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     tables = classify_tables(model, tensors)
     tables = {name: source for name, source in tables.items() if name in stored_tensors}
     metadata = aliases | {METADATA_KEY: json.dumps(tables)}
+    metadata |= build_adapter_metadata(model, tensors, aliases)
     if has_config := config_path.exists():
         text = config_path.read_text("utf-8-sig")
     else:

@@ -1,0 +1,81 @@
+"""Writes a version's PEFT adapters in the layout of `PeftModel.save_pretrained`."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+from urllib.parse import quote
+
+from blockfed.client.version_cache import Version
+from blockfed.client.version_file import build_version_metadata
+from blockfed.errors import ConfigurationError
+from blockfed.model.adapters import ADAPTERS_KEY, AdapterIndex, compute_tensor_digest
+from blockfed.model.layout import Layout
+from blockfed.model.schema import Schema, format_names
+from blockfed.storage.files import create_directory, write_file_durably
+from blockfed.storage.model_file import write_safetensors
+
+ADAPTER_FILE_NAME = "adapter_model.safetensors"
+OTHER_FILE_NAME = "other_tensors.safetensors"
+ALTERNATIVE = (
+    "export the whole version, load it into the sites' module with load_state_dict, and call "
+    "save_pretrained"
+)
+
+
+def read_adapter_index(layout: Layout) -> AdapterIndex:
+    """Raises unless a version has every tensor of every adapter."""
+    if (text := layout.schema.file_metadata.get(ADAPTERS_KEY)) is None:
+        raise ConfigurationError(
+            "the initial model describes no PEFT adapter, which write_initial_model does from "
+            f"release 0.3.0; {ALTERNATIVE}"
+        )
+    index = AdapterIndex.decode_tolerantly(text)
+    shared_names = {name for block in layout.blocks.values() for name in block.tensor_names}
+    if keys := [
+        key
+        for module in index.modules.values()
+        for adapter in module.adapters.values()
+        for key, name in adapter.tensor_names.items()
+        if name not in shared_names
+    ]:
+        raise ConfigurationError(
+            f"the adapter tensors {format_names(keys)} are private or computed by PEFT; "
+            f"{ALTERNATIVE}"
+        )
+    return index
+
+
+def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version: Version) -> None:
+    """Each adapter also has the base's changed tensors, such as batch-norm statistics."""
+
+    def write_tensors(path: Path, names: Mapping[str, str]) -> None:
+        headers = {key: schema.tensors[name] for key, name in names.items()}
+        metadata = {"format": "pt", **build_version_metadata(version)}
+        write_safetensors(path, headers, lambda key: version.tensors[names[key]], metadata)
+
+    names = {name: name for name in version.tensors}
+    names |= {alias: name for alias, name in schema.file_metadata.items() if name in names}
+    create_directory(directory)
+    for prefix, module in index.modules.items():
+        changed_names = {
+            key.removeprefix(prefix): name
+            for key, name in names.items()
+            if key.startswith(prefix)
+            and name in module.base_digests
+            and compute_tensor_digest(version.tensors[name]) != module.base_digests[name]
+        }
+        for adapter_name, adapter in module.adapters.items():
+            path = _create_subdirectory(directory, prefix.removesuffix("."))
+            path = path if adapter_name == "default" else _create_subdirectory(path, adapter_name)
+            adapter_names = {key: name for key, name in adapter.tensor_names.items() if name}
+            write_tensors(path / ADAPTER_FILE_NAME, changed_names | adapter_names)
+            config = json.dumps(adapter.config, indent=2).encode()
+            write_file_durably(path / "adapter_config.json", config)
+    prefixes = tuple(index.modules)
+    if other_names := {key: name for key, name in names.items() if not key.startswith(prefixes)}:
+        write_tensors(directory / OTHER_FILE_NAME, other_names)
+
+
+def _create_subdirectory(directory: Path, name: str) -> Path:
+    """Escape `name`, which comes from the model file. An empty one returns `directory`."""
+    return create_directory(directory / quote(name, safe="").replace("..", "%2E%2E"))
