@@ -4,11 +4,13 @@ import copy
 
 import pytest
 import torch
+from safetensors.torch import load_model
 from torch import nn
 from torch.ao.quantization import FakeQuantize
 from torch.testing import assert_close
 
-from blockfed import ConfigurationError
+from blockfed import Client, ConfigurationError
+from blockfed.client.derived_buffers import recompute_arrays
 from blockfed.testing import LocalCluster
 from blockfed.torch import (
     join_continuously,
@@ -43,6 +45,48 @@ def test_spectral_norm_is_recomputed_from_the_weight(normalize, mean_length):
     state = copy_state(layer)
     recompute_buffers(layer)
     assert_close(copy_state(layer), state, rtol=0, atol=0)
+
+
+def test_exported_file_has_the_singular_vectors_of_the_mean_weights(tmp_path):
+    def create_model():
+        """A transposed convolution has the same shapes, but another output axis."""
+        return nn.Sequential(
+            *(
+                normalize(layer_type(6, 6, 3))
+                for normalize in (nn.utils.parametrizations.spectral_norm, nn.utils.spectral_norm)
+                for layer_type in (nn.Conv1d, nn.ConvTranspose1d)
+            )
+        )
+
+    @torch.no_grad()
+    def run_power_iterations(model):
+        for _ in range(200):
+            model.train()(inputs)
+        return model.eval()
+
+    inputs, paths = torch.randn(4, 6, 8), (tmp_path / "federation.toml", tmp_path / "model")
+    paths[0].write_text(CONFIG)
+    write_initial_model(create_model(), paths[1], paths[0])
+    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
+        for name in ("first", "second"):
+            state = run_power_iterations(create_model()).state_dict()
+            arrays = {key: value.numpy() for key, value in state.items()}
+            with Client(cluster.enroll_site(name)) as client:
+                client.submit_update(client.fetch_version(), arrays, {"all": 1}, timeout=TIMEOUT)
+        cluster.operator.export_version(tmp_path / "export", cluster.close_round(TIMEOUT))
+
+    load_model(model := create_model().eval(), tmp_path / "export")
+
+    assert_close(model(inputs), run_power_iterations(model)(inputs), rtol=0.02, atol=0.002)
+
+
+def test_file_keeps_other_tensors_and_names_the_buffers_that_need_the_module(caplog):
+    model = nn.Sequential(FakeQuantize(), nn.utils.parametrizations.spectral_norm(nn.Linear(4, 4)))
+    state = model.state_dict() | {f"flow_{key}": torch.randn(4) for key in ("u", "v", "orig")}
+    arrays = {name: value.numpy() for name, value in state.items()}
+
+    assert all(array is arrays[name] for name, array in recompute_arrays(arrays).items())
+    assert "the buffers of '0' cannot be computed" in caplog.text
 
 
 def test_quantization_grid_is_recomputed_from_the_observed_range():

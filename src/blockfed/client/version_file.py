@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from blockfed.client.derived_buffers import recompute_arrays
 from blockfed.client.version_cache import Version
 from blockfed.model.schema import Schema
 from blockfed.storage.model_file import write_safetensors
@@ -17,4 +18,4 @@ def write_version_file(path: Path, schema: Schema, version: Version) -> None:
     """Write the tensors of `version`, with its number and digest in the file's metadata."""
     headers = {name: schema.tensors[name] for name in version.tensors}
     metadata = schema.file_metadata | build_version_metadata(version)
-    write_safetensors(path, headers, version.tensors.__getitem__, metadata)
+    write_safetensors(path, headers, recompute_arrays(version.tensors).__getitem__, metadata)

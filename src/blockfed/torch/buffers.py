@@ -5,24 +5,25 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.nn.functional import normalize
 from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.nn.utils.parametrize import ParametrizationList
 from torch.nn.utils.spectral_norm import SpectralNorm
 
-POWER_ITERATION_COUNT = 64
-MIN_NORM_TOLERANCE = 1e-4
+from blockfed.client.derived_buffers import compute_singular_vectors
 
 
 @torch.no_grad()
 def recompute_buffers(model: nn.Module) -> None:
     """Make the derived buffers of `model` fit the version that it holds.
 
-    Both loops do this after each load. Call it after you load a fetched or exported file yourself.
+    Both loops do this after each load. A fetch or an export warns if its file needs it too.
     """
     for module in model.modules():
         for matrix, left, right in _find_spectral_norms(module):
-            _recompute_singular_vectors(matrix.float(), left, right)
+            values = matrix.float(), left.float(), right.float()
+            if vectors := compute_singular_vectors(*values, torch.finfo(left.dtype).eps):
+                left.copy_(vectors[0])
+                right.copy_(vectors[1])
         if hasattr(module, "activation_post_process") and hasattr(module, "fake_quant_enabled"):
             _recompute_quantization_grid(module)
 
@@ -41,24 +42,6 @@ def _find_spectral_norms(module: Any) -> Iterator[tuple[Tensor, Tensor, Tensor]]
                 inputs = [earlier_function(*inputs)]
             matrix = function._reshape_weight_to_matrix(inputs[0])
             yield matrix, function.get_buffer("_u"), function.get_buffer("_v")
-
-
-def _recompute_singular_vectors(matrix: Tensor, left: Tensor, right: Tensor) -> None:
-    """Keep vectors that a power iteration on `matrix` produced, as in an untrained layer."""
-    tolerance = max(MIN_NORM_TOLERANCE, torch.finfo(left.dtype).eps)
-    new_left, new_right = left.float(), right.float()
-    left_error = torch.dist(new_left, normalize(matrix @ new_right, dim=0))
-    right_error = torch.dist(new_right, normalize(new_left @ matrix, dim=0))
-    if right.any() and torch.minimum(left_error, right_error) <= tolerance:
-        return
-    if not new_right.any():  # the mean of opposite vectors
-        new_right = matrix[matrix.norm(dim=1).argmax()]
-    for _ in range(POWER_ITERATION_COUNT):
-        new_left = normalize(matrix @ new_right, dim=0)
-        new_right = normalize(new_left @ matrix, dim=0)
-    if new_right.any():  # zero vectors would never recover
-        left.copy_(new_left)
-        right.copy_(new_right)
 
 
 def _recompute_quantization_grid(module: Any) -> None:

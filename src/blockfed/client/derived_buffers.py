@@ -1,0 +1,84 @@
+"""Buffers that are functions of other tensors, found by the names that PyTorch saves them under."""
+
+import logging
+import re
+from collections.abc import Mapping
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.model.schema import format_names
+
+POWER_ITERATION_COUNT = 64
+MIN_NORM_TOLERANCE = 1e-4
+# The name suffixes of the left vector, the right vector and the weight of a spectral normalization.
+SPECTRAL_NORM_SUFFIXES = (("_u", "_v", "_orig"), (".0._u", ".0._v", ".original"))
+# These depend on the module's code: an earlier parametrization, or a range of integers.
+MODULE_DEPENDENT_NAME = re.compile(
+    r"(.*\.)?(parametrizations\.\w+\.[1-9]\d*\._u|fake_quant_enabled)"
+)
+
+logger = logging.getLogger(__name__)
+
+
+def recompute_arrays(arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
+    """Return `arrays` with the vectors of each spectral normalization fitted to its weight."""
+    result = dict(arrays)
+    for suffixes in SPECTRAL_NORM_SUFFIXES:
+        for left_name in (name for name in arrays if name.endswith(suffixes[0])):
+            names = [left_name.removesuffix(suffixes[0]) + suffix for suffix in suffixes]
+            if all(name in arrays for name in names):
+                vectors = _fit_vectors(*(arrays[name] for name in names))
+                result.update(zip(names, vectors or (), strict=False))
+    if names := list(filter(MODULE_DEPENDENT_NAME.fullmatch, arrays)):
+        logger.warning(
+            "the buffers of %s cannot be computed without the module; call "
+            "blockfed.torch.recompute_buffers(model) after loading this file",
+            format_names([name.rpartition(".")[0] for name in names]),
+        )
+    return result
+
+
+def compute_singular_vectors(
+    matrix: Any, left: Any, right: Any, epsilon: float
+) -> tuple[Any, Any] | None:
+    """Return the first singular vectors, for arrays or tensors, or None to keep the estimates.
+
+    Estimates are kept if a power iteration on `matrix` produced them, as in an untrained layer.
+    `epsilon` is the resolution of their stored dtype.
+    """
+    left_error = _compute_norm(left - _normalize_vector(matrix @ right))
+    right_error = _compute_norm(right - _normalize_vector(left @ matrix))
+    if right.any() and min(left_error, right_error) <= max(MIN_NORM_TOLERANCE, epsilon):
+        return None
+    if not right.any():  # the mean of opposite vectors
+        right = matrix[(matrix * matrix).sum(1).argmax()]
+    for _ in range(POWER_ITERATION_COUNT):
+        left = _normalize_vector(matrix @ right)
+        right = _normalize_vector(left @ matrix)
+    return (left, right) if right.any() else None  # zero vectors would never recover
+
+
+def _fit_vectors(
+    left: NDArray[Any], right: NDArray[Any], weight: NDArray[Any]
+) -> tuple[Any, Any] | None:
+    axes = [axis for axis, size in enumerate(weight.shape) if (size,) == left.shape]
+    is_outer_product = right.ndim == 1 and 0 < weight.size == left.size * right.size
+    if not (axes and is_outer_product) or left.dtype.kind in "biuc":
+        return None
+    epsilon = float(ml_dtypes.finfo(left.dtype).eps)  # type: ignore[no-untyped-call]
+    left, right, weight = (np.asarray(array, np.float32) for array in (left, right, weight))
+    # No file records the output axis. Even the mean vectors have a large product only along it.
+    matrices = (np.moveaxis(weight, axis, 0).reshape(left.size, -1) for axis in axes)
+    matrix = max(matrices, key=lambda matrix: float(abs(left @ matrix @ right)))
+    return compute_singular_vectors(matrix, left, right, epsilon)
+
+
+def _compute_norm(vector: Any) -> Any:
+    return (vector * vector).sum() ** 0.5
+
+
+def _normalize_vector(vector: Any) -> Any:
+    return vector / _compute_norm(vector).clip(min=1e-12)
