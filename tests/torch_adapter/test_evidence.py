@@ -153,6 +153,37 @@ def test_compiled_zero_input_raises_until_the_block_has_trained_on_data(declare_
     assert declare_blocks(model, lambda: forward(torch.zeros(16, 8))) == set(model)
 
 
+class SideInputModel(nn.ModuleDict):
+    """The encoder's `query` layer always reads zeros, as in DETR. A missing image is zeros too."""
+
+    def __init__(self):
+        encoder, head = Branches(build_model("query", "image")), (nn.BatchNorm1d(8), nn.Dropout())
+        super().__init__(build_model("other", xray=encoder, head=nn.Sequential(*head)))
+
+    def forward(self, other, image=None):
+        zeros = torch.zeros_like(other)
+        features = self.xray({"query": zeros, "image": zeros if image is None else image})
+        return self.head((features + self.other(other)).tanh())
+
+
+def test_compiled_model_with_a_zero_side_input_raises_only_without_data(declare_blocks):
+    model, states = SideInputModel(), []
+    compiled_model = torch.compile(model, backend="eager")
+
+    def compute_outputs():
+        outputs = compiled_model(generate_batch(), image=generate_batch())
+        with torch.random.fork_rng([]):
+            generate_batch()  # as `run_steps` does for the targets
+            states.append((torch.get_rng_state(), [x.clone() for x in model.buffers()]))
+        return outputs
+
+    with pytest.raises(AmbiguousTrainingError, match="'xray' trained without a gradient"):
+        declare_blocks(model, lambda: compiled_model(generate_batch()))
+    assert declare_blocks(model, compute_outputs) == set(model)
+    state = torch.get_rng_state(), list(model.buffers())
+    torch.testing.assert_close(state, states[-1], rtol=0, atol=0)
+
+
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_zeros_on_one_of_several_ranks_exclude_nothing(declare_blocks, monkeypatch, is_frozen):
     """The functional call stands for another rank, whose data only a trained weight shows."""

@@ -1,5 +1,7 @@
 """A program's own weight average, which it copies into the module before it submits."""
 
+import contextlib
+
 import pytest
 import torch
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
@@ -61,4 +63,22 @@ def test_shrinking_the_weights_in_every_round_passes(edit):
         site.load_version()
         site.train(optimizer, 5)
         site.model.load_state_dict({name: edit(x) for name, x in site.copy_state().items()})
+        site.verify()
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_scaling_differs_from_a_jump_to_a_state_with_smaller_elements(is_stale):
+    site = Site(is_continuous=False)
+    earlier_state = site.load_version()
+    version = {name: x * (1.2 + 0.1 * torch.rand_like(x)) for name, x in earlier_state.items()}
+    site.load_state(version)
+    site.train(torch.optim.Adam(site.model.parameters(), lr=1e-4), 5)
+    site.model.load_state_dict(
+        {
+            name: x.lerp(earlier_state[name], 0.5) if is_stale else 0.9 * x
+            for name, x in site.copy_state().items()
+        }
+    )
+
+    with pytest.raises(StaleWeightsError) if is_stale else contextlib.nullcontext():
         site.verify()

@@ -47,10 +47,13 @@ class Site:
 
     def load_version(self, scale=1.0):
         """Load and return the module's values plus another site's change."""
+        state = {name: x + scale * torch.randn_like(x) for name, x in self.copy_state().items()}
+        return self.load_state(state)
+
+    def load_state(self, state):
         if not self.version_number:
             discover_optimizers()
         self.version_number += 1
-        state = {name: x + scale * torch.randn_like(x) for name, x in self.copy_state().items()}
         arrays = {name: value.cpu().numpy() for name, value in state.items()}
         with self.check.record_load(
             self.binding, Version(self.version_number, "", {}, arrays, None)

@@ -64,6 +64,18 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
     )
 
 
+def replay_call(module: nn.Module, args: Any, kwargs: Any) -> None:
+    """Call `module` without changing its buffers or the random state, or saving activations."""
+    buffers = {name: buffer.clone() for name, buffer in module.named_buffers()}
+    devices = {parameter.device for parameter in module.parameters() if parameter.is_cuda}
+    with (
+        torch.random.fork_rng(devices),
+        torch.enable_grad(),
+        torch.autograd.graph.saved_tensors_hooks(lambda _: None, lambda value: value),
+    ):
+        torch.func.functional_call(module, buffers, args, kwargs)
+
+
 def _remove_hooks(*handles: RemovableHandle) -> None:
     for handle in handles:
         handle.remove()

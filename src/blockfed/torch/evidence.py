@@ -1,6 +1,7 @@
 """What a round's observed calls, gradients and values show about the data of each block."""
 
 from collections.abc import Callable, Collection
+from functools import cached_property
 
 import torch
 from torch import Tensor, nn
@@ -74,9 +75,13 @@ class RoundEvidence:
             return f"had no data on this rank: {reason}"
         if source := self._find_noise_source(block):
             return f"may have read only the output of {source!r} for a fixed input"
-        if not calls.has_data or max(calls.input_kinds, default=0) < InputKind.ACTIVATION:
-            return self._find_layer_without_input(block)
-        return None
+        if calls.has_read_data or not (reason := self._find_layer_without_input(block)):
+            return None
+        return None if block in self._replayed_data_blocks else reason
+
+    @cached_property
+    def _replayed_data_blocks(self) -> set[str]:
+        return self._input_log.replay_compiled_calls(self._binding)
 
     def _find_fixed_input(self, block: str) -> str | None:
         kinds = self._input_log.blocks[block].input_kinds

@@ -5,6 +5,7 @@ recorded. The record therefore shows that a block had no data only if `is_comple
 there are no other ranks.
 """
 
+import contextlib
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -20,7 +21,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from blockfed.site.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.binding import ModelBinding
-from blockfed.torch.calls import observe_calls
+from blockfed.torch.calls import observe_calls, replay_call
 from blockfed.torch.gradients import is_capturing_graph, is_nonzero
 from blockfed.torch.steps import observe_steps
 
@@ -49,6 +50,10 @@ class BlockCalls:
     is_called_after_step: bool = False
     active_module: nn.Module | None = None
 
+    @property
+    def has_read_data(self) -> bool:
+        return self.has_data and max(self.input_kinds, default=0) >= InputKind.ACTIVATION
+
     @unserializable_hook  # type: ignore[untyped-decorator]
     def record_gradient(self, gradient: Tensor | None) -> None:
         if gradient is not None and not self.has_gradient:
@@ -66,6 +71,7 @@ class InputLog:
         self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
         self._modules: dict[int, nn.Module] = {}  # by key
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
+        self._compiled_calls: dict[int, tuple[Any, Any]] = {}  # by key: the first arguments
         self._output_kinds = WeakIdKeyDictionary()
         self._remove_hooks: Callable[[], object] | None = None
         self._thread_id = self._step_count = 0
@@ -90,10 +96,24 @@ class InputLog:
         self._index_modules(binding.model, owners)
         self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
-        self._has_unrecorded_step = False
+        self._has_unrecorded_step, self._compiled_calls = False, {}
         self.has_other_ranks = is_distributed and distributed.get_world_size() > 1
         # New hooks in each round could force recompilations.
         self._remove_hooks = self._remove_hooks or observe_calls(self)
+
+    def replay_compiled_calls(self, binding: ModelBinding) -> set[str]:
+        """Repeat each compiled module's first call eagerly. Returns the blocks that read data."""
+        if self.has_other_ranks:
+            return set()  # a collective in the call would never return
+        round_state, calls = vars(self).copy(), self._compiled_calls
+        try:
+            self.start_round(binding)
+            for key, (args, kwargs) in calls.items():
+                with contextlib.suppress(Exception):  # its remaining blocks stay ambiguous
+                    replay_call(self._modules[key], args, kwargs)
+            return {block for block, record in self.blocks.items() if record.has_read_data}
+        finally:
+            vars(self).update(round_state)
 
     def close(self) -> None:
         if self._remove_hooks:
@@ -117,7 +137,8 @@ class InputLog:
         if module._parameters and threading.get_ident() == self._thread_id:
             # A step after the call of another model, such as a copy, may have trained that one.
             self._stepped_ids = set() if key in self._modules else None
-        self.has_compiled_calls |= COMPILED_COMPONENT in module._modules
+        if COMPILED_COMPONENT in module._modules:
+            self._record_compiled_call(key, args, kwargs)
         if calls is None:
             return
         if is_outermost := calls.active_module is module:
@@ -141,6 +162,14 @@ class InputLog:
         may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
         if may_have_data and module._parameters and not (module._modules or calls.has_data):
             calls.has_data = any(map(_is_data, inputs))
+
+    def _record_compiled_call(self, key: int, args: Any, kwargs: Any) -> None:
+        """Keep a batch for `replay_compiled_calls`, but no activation, which holds its graph."""
+        self.has_compiled_calls = True
+        if key in self._modules and key not in self._compiled_calls and not self.has_other_ranks:
+            values = _flatten_values([args, kwargs])
+            if not any(isinstance(value, Tensor) and value.requires_grad for value in values):
+                self._compiled_calls[key] = args, kwargs
 
     def _index_modules(self, module: nn.Module, owners: Mapping[int, str]) -> set[str]:
         """Return the blocks of the tensors of `module` and its submodules."""

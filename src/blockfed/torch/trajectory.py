@@ -29,6 +29,7 @@ MIN_EXCESS_COUNT = 64  # elements that a jump left outside their range since the
 MIN_EXCESS_AGREEMENT = 0.9  # the share of that excess that points to one earlier state
 MIN_EXCESS_SHARE = 0.02  # of those elements' way to that state
 MIN_RETRACTION_COSINE = 0.6  # with the site's own steps since the load
+MIN_SINE_FACTOR = 4  # see `_is_scaling`
 
 
 class Interval(Enum):
@@ -202,7 +203,18 @@ def _compute_descent_cosine(change: Tensor, gradient: Tensor | None) -> float:
 def _is_shrinkage(previous: Tensor, sample: Tensor, state: Tensor) -> bool:
     """Pruning, clipping and decay enlarge no element, even where a jump to `state` would."""
     has_larger_elements = (state.abs() > previous.abs()).sum() >= MIN_ELEMENT_COUNT
-    return bool(has_larger_elements and (sample.abs() <= previous.abs()).all())
+    is_distinct = has_larger_elements or _is_scaling(previous, sample, state)
+    return bool(is_distinct and (sample.abs() <= previous.abs()).all())
+
+
+def _is_scaling(previous: Tensor, sample: Tensor, state: Tensor) -> bool:
+    """Return whether the change is far closer to a multiple of `previous` than a jump would be."""
+    change_sine, jump_sine = (
+        math.sqrt(max(0, 1 - _compute_cosine(target - previous, previous) ** 2))
+        for target in (sample, state)
+    )
+    has_enough_elements = int(previous.count_nonzero()) >= MIN_ELEMENT_COUNT
+    return has_enough_elements and MIN_SINE_FACTOR * change_sine + COSINE_TOLERANCE < jump_sine
 
 
 def _compute_cosine(first: Tensor, second: Tensor) -> float:
