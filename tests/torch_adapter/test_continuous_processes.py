@@ -87,14 +87,17 @@ def test_no_step_counts_twice_through_a_kill_a_pause_a_refusal_and_a_rollback(tm
         while not versions[-1].tensors["rare"][:-1].any():
             federation.submit_rare_update()
             wait_until_counted()
-        # The second site's update has less weight if a round closed before it was accepted.
-        records = map(federation.operator.get_record, range(1, versions[-1].number + 1))
-        updates = [update for record in records for update in record.ledger.updates]
-        peer_weight = min(x.weight_factor for x in updates if x.site != arguments[0].name)
+        # A step has the site's share of two weights: 0.5, unless one of the updates was stale.
+        shares = [0]
+        for number in range(1, versions[-1].number + 1):
+            updates = federation.operator.get_record(number).ledger.updates
+            weights = {x.site: x.weights["rare"] for x in updates if "rare" in x.weights}
+            own_weight = weights.pop(arguments[0].name, 0)
+            shares.append(own_weight / (own_weight + sum(weights.values())) if weights else 0)
 
     for version in versions:
         assert set(np.unique(version.tensors["common"])) <= {0, 0.5, 1}
-        assert version.tensors["rare"][:-1].max() <= np.float32(1 / (1 + peer_weight)) + 1e-7
+        assert version.tensors["rare"][:-1].max() <= max(shares[: version.number + 1]) + 1e-7
     for name in ("common", "rare"):
         assert not versions[-1].tensors[name][:rollback_index].any()
 
