@@ -30,7 +30,8 @@ A trainer knows batch sizes, but not modalities. Giving each modality the whole 
 | Counts alone | A wrong count drags an encoder toward zero input |
 | Exclude on recorded zeros; otherwise raise if the first registered weight did not train | Still depends on registration order, and misses penalties and nonzero placeholders |
 | **Record each block's outermost inputs and its outputs' gradients; raise on indirect signs** | Chosen |
-| Run a compiled model's last batch again eagerly | Would resolve a compiled encoder with an unused input, but runs user code in `submit` and can hang on collectives. Not built. |
+| **Run a compiled module's first batch again eagerly** | At first rejected, because it runs user code in `submit` and can hang on collectives. A compiled DETR-style encoder then raised with right counts. It now runs where `submit` would otherwise raise, and only without other ranks. |
+| Declare if every input of the compiled module was data | Not built: a model may create the zeros for a missing modality itself. |
 
 The gradient of a block's *output* separates a masked head under FedProx or L2 from a trained one. Its parameters'
 gradients cannot, because they are real.

@@ -66,9 +66,25 @@ since that load. A jump without an excess over that range passes, and an excess 
 
 Pruning, clipping or shrinking the weights at the end of each round raised falsely, because the site's earlier states
 had the same edit. Requiring the jump to retract the site's own steps did not help: in a steady state these edits do.
-A change that enlarges no element now passes, if a jump to the state would have enlarged some.
+A change that enlarges no element now passes, if a jump to the state would have enlarged some. That still raised
+for a head of 132 elements that was scaled by 0.9, so a change also passes if it is far closer to a scaling than that jump.
 
 ## Buffers
 
 Spectral normalization's vectors cannot be constants, because the weights move, and normalizing their mean does not
 make it a singular vector of the mean weight. Each load therefore runs 64 power iterations, unless the vectors already fit.
+
+Files get the same iterations in NumPy. Metadata from `write_initial_model` would have missed existing federations and
+published checkpoints, so PyTorch's stored names select the vectors, and the shapes must agree. No file records the output
+axis. The mean vectors identify it, because `v` is linear in `u`.
+
+## The replicas of DDP
+
+Release 0.2.0 told users to run `join_federation` on rank 0 and broadcast. Without that, the replicas differed silently,
+and even with it, a held block's progress returned to rank 0 only. The options were reasoned about, not measured:
+
+| Option | Verdict |
+|---|---|
+| Require every rank, as FSDP2 does | A released program would pair blockfed's collectives with its own. |
+| Compare the replicas by value | Impossible while the other ranks run no blockfed code. |
+| **Meet in the process group's store; alone after 20 s, count the collectives before DDP's forward pass** | Chosen. As many unrelated collectives would also pass. |

@@ -29,6 +29,8 @@ from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_reason
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.progress import ProgressRecord, SavedProgress
+from blockfed.torch.ranks import find_process_group
+from blockfed.torch.rendezvous import run_single_rank, wait_for_ranks
 from blockfed.torch.resume import Resumption
 from blockfed.torch.revert_check import StaleWeightsError
 from blockfed.torch.session import (
@@ -63,16 +65,25 @@ def join_federation(
     Each wait for the cluster retries through outages, and raises TimeoutError after `timeout`
     seconds. That includes the wait for a round to close.
 
-    If FSDP2 has sharded `model`, every rank must run the loop and make each call in it.
+    In a process group, as under DDP or FSDP2, every rank runs the loop and makes each call in it.
     """
     if round_count is not None and round_count < 0:
         raise ValueError(f"{round_count=} must not be negative")
-    if is_sharded_module(model):
-        run_rounds = functools.partial(
-            join_federation, site_directory=site_directory, round_count=round_count, timeout=timeout
-        )
+    run_rounds = functools.partial(
+        _run_rounds, site_directory=site_directory, round_count=round_count, timeout=timeout
+    )
+    group = find_process_group(model)
+    if is_sharded_module(model) or (group and wait_for_ranks(group, site_directory)):
         yield from run_sharded_rounds(model, run_rounds)
-        return
+    elif group:
+        yield from run_single_rank(model, group, run_rounds(model))
+    else:
+        yield from run_rounds(model)
+
+
+def _run_rounds(
+    model: nn.Module, site_directory: str | Path, round_count: int | None, timeout: float | None
+) -> Generator["TrainingRound", None, None]:
     resources = contextlib.ExitStack()
     with termination.watch_loop(resources.close), resources:
         client = Client(site_directory, exit_timeout=timeout)

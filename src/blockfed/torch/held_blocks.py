@@ -140,6 +140,10 @@ class DeferredProgress:
             self._revert_check.record_step(optimizer)  # observers run in any order
             self.restore_progress(skip_changed_blocks=False)
 
+    def ignore_steps(self) -> None:
+        """Leave the progress to an explicit `restore_progress`."""
+        self._parameter_ids = set()
+
     def restore_progress(self, skip_changed_blocks: bool) -> None:
         """Add the progress to the module. A second call has no effect.
 

@@ -12,7 +12,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError
 from blockfed.torch.background import run_in_background
-from blockfed.torch.host_copy import HostCopy
+from blockfed.torch.host_copy import GROUP_TIMEOUT, HostCopy
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.weight_copies import TensorWriter
@@ -26,10 +26,11 @@ Result = TypeVar("Result")
 class RankGroup:
     """Every rank makes the same calls. Without a process group, they involve no collective."""
 
-    def __init__(self, model: nn.Module) -> None:
+    def __init__(self, model: nn.Module, has_long_waits: bool = False) -> None:
+        """With `has_long_waits`, `run_on_owner` may outlast the process group's timeout."""
         self._host_copy = HostCopy(model) if is_sharded_module(model) else None
         self.module = self._host_copy.module if self._host_copy else model  # whole on the owner
-        self._group = self._control_group = _find_process_group(model)
+        self._group = self._control_group = find_process_group(model)
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.has_peers = bool(self._ranks)
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
@@ -37,10 +38,13 @@ class RankGroup:
             discover_optimizers()  # the owner's session does so too
         if self._host_copy:
             self._control_group = self._host_copy.group
-        elif self._group and "gloo" not in distributed.get_backend(self._group):
+        elif self._group and (has_long_waits or "gloo" not in distributed.get_backend(self._group)):
             # A decision that travels through the host does not synchronize the accelerator.
             self._control_group = distributed.new_group(
-                self._ranks, backend="gloo", use_local_synchronization=True
+                self._ranks,
+                GROUP_TIMEOUT if has_long_waits else None,
+                backend="gloo",
+                use_local_synchronization=True,
             )
 
     def run_on_owner(self, function: Callable[[], Result]) -> Result:
@@ -120,7 +124,7 @@ def _copy_error(error: BaseException) -> Any:
     return BlockfedError(f"the rank that runs the site's client raised {error!r}")
 
 
-def _find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":
+def find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":
     """A trainer may pass the module inside its wrapper, whose replicas must merge together too."""
     if not distributed.is_available() or not distributed.is_initialized():
         return None

@@ -1,7 +1,7 @@
-"""The loop of rounds for a module that FSDP2 has sharded.
+"""The loop of rounds for a module that is sharded or replicated over ranks.
 
-Every rank runs the loop. Rank 0 runs the ordinary one on a `HostCopy`, and shares each result
-and each error with the others, so that all ranks take the same branches.
+Every rank runs the loop. Rank 0 runs the ordinary one, under FSDP2 on a `HostCopy`, and shares
+each result and each error with the others, so that all ranks take the same branches.
 """
 
 import contextlib
@@ -9,10 +9,12 @@ from collections.abc import Callable, Generator, Mapping
 from typing import Any, SupportsFloat
 
 from torch import nn
+from torch.optim import Optimizer
 
 from blockfed.site.client import Submission
+from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.ranks import RankGroup
-from blockfed.torch.steps import StepCounter
+from blockfed.torch.steps import StepCounter, list_parameters, observe_steps
 from blockfed.torch.termination import termination
 
 
@@ -20,7 +22,8 @@ def run_sharded_rounds(
     model: nn.Module, run_rounds: Callable[[nn.Module], Generator[Any, None, None]]
 ) -> Generator[Any, None, None]:
     """Yield a `ShardedRound` on every rank for each round that `run_rounds` yields on rank 0."""
-    ranks = RankGroup(model)
+    ranks = RankGroup(model, has_long_waits=True)
+    progress_broadcast = _ProgressBroadcast(ranks, model)
     owner_round = None
 
     def start_round() -> int | None:
@@ -35,7 +38,8 @@ def run_sharded_rounds(
     ):
         while (base_version := _run_and_scatter(ranks, start_round)) is not None:
             try:
-                yield ShardedRound(ranks, owner_round, base_version, StepCounter(model))
+                with progress_broadcast.watch_round(owner_round):
+                    yield ShardedRound(ranks, owner_round, base_version, StepCounter(model))
             except GeneratorExit:
                 ranks.gather_after_interruption()
                 raise
@@ -84,6 +88,33 @@ class ShardedRound:
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:
         self._ranks.run_on_owner(lambda: self._round.report_evaluation(metrics, example_count))
+
+
+class _ProgressBroadcast:
+    """Held blocks return to the owner's replica after the first step, so the others need them."""
+
+    def __init__(self, ranks: RankGroup, model: nn.Module) -> None:
+        self._ranks, self._is_replicated = ranks, ranks.module is model
+        self._round: Any = None
+        self._parameter_ids: set[int] = set()  # empty unless a broadcast is pending
+        observe_steps(self)
+
+    @contextlib.contextmanager
+    def watch_round(self, owner_round: Any) -> Generator[None, None, None]:
+        ranks, self._round = self._ranks, owner_round
+        if self._is_replicated and ranks.run_on_owner(lambda: bool(owner_round._progress.values)):
+            self._parameter_ids = set(map(id, ranks.module.parameters()))
+        try:
+            yield
+        finally:
+            self._round, self._parameter_ids = None, set()
+
+    def record_step(self, optimizer: Optimizer) -> None:
+        is_due = not self._parameter_ids.isdisjoint(map(id, list_parameters(optimizer)))
+        if is_due and not is_capturing_graph():
+            self._parameter_ids = set()
+            # Observers run in any order.
+            _run_and_scatter(self._ranks, lambda: self._round._progress.record_step(optimizer))
 
 
 def _run_and_scatter(ranks: RankGroup, function: Callable[[], Any]) -> Any:

@@ -1,0 +1,70 @@
+"""`join_federation` under `DistributedDataParallel`, on two CPU ranks."""
+
+import time
+from datetime import timedelta
+
+import pytest
+import torch
+from torch import distributed, nn
+
+from blockfed import ConfigurationError, Operator
+from blockfed.torch import join_federation, rendezvous
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
+
+
+def start_rank(rank, run_loop, directory, *arguments):
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    run_loop(rank, nn.parallel.DistributedDataParallel(StepModel()), *arguments)
+    distributed.destroy_process_group()
+
+
+def run_on_every_rank(rank, model, site_directory, federation_directory):
+    nn.init.constant_(model.module.common, 7)
+    distributed.distributed_c10d._set_pg_timeout(timedelta(seconds=5))
+    loop = join_federation(model, site_directory, round_count=2, timeout=TIMEOUT)
+    for index, training_round in enumerate(loop):
+        assert not model.module.rare.any()  # it is held
+        train_step(model, 2 * index + rank)
+        expected = [0.5] * 2 + [0.5 * index] * 2
+        assert model.module.common[:4].tolist() == model.module.rare[:4].tolist() == expected
+        training_round.submit(COUNTS)
+        if rank == 0:
+            time.sleep(6 * index)  # a round outlasts the process group's timeout
+            with Operator(federation_directory) as operator:
+                operator.close_round(TIMEOUT)
+
+
+def run_on_first_rank(rank, model, site_directory):
+    rendezvous.RENDEZVOUS_SECONDS = 0.1
+    loop = join_federation(model.module, site_directory, timeout=TIMEOUT)
+    if rank == 0:
+        training_round = next(loop)
+    distributed.barrier()
+    if rank == 0:
+        with pytest.raises(ConfigurationError, match="on every rank"):
+            train_step(model, rank)
+    else:
+        with pytest.raises(ConfigurationError, match="after the first rank"):
+            next(loop)
+    for tensor in model.state_dict().values():
+        distributed.broadcast(tensor, 0)
+    train_step(model, rank)
+    if rank == 0:
+        training_round.submit(COUNTS)
+
+
+def test_every_rank_gets_each_version_and_the_held_progress(federation, tmp_path):
+    directories = tmp_path, federation.enroll_site(), federation.cluster.federation_directory
+
+    torch.multiprocessing.spawn(start_rank, (run_on_every_rank, *directories), nprocs=2)
+
+    assert federation.fetch_values("common", 5) == [0.5] * 4 + [0]
+
+
+def test_loop_on_one_rank_raises_unless_the_program_broadcasts(federation, tmp_path):
+    arguments = run_on_first_rank, tmp_path, federation.enroll_site()
+
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    federation.commit_updates()
+    assert federation.fetch_values("common", 3) == [0.5, 0.5, 0]
