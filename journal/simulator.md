@@ -26,6 +26,17 @@ simulator. The servers gain nothing: they receive every byte through TLS into th
 The offset is `hash(chunk, base version) + site * stride` modulo a prime. A plain hash of all three
 would give two of 400 sites the same window in 7% of the chunks (400² / 2 / 2²⁰).
 
+## Values that compress like real ones
+
+Uniform values in [-1, 1) hid the lossless encoding. Deltas are now `(weight + noise) - weight`, with weights near 0.04
+and noise near 3e-4, of which 30% of the variance is common to all sites. `tuvara` then uploads 305.8 GB (1.44x) and
+downloads 293.2 GB (1.50x).
+
+We had planned to send slices of one encoded table. The encoding interleaves 16 bit streams, so a slice is no payload.
+Encoding each chunk would cost about 200 CPU seconds a round at 2 GB/s. Whole chunks therefore draw on 47 cached
+payloads for each parity of the base version. Sites share a payload in one chunk, but the choice is hashed again for
+every chunk, so a miscounted site still shows. The measurements below used the uniform values.
+
 ## Tolerance
 
 The worst-case bound for a float32 sum of n terms is n roundoffs. At 4,000 sites that is 20 times

@@ -74,7 +74,9 @@ def test_turnaround_runs_from_the_common_start_to_each_sites_last_chunk():
 
 
 def test_delays_exclude_the_time_that_each_link_needs():
-    link = Link(bytes_per_second=SITES[0].update_bytes / 10, round_trip_seconds=0)
+    link = Link(
+        bytes_per_second=SITES[0].update_bytes * SITES[0].wire_fraction / 10, round_trip_seconds=0
+    )
     sites = [replace(site, link=link) for site in SITES]
     results = [
         make_result(0, accepted_at=111, fetch=make_fetch(132)),

@@ -5,13 +5,12 @@ import pytest
 
 from blockfed.aggregation.optimizers import advance_chunk
 from blockfed.codec.kernels import fold_payloads, view_bytes
-from blockfed.model.codec import Payload
 from blockfed.model.config import EncodingConfig
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference
 from blockfed.simulation.values import ValueTable
-from blockfed.simulation.workload import load_workload, scale_workload
+from blockfed.simulation.workload import ValueKind, load_workload, scale_workload
 
 WORKLOAD = scale_workload(load_workload("tuvara"), 0.0001, None)
 LAYOUT = build_layout(WORKLOAD)
@@ -26,8 +25,7 @@ def reference(request):
     return Reference(WORKLOAD, LAYOUT, round_bytes=request.param)
 
 
-def fold_chunk(chunk, contents, weights):
-    payloads = [Payload(chunk.upload_encoding, chunk.value_count, content) for content in contents]
+def fold_chunk(payloads, weights):
     return fold_payloads(None, list(zip(payloads, weights, strict=True)))
 
 
@@ -42,7 +40,7 @@ def aggregate_in_float32(updates):
         members = [update for update in updates if chunk.block in update[0].example_counts]
         weights = [site.example_counts[chunk.block] * factor for site, _, factor in members]
         deltas = [TABLE.generate_payload(s.index, base, chunk) for s, base, _ in members]
-        step = fold_chunk(chunk, deltas, weights) / np.float32(sum(weights))
+        step = fold_chunk(deltas, weights) / np.float32(sum(weights))
         chunks.append(generate_initial_chunk(chunk) + step)
     return chunks
 
@@ -131,7 +129,7 @@ def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, downlo
         members = [site for site in sites if chunk.block in site.example_counts]
         weights = [site.example_counts[chunk.block] for site in members]
         payloads = [table.generate_payload(site.index, 3, chunk) for site in members]
-        total = fold_chunk(chunk, payloads, weights)
+        total = fold_chunk(payloads, weights)
         config, old_values = layout.blocks[chunk.block].config, generate_initial_chunk(chunk)
         return advance_chunk(config, chunk, old_values, (), total, sum(weights)).values
 
@@ -142,7 +140,7 @@ def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, downlo
 
 def test_deltas_differ_by_site_base_version_and_chunk():
     windows = [
-        TABLE.generate_payload(site_index, base_version, chunk)[:16].tobytes()
+        TABLE.decode_delta(site_index, base_version, chunk, slice(4)).tobytes()
         for site_index in range(8)
         for base_version in range(3)
         for chunk in LAYOUT.chunks
@@ -151,9 +149,33 @@ def test_deltas_differ_by_site_base_version_and_chunk():
     assert len(set(windows)) == len(windows)
 
 
+@pytest.mark.parametrize(
+    ("values", "min_ratio", "max_ratio"), [("realistic", 1.36, 1.46), ("incompressible", 1, 1)]
+)
+def test_deltas_compress_no_better_than_real_updates(values, min_ratio, max_ratio):
+    workload = load_workload("tuvara").replace(values=ValueKind(values))
+    chunk = build_layout(workload).chunks[0]
+
+    payload = ValueTable(workload).generate_payload(0, 0, chunk)
+
+    assert min_ratio <= chunk.size / len(payload.content) <= max_ratio
+
+
+def test_no_two_sites_have_the_same_cached_payloads_in_several_chunks():
+    workload = load_workload("tuvara")
+    table, chunks = ValueTable(workload), build_layout(workload).chunks[:5]
+
+    updates = {
+        tuple(table.decode_delta(site_index, 0, chunk, slice(4)).tobytes() for chunk in chunks)
+        for site_index in range(400)
+    }
+
+    assert len(updates) == 400
+
+
 def test_initial_values_are_the_same_in_any_slicing():
-    whole = TABLE.generate_initial_values("a", 0, 2_500_000)
+    whole = TABLE.generate_initial_values("a", 0, 10_000_000)
 
     assert np.array_equal(
-        whole[1_200_000:], TABLE.generate_initial_values("a", 1_200_000, 2_500_000)
+        whole[4_800_000:], TABLE.generate_initial_values("a", 4_800_000, 10_000_000)
     )

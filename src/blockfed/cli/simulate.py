@@ -35,6 +35,7 @@ from blockfed.simulation.resources import (
 from blockfed.simulation.runner import enroll_sites, run_driver, run_follower
 from blockfed.simulation.workload import (
     MAX_SITE_COUNT,
+    ValueKind,
     Workload,
     list_builtin_workloads,
     load_workload,
@@ -85,9 +86,11 @@ def run_simulation(
         Encoding | None,
         _create_option(
             WORKLOAD_PANEL,
-            "Of uploads; int8 also applies to downloads.",
-            metavar="[float32|bfloat16|int8]",
+            "Default: lossless. float32 is uncompressed; bfloat16 applies to uploads only.",
         ),
+    ] = None,
+    values: Annotated[
+        ValueKind | None, _create_option(WORKLOAD_PANEL, "Of the deltas. Default: realistic.")
     ] = None,
     as_json: JsonOption = False,
     site_processes: Annotated[
@@ -126,11 +129,13 @@ def run_simulation(
 ) -> None:
     """Run rounds with synthetic sites, time them, and verify every committed version."""
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
-    if encoding is Encoding.LOSSLESS:
-        raise ConfigurationError("--encoding lossless: the simulated values are incompressible")
+    workload = workload.replace(values=values or workload.values)
     if encoding:
         download: Literal["int8", "float32"] = "int8" if encoding is Encoding.INT8 else "float32"
-        workload = workload.replace(encodings=EncodingConfig(upload=encoding, download=download))
+        workload = workload.replace(
+            encodings=EncodingConfig(upload=encoding, download=download),
+            is_compressed=encoding is not Encoding.FLOAT32,
+        )
     all_sites = build_sites(workload)
     if output_directory:
         typer.echo("\n".join(map(str, write_federation(workload, output_directory))))

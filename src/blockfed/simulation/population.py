@@ -8,12 +8,13 @@ from dataclasses import dataclass, replace
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.simulation.links import Link
-from blockfed.simulation.workload import CrashFault, Fault, LinkSpec, SlowFault, Workload
+from blockfed.simulation.workload import CrashFault, Fault, LinkSpec, SlowFault, ValueKind, Workload
 
 SITE_NAME_PREFIX = "simulated-"
 MEDIAN_EXAMPLE_COUNT = 1000
 # A site is on time if its own link lets it finish uploading within this fraction of the round.
 ON_TIME_FRACTION = 0.9
+LOSSLESS_FRACTION = 0.7  # of float32's size, for realistic values
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class SitePlan:
     restart_seconds: float = 0
     offline_rounds: int = 0  # between two updates
     is_on_time: bool = True
+    wire_fraction: float = 1  # of both byte counts, that compression is expected to leave
 
     @property
     def name(self) -> str:
@@ -37,11 +39,14 @@ class SitePlan:
     @property
     def transfer_seconds(self) -> float:
         """The time that the site's link needs for one upload."""
-        return self.update_bytes / self.link.bytes_per_second if self.link else 0
+        return self._compute_link_seconds(self.update_bytes)
 
     @property
     def download_seconds(self) -> float:
-        return self.download_bytes / self.link.bytes_per_second if self.link else 0
+        return self._compute_link_seconds(self.download_bytes)
+
+    def _compute_link_seconds(self, size: int) -> float:
+        return size * self.wire_fraction / self.link.bytes_per_second if self.link else 0
 
 
 def build_sites(workload: Workload) -> list[SitePlan]:
@@ -95,6 +100,9 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
     generator = random.Random(f"{workload.seed}/site/{index}")
     parameter_count = sum(block.parameter_count for block in blocks)
     sigma = workload.example_count_sigma
+    is_compressible = (
+        workload.upload_encoding is Encoding.LOSSLESS and workload.values is ValueKind.REALISTIC
+    )
     return SitePlan(
         index=index,
         modalities=tuple(modalities),
@@ -107,6 +115,7 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
         arrival_seconds=generator.uniform(*workload.rounds.arrival)
         * workload.rounds.duration_seconds,
         link=_draw_link(workload.links, generator) if workload.links else None,
+        wire_fraction=LOSSLESS_FRACTION if is_compressible else 1,
     )
 
 
@@ -126,7 +135,11 @@ def _apply_fault(
         restart_seconds = fault.restart_rounds * duration
         return replace(site, crash_fraction=fraction, restart_seconds=restart_seconds)
     if isinstance(fault, SlowFault):
-        rate = site.update_bytes / (generator.uniform(*fault.upload_rounds) * duration)
+        rate = (
+            site.update_bytes
+            * site.wire_fraction
+            / (generator.uniform(*fault.upload_rounds) * duration)
+        )
         return replace(site, link=Link(rate, site.link.round_trip_seconds if site.link else 0))
     return replace(site, offline_rounds=generator.randint(*fault.offline_rounds))
 

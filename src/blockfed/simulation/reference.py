@@ -94,11 +94,12 @@ class Reference:
         if not members:
             return expected, 0
         indexes, term = self._indexes[chunk.index], np.empty_like(expected)
+        absolute_sum = np.zeros_like(expected)
         for member, share in zip(members, shares, strict=True):
             delta = self._table.decode_delta(member.site.index, member.base_version, chunk, indexes)
             expected += np.multiply(delta, share, out=term, dtype=np.float64)
-        mean_absolute_delta = 0.5
-        roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * mean_absolute_delta
+            absolute_sum += np.abs(term, out=term)
+        roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * absolute_sum
         tolerance = FLOAT32_ROUNDOFF * roundoffs
         if not chunk.step_encoding.is_exact:
             tolerance += _compute_step_tolerance(expected - parent[chunk.index])

@@ -1,71 +1,112 @@
-"""Synthetic tensor values, as windows into one random table. See journal/simulator.md."""
+"""Synthetic tensor values, as windows into random tables. See journal/simulator.md."""
+
+import functools
 
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from blockfed.model.codec import GROUP_SIZE, Encoding
+from blockfed.codec.kernels import Values, encode_values
+from blockfed.model.codec import GROUP_SIZE, Encoding, Payload
 from blockfed.model.layout import Chunk
-from blockfed.simulation.workload import Workload
+from blockfed.simulation.workload import ValueKind, Workload
 
-# OFFSET_COUNT is prime, so no two sites have the same window for one chunk and base version.
-OFFSET_COUNT = 1_048_573
-SITE_STRIDE = 648_055
+WEIGHT_SCALE = 0.04
+DELTA_SCALE = 3e-4
+COMMON_VARIANCE_FRACTION = 0.3  # of a delta; it keeps the mean of many sites from shrinking
+PERIOD = 1024  # of that common component. All windows of one chunk and base have one phase.
+WINDOW_COUNT = 4099
+# Encoding every large chunk would cost the sites more CPU time than the servers' whole round.
+# Those chunks therefore draw on fewer windows, whose payloads are cached.
+MIN_CACHED_CHUNK_BYTES = 1 << 20
+CACHED_WINDOW_COUNT = 47
 
 Indexes = slice | NDArray[np.int64]  # a slice selects every element
 
 
 class ValueTable:
-    """The initial model and every delta of a workload: uniform values in [-1, 1)."""
+    """The initial model and every delta of a workload."""
 
     def __init__(self, workload: Workload) -> None:
-        size = OFFSET_COUNT + workload.cluster.chunk_bytes // 4
-        self._values = np.random.default_rng(workload.seed).uniform(-1, 1, size).astype(np.float32)
-        self._values.flags.writeable = False
-        self._encoding = workload.encodings.upload
-        if self._encoding is Encoding.BFLOAT16:  # the upper halves of the float32 values
-            self._elements: NDArray[np.integer] = (self._values.view(np.uint32) >> 16).astype(
-                np.uint16
-            )
-        elif self._encoding is Encoding.INT8:
-            self._elements = np.rint(self._values * 127).astype(np.int8)
-            self._scales = (self._values + 3) / np.float32(4 * 127)
+        self._encoding = workload.upload_encoding
+        self._chunk_bytes = workload.cluster.chunk_bytes
+        generator = np.random.default_rng(workload.seed)
+        size = (WINDOW_COUNT + self._chunk_bytes // 4 // PERIOD + 1) * PERIOD
+        self._weights = _generate_weights(generator, size)
+        if workload.values is ValueKind.REALISTIC:
+            self._deltas = _generate_realistic_deltas(generator, self._weights)
+        else:
+            self._deltas = _generate_incompressible_deltas(generator, size)
+        self._deltas.flags.writeable = False
+        self._encode_cached_window = functools.cache(self._encode_window)
 
-    def generate_payload(self, site_index: int, base_version: int, chunk: Chunk) -> memoryview:
-        """Return a site's upload in the workload's encoding. Only int8 needs a copy."""
-        window = _get_window(site_index, base_version, chunk)
-        if self._encoding is Encoding.FLOAT32:
-            return self._values[window].data.cast("B")
-        elements = self._elements[window]
-        if self._encoding is Encoding.BFLOAT16:
-            return elements.data.cast("B")
-        scales = self._scales[window][: -(-len(elements) // GROUP_SIZE)]
-        return memoryview(b"".join([scales.data, elements.data]))
+    def generate_payload(self, site_index: int, base_version: int, chunk: Chunk) -> Payload:
+        """Return a site's upload in the workload's encoding."""
+        encode = self._encode_cached_window if self._is_cached(chunk) else self._encode_window
+        return encode(self._get_offset(site_index, base_version, chunk), chunk.value_count)
 
     def decode_delta(
         self, site_index: int, base_version: int, chunk: Chunk, indexes: Indexes
     ) -> NDArray[np.floating]:
-        """Return the exact values that `indexes` of an upload denote, without the codec."""
-        window = _get_window(site_index, base_version, chunk)
-        if self._encoding is Encoding.FLOAT32:
-            return self._values[window][indexes]
-        elements = self._elements[window][indexes]
-        if self._encoding is Encoding.BFLOAT16:
-            return (elements.astype(np.uint32) << 16).view(np.float32)
-        positions = np.arange(len(elements)) if isinstance(indexes, slice) else indexes
-        scales: NDArray[np.float32] = self._scales[window][positions // GROUP_SIZE]
-        return scales.astype(np.float64) * elements
+        """Return the exact values that `indexes` of an upload denote, without the decoders."""
+        if self._encoding.is_exact:
+            offset = self._get_offset(site_index, base_version, chunk)
+            return self._deltas[offset : offset + chunk.value_count][indexes]
+        return _decode_payload(self.generate_payload(site_index, base_version, chunk), indexes)
 
-    def generate_initial_values(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
+    def generate_initial_values(self, name: str, start: int, stop: int) -> Values:
         """Return the elements `start:stop` of tensor `name` in version 0."""
-        offset = (xxh3_64_intdigest(name.encode()) + start) % OFFSET_COUNT
-        head = self._values[offset:OFFSET_COUNT][: stop - start]
+        offset = (xxh3_64_intdigest(name.encode()) * GROUP_SIZE + start) % len(self._weights)
+        head = self._weights[offset:][: stop - start]
         tail_size = stop - start - len(head)
-        period = self._values[: min(tail_size, OFFSET_COUNT)]
-        return np.concatenate([head, np.resize(period, tail_size)])
+        return np.concatenate([head, np.resize(self._weights[:tail_size], tail_size)])
+
+    def _is_cached(self, chunk: Chunk) -> bool:
+        return chunk.size == self._chunk_bytes >= MIN_CACHED_CHUNK_BYTES
+
+    def _get_offset(self, site_index: int, base_version: int, chunk: Chunk) -> int:
+        is_cached = self._is_cached(chunk)
+        window_count = CACHED_WINDOW_COUNT if is_cached else WINDOW_COUNT
+        chunk_key = xxh3_64_intdigest(chunk.index.to_bytes(8), seed=base_version)
+        # Two sites that share a window in one chunk have independent ones in the next.
+        key = xxh3_64_intdigest((site_index // window_count).to_bytes(8), seed=chunk_key)
+        window_index = (key + site_index) % window_count * (WINDOW_COUNT // window_count)
+        phase = base_version % 2 * PERIOD // 2 if is_cached else chunk_key % PERIOD
+        return window_index * PERIOD + phase
+
+    def _encode_window(self, offset: int, value_count: int) -> Payload:
+        return encode_values(self._deltas[offset : offset + value_count], self._encoding)
 
 
-def _get_window(site_index: int, base_version: int, chunk: Chunk) -> slice:
-    chunk_offset = xxh3_64_intdigest(chunk.index.to_bytes(8), seed=base_version)
-    offset = (chunk_offset + site_index * SITE_STRIDE) % OFFSET_COUNT
-    return slice(offset, offset + chunk.size // 4)
+def _generate_weights(generator: np.random.Generator, size: int) -> Values:
+    """Return normal values whose scale varies between groups, as between a layer's rows."""
+    scales = WEIGHT_SCALE * generator.lognormal(0, 0.5, size // GROUP_SIZE).astype(np.float32)
+    return generator.standard_normal(size, np.float32) * scales.repeat(GROUP_SIZE)
+
+
+def _generate_realistic_deltas(generator: np.random.Generator, weights: Values) -> Values:
+    half_period = generator.standard_normal(PERIOD // 2, np.float32)
+    # The halves cancel over two rounds, so the weights do not drift.
+    common = np.resize(np.concatenate([half_period, -half_period]), len(weights))
+    own, spread = generator.standard_normal((2, len(weights)), np.float32)
+    noise = COMMON_VARIANCE_FRACTION**0.5 * common + (1 - COMMON_VARIANCE_FRACTION) ** 0.5 * own
+    trained: Values = weights + DELTA_SCALE * np.exp(0.3 * spread) * noise
+    return trained - weights  # its low mantissa bits are zero, as at a real site
+
+
+def _generate_incompressible_deltas(generator: np.random.Generator, size: int) -> Values:
+    """Return full mantissas with exponents that are too far apart to share one in a group."""
+    exponents = generator.integers(-24, 3, size, np.int32)
+    deltas: Values = np.ldexp(DELTA_SCALE * generator.standard_normal(size, np.float32), exponents)
+    return deltas
+
+
+def _decode_payload(payload: Payload, indexes: Indexes) -> NDArray[np.floating]:
+    encoding, value_count, content = payload
+    if encoding is Encoding.BFLOAT16:
+        return (np.frombuffer(content, np.uint16)[indexes].astype(np.uint32) << 16).view(np.float32)
+    positions = np.arange(value_count) if isinstance(indexes, slice) else indexes
+    scales = np.frombuffer(content, np.float32, -(-value_count // GROUP_SIZE))
+    elements = np.frombuffer(content, np.int8, offset=scales.nbytes)[positions]
+    values: NDArray[np.float64] = scales[positions // GROUP_SIZE].astype(np.float64) * elements
+    return values

@@ -1,12 +1,14 @@
 """The workload file: a model's blocks, the sites that train them, and how those sites behave."""
 
 import tomllib
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self
 
 from pydantic import AfterValidator, Field, ValidationError, model_validator
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.codec import Encoding
 from blockfed.model.config import ClusterConfig, EncodingConfig
 from blockfed.model.record import (
     Count,
@@ -94,6 +96,11 @@ class OfflineFault(_Fault):
 Fault = Annotated[CrashFault | SlowFault | OfflineFault, Field(discriminator="kind")]
 
 
+class ValueKind(StrEnum):
+    REALISTIC = "realistic"  # they compress slightly less than real updates
+    INCOMPRESSIBLE = "incompressible"
+
+
 class Workload(Record):
     site_count: Annotated[PositiveCount, Field(le=MAX_SITE_COUNT)]
     blocks: Annotated[tuple[BlockSpec, ...], Field(min_length=1)]
@@ -103,8 +110,15 @@ class Workload(Record):
     faults: tuple[Fault, ...] = ()
     example_count_sigma: Annotated[float, Field(ge=0, le=3)] = 1
     encodings: EncodingConfig = EncodingConfig()
+    is_compressed: bool = True  # False: float32 travels as from a site without the C extension
+    values: ValueKind = ValueKind.REALISTIC
     cluster: ClusterConfig = ClusterConfig()
     seed: Count = 0
+
+    @property
+    def upload_encoding(self) -> Encoding:
+        upload = self.encodings.upload
+        return Encoding.LOSSLESS if upload.is_exact and self.is_compressed else upload
 
     @property
     def has_deadline(self) -> bool:
