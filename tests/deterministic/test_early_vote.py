@@ -1,24 +1,31 @@
 """The vote before the deadline, which the probe model is too small to trigger by itself."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from blockfed.server.coordinator import driver
+from blockfed.model.config import Settings
+from blockfed.protocol.sites import SequenceId
+from blockfed.server.coordinator import early_vote
 from blockfed.server.coordinator.schedule import Schedule
+from blockfed.server.coordinator.uploads import UploadTable
+from blockfed.simulation.federation import build_layout
+from blockfed.simulation.workload import load_workload
 from tests.deterministic.schedule import run_schedule
 
 
 @pytest.mark.parametrize("first_seed", [0, 15])
 def test_schedules_with_early_votes_keep_every_promise(first_seed, monkeypatch):
     early_records = []
-    store_candidate = driver.store_candidate
+    store_candidate = early_vote.store_candidate
 
     async def record_early_vote(context, record):
         early_records.append(record)
         return await store_candidate(context, record)
 
-    monkeypatch.setattr(driver, "store_candidate", record_early_vote)
-    monkeypatch.setattr(driver, "EARLY_VOTE_BYTES_PER_SECOND", 3000)
-    monkeypatch.setattr(driver, "MIN_EARLY_VOTE_SECONDS", 0)
+    monkeypatch.setattr(early_vote, "store_candidate", record_early_vote)
+    monkeypatch.setattr(early_vote, "REPLICA_BYTES_PER_SECOND", 3000)
+    monkeypatch.setattr(early_vote, "MIN_COPY_SECONDS", 0)
 
     for seed in range(first_seed, first_seed + 15):
         result = run_schedule(seed)
@@ -28,8 +35,30 @@ def test_schedules_with_early_votes_keep_every_promise(first_seed, monkeypatch):
     assert len(early_records) > 15
 
 
-def test_round_has_one_early_vote_and_none_just_before_its_deadline():
-    schedule, late_schedule = Schedule(0, 600, 600), Schedule(0, 600, 600)
+def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
+    first, second = SequenceId(1, 1), SequenceId(1, 2)
+    layout = build_layout(load_workload("tuvara"))
+    rare = max(layout.blocks, key=lambda name: len(layout.blocks[name].chunks))
+    open_round = SimpleNamespace(
+        heads={rare: first, "fusion": first}, contributor_counts={rare: 13, "fusion": 13}
+    )
+    state_store = SimpleNamespace(
+        round=open_round,
+        site_counts={rare: 14, "fusion": 400},
+        state=SimpleNamespace(is_paused=False, settings=Settings()),
+    )
+    voter = early_vote.EarlyVoter(
+        SimpleNamespace(
+            layout=layout,
+            state_store=state_store,
+            schedule=Schedule(0, 600, 600),
+            uploads=UploadTable(),
+        )
+    )
+    assert voter.select_heads(now=100) == {}
 
-    assert [schedule.claim_early_vote(now, 16) for now in (583, 585, 586)] == [False, True, False]
-    assert not late_schedule.claim_early_vote(593, 16)
+    open_round.heads = {rare: second, "fusion": second}
+    open_round.contributor_counts = {rare: 14, "fusion": 14}
+
+    assert voter.select_heads(now=100) == {rare: second}
+    assert voter.select_heads(now=590) == open_round.heads

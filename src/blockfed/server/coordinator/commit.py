@@ -70,7 +70,6 @@ async def store_candidate(context: LeaderContext, record: VersionRecord) -> dict
         await (
             context.confirm_leadership()
         )  # building and sending it together may outlast the timeout
-    context.set_activity("a majority of the replicas to store the new version")
     request = VoteRequest(stamp=context.issue_stamp(), record=record, routing=context.routing)
     return await collect_votes(context.network, context.replicas, request)
 
@@ -83,6 +82,7 @@ async def commit_candidate(
     Until then no site may learn a chunk's digest, with which it could read the chunk: an abandoned
     candidate can differ from the committed version by one update. See journal/prefetch.md.
     """
+    context.set_activity("a majority of the replicas to store the new version")
     votes = await store_candidate(context, record)
     if not await context.state_store.commit_version(record, votes, is_still_valid):
         if is_still_valid():

@@ -16,9 +16,9 @@ from blockfed.server.coordinator.commit import (
     build_rollback,
     commit_candidate,
     finalize_round,
-    store_candidate,
 )
 from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.early_vote import EarlyVoter
 from blockfed.server.coordinator.replay import run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
 from blockfed.server.coordinator.uploads import limit_batch
@@ -30,8 +30,6 @@ TICK_SECONDS = 0.25
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
 MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
-EARLY_VOTE_BYTES_PER_SECOND = 150e6  # of a slow replica
-MIN_EARLY_VOTE_SECONDS = 2  # a smaller model commits quickly enough without one
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +37,7 @@ logger = logging.getLogger(__name__)
 class Driver:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
+        self._early_voter = EarlyVoter(context)
         self._is_assignment_valid = False
         self._assignment_attempt_count = 0
         self._workers_seen_at = get_monotonic_time()
@@ -46,9 +45,12 @@ class Driver:
     async def run(self) -> NoReturn:
         """Lead until the term ends, which raises `LeadershipLostError`."""
         context = self._context
-        await run_until_first(
-            context.pool.run(), self._run_steps(), self._run_admission(), run_replays(context)
-        )
+        try:
+            await run_until_first(
+                context.pool.run(), self._run_steps(), self._run_admission(), run_replays(context)
+            )
+        finally:
+            await self._early_voter.cancel_vote()
 
     async def _run_steps(self) -> NoReturn:
         await self._recover_uploads()
@@ -76,6 +78,7 @@ class Driver:
     async def _run_step(self) -> None:
         context = self._context
         if context.rollback_number is not None:
+            await self._early_voter.cancel_vote()
             try:
                 await commit_candidate(
                     context, await build_rollback(context, context.rollback_number)
@@ -92,15 +95,14 @@ class Driver:
 
         now = get_monotonic_time()
         cutoff = self._get_cutoff(now)
-        context.set_closing(cutoff is not None)
+        voter = self._early_voter
+        context.set_closing(cutoff is not None or (voter.is_voting and voter.is_deadline_near(now)))
         uploads = context.uploads.list_complete_uploads()
         if cutoff is not None:
             uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
-        elif not uploads and self._is_early_vote_due(now):
-            context.set_closing(True)
-            await store_candidate(
-                context, await self._finalize_round(assignment, self._seal_round())
-            )
+        elif heads := voter.select_heads(now):
+            sealed = self._seal_round().restrict_blocks(heads)
+            voter.start_vote(heads, await self._finalize_round(assignment, sealed))
             return
         elif not context.uploads.is_batch_due(context.federation.cluster, now):
             context.set_activity("the deadline, or sites that must resend their updates")
@@ -136,6 +138,7 @@ class Driver:
                 )
             )
 
+        await self._early_voter.cancel_vote()
         candidate = await self._finalize_round(assignment, sealed)
         await commit_candidate(context, candidate, is_still_valid)
 
@@ -144,23 +147,6 @@ class Driver:
         candidate = await finalize_round(self._context, assignment, sealed)
         self._is_assignment_valid = True
         return candidate
-
-    def _is_early_vote_due(self, now: float) -> bool:
-        """Return whether the replicas should store the round's result so far.
-
-        Its votes are discarded. The vote at the deadline then copies only the blocks that changed.
-        """
-        context = self._context
-        lead_seconds = context.layout.size / EARLY_VOTE_BYTES_PER_SECOND
-        return (
-            lead_seconds >= MIN_EARLY_VOTE_SECONDS
-            and bool(context.state_store.round.updates)
-            and not context.state_store.state.is_paused
-            and all(
-                upload.grant for upload in context.uploads.by_site.values()
-            )  # none needs a batch
-            and context.schedule.claim_early_vote(now, lead_seconds)
-        )
 
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store

@@ -20,7 +20,6 @@ class Schedule:
         self._awaited_until: dict[str, float] = {}  # by site
         self.due_at: float | None = None
         self._cutoff: float | None = None
-        self._has_early_vote = False
 
     def extend_for_sites(
         self, sites: Iterable[str], now: float, seconds: float | None = None
@@ -30,13 +29,6 @@ class Schedule:
             until = now + (seconds or self._extension_seconds)
             self._awaited_until[site] = max(until, self._awaited_until.get(site, until))
             self._cutoff = None
-
-    def claim_early_vote(self, now: float, lead_seconds: float) -> bool:
-        """Return True at most once: in the first half of the last `lead_seconds` of the round."""
-        if self._has_early_vote or not lead_seconds / 2 <= self.deadline - now <= lead_seconds:
-            return False
-        self._has_early_vote = True
-        return True
 
     def get_cutoff(
         self, now: float, accepted_sites: Container[str], *, is_paused: bool, is_complete: bool

@@ -6,8 +6,9 @@ See journal/sealed-round.md.
 import logging
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Self
 
 from blockfed.model.config import Settings
 from blockfed.model.ledger import HoldReason, Ledger
@@ -30,6 +31,14 @@ class SealedRound:
     buffer_weights: Mapping[str, float]  # the denominator of each block that advances
     parameter_weights: Mapping[str, float]  # of each block whose parameters advance too
     blocks_below_threshold: frozenset[str]
+
+    def restrict_blocks(self, blocks: Container[str]) -> Self:
+        """Return the round in which only `blocks` may advance."""
+        return replace(
+            self,
+            buffer_weights={b: w for b, w in self.buffer_weights.items() if b in blocks},
+            parameter_weights={b: w for b, w in self.parameter_weights.items() if b in blocks},
+        )
 
     def build_version(
         self, replies: Sequence[FinalizeReply]

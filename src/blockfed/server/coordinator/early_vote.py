@@ -1,0 +1,81 @@
+"""Has the replicas store blocks while uploads continue. See journal/early-votes.md.
+
+The votes are discarded. The commit's own vote then copies only the blocks that have changed since.
+"""
+
+import asyncio
+import logging
+
+from blockfed.concurrency import cancel_tasks
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.workers import LastBatchIds
+from blockfed.server.coordinator.commit import store_candidate
+from blockfed.server.coordinator.context import LeaderContext
+
+REPLICA_BYTES_PER_SECOND = 150e6  # of a slow one
+MIN_COPY_SECONDS = 2  # a smaller model commits quickly enough without early votes
+MIN_MODEL_FRACTION = 1 / 16  # that one early vote adds
+
+logger = logging.getLogger(__name__)
+
+
+class EarlyVoter:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._copy_seconds = context.layout.size / REPLICA_BYTES_PER_SECOND
+        self._block_sizes = {
+            name: sum(chunk.size for chunk in block.chunks)
+            for name, block in context.layout.blocks.items()
+        }
+        self._heads: LastBatchIds = {}  # of the last early candidate
+        self._task: asyncio.Task[None] | None = None
+
+    @property
+    def is_voting(self) -> bool:
+        return self._task is not None and not self._task.done()
+
+    def is_deadline_near(self, now: float) -> bool:
+        duration_seconds = self._context.state_store.state.settings.rounds.duration_seconds
+        return self._context.schedule.deadline - now <= min(
+            self._copy_seconds, duration_seconds / 2
+        )
+
+    def select_heads(self, now: float) -> LastBatchIds:
+        """Return the blocks of the next early candidate, or none if no vote is due.
+
+        A block is ready once every site that may train it is accepted, or the deadline is near.
+        """
+        state_store = self._context.state_store
+        if self._copy_seconds < MIN_COPY_SECONDS or self.is_voting or state_store.state.is_paused:
+            return {}
+        # An upload without a grant waits for a batch, which a vote for every block would delay.
+        is_all_ready = self.is_deadline_near(now) and all(
+            upload.grant for upload in self._context.uploads.by_site.values()
+        )
+        heads = {
+            block: head
+            for block, head in state_store.round.heads.items()
+            if is_all_ready
+            or head == self._heads.get(block)
+            or state_store.round.contributor_counts[block] >= state_store.site_counts[block]
+        }
+        new_bytes = sum(
+            self._block_sizes[block] for block, _ in heads.items() - self._heads.items()
+        )
+        return heads if new_bytes >= MIN_MODEL_FRACTION * self._context.layout.size else {}
+
+    def start_vote(self, heads: LastBatchIds, candidate: VersionRecord) -> None:
+        self._heads = heads
+        self._task = asyncio.create_task(self._store_candidate(candidate))
+
+    async def cancel_vote(self) -> None:
+        """Must precede a commit: a replica keeps only the candidate with the highest stamp."""
+        await cancel_tasks([self._task] if self._task else [])
+
+    async def _store_candidate(self, candidate: VersionRecord) -> None:
+        try:
+            await store_candidate(self._context, candidate)
+        except RequestError as error:
+            logger.info("an early vote on version %d failed: %s", candidate.manifest.number, error)
+        self._context.driver_signal.notify()
