@@ -142,7 +142,12 @@ class Cluster:
             disk_bytes=self.config.staging_disk_bytes,
         )
         node.service = Worker(
-            info, self.federation, self.replica_addresses, node.network, node.disk.directory
+            info,
+            self.federation,
+            self.replica_addresses,
+            node.network,
+            node.disk.directory,
+            foreign_bytes=self.config.staging_memory_bytes // 4,
         )
         await node.service.run()
 

@@ -107,9 +107,9 @@ async def _never_resend_after_acceptance(original, sender):
     sender._upload_chunks = lambda *_: asyncio.Event().wait()
 
 
-async def _overwrite_staged_chunk(original, staging, upload, chunk, *arguments):
+async def _overwrite_staged_chunk(original, staging, upload, chunk, *arguments, **options):
     staging._remove_chunks(upload, lambda index: index == chunk.index)
-    await original(staging, upload, chunk, *arguments)
+    await original(staging, upload, chunk, *arguments, **options)
 
 
 def _ignore_rollback_when_checking(original, open_round, state, *arguments):

@@ -281,5 +281,5 @@ class VersionFetcher:
 
         with short_switch_interval:
             await self._downloader.download_revisions(
-                revisions, sink, store_chunks, use_replicas=sources.use_replicas
+                revisions, sink, store_chunks, use_replicas=sources.use_replicas, routing=routing
             )

@@ -40,6 +40,8 @@ MAX_DETAIL_LENGTH = 500
 MAX_LABEL_LENGTH = 100
 MAX_METRIC_COUNT = 64  # in one request
 MAX_DIGESTS_PER_READ = 4096
+ALTERNATE_COUNT = 3
+CHUNKS_PER_ALTERNATE = 4  # about this many consecutive chunks of an owner have the same alternates
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
 MAX_POLL_SECONDS = 120  # that a site may ask for instead
 
@@ -147,6 +149,17 @@ class Routing(Record):
 
     def get_address(self, chunk_index: int) -> Address:
         return self.addresses[self.owners[chunk_index]]
+
+    def list_alternates(self, chunk_index: int) -> list[Address]:
+        """Return the workers that may relieve the chunk's owner, in order of preference.
+
+        All sites choose alike, so that few workers hold a partial sum or a copy of one chunk.
+        """
+        owner, worker_count = self.owners[chunk_index], len(self.addresses)
+        segment = chunk_index // (CHUNKS_PER_ALTERNATE * worker_count)
+        count = min(ALTERNATE_COUNT, other_count := worker_count - 1)
+        offsets = ((segment + rank * other_count // count) % other_count for rank in range(count))
+        return [self.addresses[(owner + 1 + offset) % worker_count] for offset in offsets]
 
 
 class UpdateState(StrEnum):

@@ -94,6 +94,8 @@ class ShardCommand(Command):
 
 class Prepare(ShardCommand):
     upload_ids: tuple[SequenceId, ...]
+    # For each upload: the worker's chunks that count elsewhere, and others' that count at it.
+    delegated_indexes: Annotated[tuple[tuple[int, ...], ...], OMIT_IF_EMPTY] = ()
 
 
 class StagedSummary(Record):
@@ -105,6 +107,7 @@ class StagedSummary(Record):
     squared_buffer_norms: dict[str, float] = {}
     non_finite_chunk_index: int | None = None
     range_fault: str | None = None
+    foreign_indexes: tuple[int, ...] = ()  # of the staged chunks that other workers own
 
 
 class PrepareReply(Record):
@@ -115,6 +118,8 @@ class FoldMember(Record):
     upload_id: SequenceId
     weights: dict[str, float]  # by block
     buffer_only_blocks: tuple[str, ...] = ()
+    # By chunk index: the ID of the worker whose staged copy counts, if that is not the owner.
+    delegates: Annotated[dict[int, str], OMIT_IF_EMPTY] = {}
 
 
 class Fold(ShardCommand):
@@ -122,6 +127,17 @@ class Fold(ShardCommand):
 
     parents: LastBatchIds
     members: tuple[FoldMember, ...]
+    delegates: Annotated[tuple[WorkerInfo, ...], OMIT_IF_EMPTY] = ()  # those that `members` name
+
+
+class ReadPartialSums(ShardCommand):
+    """Asks a delegate for the weighted sum of its copies of each chunk."""
+
+    members: tuple[FoldMember, ...]
+
+    def list_chunk_indexes(self) -> list[int]:
+        entries = (entry for member in self.members for entry in member.delegates.items())
+        return sorted({index for index, worker_id in entries if worker_id == self.worker_id})
 
 
 class Finalize(ShardCommand):
@@ -161,4 +177,7 @@ FOLD = define_command("fold", Fold, Empty)
 FINALIZE = define_command("finalize", Finalize, FinalizeReply)
 # Served by workers, for other workers.
 BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
+READ_PARTIAL_SUMS = Download(
+    "/v1/partial-sums/get", {Role.WORKER}, ReadPartialSums, max_request_bytes=MAX_RECORD_BYTES
+)
 READ_ACCUMULATORS = Download("/v1/accumulators/get", {Role.WORKER}, ReadAccumulators)

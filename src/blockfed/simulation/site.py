@@ -53,8 +53,7 @@ class GeneratedUpdate:
 
     async def read_payload(self, chunk: Chunk) -> Payload:
         base_version = self.declaration.base.number
-        content = self._table.generate_payload(self._site_index, base_version, chunk)
-        return Payload(chunk.upload_encoding, chunk.value_count, content)
+        return self._table.generate_payload(self._site_index, base_version, chunk)
 
 
 class _InjectedCrashError(Exception):

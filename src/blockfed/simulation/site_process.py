@@ -96,8 +96,10 @@ class SiteGroup:
     ) -> int:
         connection = self._connections[0]
         version, manifest = await fetch_manifest(connection.leader, profile, number)
-        bases = StepBases(self._shared_directory, profile.layout)
-        await bases.fetch_version(connection.direct_leader, profile, version.number)
+        bases = None
+        if self._workload.is_compressed:
+            bases = StepBases(self._shared_directory, profile.layout)
+            await bases.fetch_version(connection.direct_leader, profile, version.number)
         for site in sites:
             site.set_initial_version(version, manifest, bases)
         return version.number

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 
 from blockfed.client.fetch import Profile
 from blockfed.concurrency import get_monotonic_time, run_until_first
@@ -112,7 +112,7 @@ class UpdatePersister:
                 yield plan.build_frame(chunk.index, await self._entry.read_payload(chunk))
                 self._progress_count += 1
 
-        async def send_batch(address: Address, items: Iterator[Chunk], network: Network) -> None:
+        async def send_batch(address: Address, items: Iterable[Chunk], network: Network) -> None:
             frames = generate_frames(batch := list(items))
             await network.upload(address, PERSIST_CHUNKS, plan.grant, frames, SYNC_TIMEOUT_SECONDS)
             synced_indexes.update(chunk.index for chunk in batch)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from functools import partial
 from typing import Protocol
 
@@ -146,12 +146,17 @@ class UpdateSender:
     ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
         self._progress.completed_bytes, started_at = 0, get_monotonic_time()
+
+        def list_alternates(chunk: Chunk) -> list[Address]:
+            return plan.routing.list_alternates(chunk.index)
+
         errors = await run_transfers(
             self._leader.network,
             group_by_owner(plan, self._chunks),
             partial(self._send_chunks, plan, set()),
             is_streamed=True,
             streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,
+            list_alternates=list_alternates if plan.feature_level >= 2 else None,
         )
         for address, error in errors.items():
             logger.info("upload to %s failed: %s", address, error)
@@ -191,7 +196,7 @@ class UpdateSender:
         plan: UploadPlan,
         counted_indexes: set[int],  # in the progress; a failed stream's chunks come again
         address: Address,
-        chunks: Iterator[Chunk],
+        chunks: Iterable[Chunk],
         network: Network,
     ) -> None:
         staged_indexes: set[int] = set()

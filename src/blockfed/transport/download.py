@@ -15,8 +15,9 @@ from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network
-from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest
+from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest, Routing
 from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
+from blockfed.transport.work_queue import Batch
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
 
@@ -76,12 +77,14 @@ class ChunkDownloader:
         use_replicas: bool = True,
         kept_steps: Container[Digest] = (),
         use_threads: bool = False,
+        routing: Routing | None = None,
     ) -> None:
         """Pass each revision to `store`, verified, from its own source or else from a replica.
 
         It travels as a chain of steps from one of `bases` if that is smaller, and whole if a step
         or the base then is missing or corrupt. Those of `kept_steps` that arrive are stored too.
         With `use_threads`, reading a base and adding its steps do not block the event loop.
+        With `routing`, a chunk's alternates relieve a slow source.
 
         If some remain, raises `not_found` if every replica answered that it lacks them, else the
         last error. With a `ThreadedNetwork`, several threads call `store` at once.
@@ -92,8 +95,18 @@ class ChunkDownloader:
         for revision in remaining.values():
             if revision.source:
                 groups[revision.source].append(revision)
+
+        def list_alternates(revision: Revision) -> list[Address]:
+            return (
+                routing.list_alternates(revision.chunk.index) if routing and revision.chunk else []
+            )
+
         errors = await run_transfers(
-            self._network, groups, download.read_revisions, stream_count=self._stream_count
+            self._network,
+            groups,
+            download.read_batch,
+            stream_count=self._stream_count,
+            list_alternates=list_alternates if routing else None,
         )
         last_error = next(iter(errors.values()), None)
         if use_replicas:
@@ -126,15 +139,31 @@ class _Download:
     use_threads: bool
     timeout: float
 
+    async def read_batch(self, address: Address, batch: Batch[Revision], network: Network) -> None:
+        await self.read_revisions(address, batch.list_expected_items(), network, batch.claim_item)
+
     async def read_revisions(
-        self, address: Address, revisions: Iterable[Revision], network: Network
+        self,
+        address: Address,
+        revisions: Iterable[Revision],
+        network: Network,
+        claim: Callable[[Revision], bool] = lambda _: True,
     ) -> None:
-        """Read `revisions` from `address`, and remove the intact ones from `remaining`."""
-        plan = [self._select_steps(r) for r in revisions if r.digest in self.remaining]
-        await self._read_plan(address, plan, network)
+        """Read `revisions` from `address`, and remove the intact ones from `remaining`.
+
+        The reply is abandoned at the first revision that `claim` refuses.
+        """
+        requested = {r.digest: r for r in revisions if r.digest in self.remaining}
+
+        def claim_digest(digest: Digest) -> bool:
+            return claim(requested[digest])
+
+        plan = list(map(self._select_steps, requested.values()))
+        await self._read_plan(address, plan, network, claim_digest)
+        unread = [r for r in plan if claim_digest(r.digest) and r.digest in self.remaining]
         if any(revision.steps for revision in plan):
-            plan = [r._replace(steps=()) for r in plan if r.digest in self.remaining]
-            await self._read_plan(address, plan, network)
+            plan = [revision._replace(steps=()) for revision in unread]
+            await self._read_plan(address, plan, network, claim_digest)
 
     def _select_steps(self, revision: Revision) -> Revision:
         if self.bases is None or revision.chunk is None:
@@ -142,7 +171,13 @@ class _Download:
         has_base = partial(self.bases.has_base, revision.chunk)
         return revision._replace(steps=select_chain(revision.steps, revision.chunk.size, has_base))
 
-    async def _read_plan(self, address: Address, plan: list[Revision], network: Network) -> None:
+    async def _read_plan(
+        self,
+        address: Address,
+        plan: list[Revision],
+        network: Network,
+        claim: Callable[[Digest], bool],
+    ) -> None:
         """Read all steps of each revision of `plan`, or the whole chunk if it has none."""
         parts = [(r, digest) for r in plan for digest in [s.digest for s in r.steps] or [r.digest]]
         current: Revision | None = None
@@ -154,11 +189,15 @@ class _Download:
                 while (header := await frames.read_header()) and header.index < len(page):
                     if (revision := page[header.index][0]) is not current:
                         current, contents = revision, []
+                    if not claim(revision.digest):
+                        return
                     contents.append(await frames.read_payload())
                     if not revision.steps:
                         await self._store_whole_chunk(revision, contents.pop())
                     elif len(contents) == len(revision.steps):
                         await self._apply_steps(revision, contents)
+                    if header.index + 1 < len(page) and not claim(page[header.index + 1][0].digest):
+                        return  # without waiting for the slow source's next header
 
     async def _store_whole_chunk(self, revision: Revision, content: memoryview) -> None:
         if compute_digest(content) == revision.digest:

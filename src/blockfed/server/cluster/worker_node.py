@@ -34,6 +34,7 @@ from blockfed.transport.tls import Credentials
 
 DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles
 DEFAULT_DISK_FRACTION = 0.4  # of the free space, which a replica may share
+FOREIGN_MEMORY_FRACTION = 0.2  # of the staging memory, for chunks of slower workers
 DRAIN_TIMEOUT_SECONDS = 30
 
 logger = logging.getLogger(__name__)
@@ -65,25 +66,30 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         ports = range(config.address.port, config.address.port + process_count)
         supervise_processes([NodeProcess([*arguments, f"--port={port}"]) for port in ports])
         return
+    spare_bytes = memory_bytes + disk_bytes - _compute_update_bytes(federation)
+    foreign_bytes = min(int(FOREIGN_MEMORY_FRACTION * memory_bytes), spare_bytes)
     info = WorkerInfo(
         worker_id=secrets.token_hex(8),
         address=config.address,
         machine=config.machine or config.address.host,
-        memory_bytes=memory_bytes,
+        memory_bytes=memory_bytes - foreign_bytes,
         disk_bytes=disk_bytes,
         weight=config.weight,
     )
     tune_process(memory_bytes)
     with hold_lock(data_directory / WORKER_LOCK_FILE_NAME, is_shared=True):
-        asyncio.run(_serve_worker(Credentials(directory), data_directory, federation, config, info))
+        asyncio.run(
+            _serve_worker(
+                Credentials(directory), data_directory, federation, config, info, foreign_bytes
+            )
+        )
 
 
 def resolve_staging_budgets(
     federation: Federation, config: WorkerConfig, process_count: int, directory: Path
 ) -> tuple[int, int]:
     """Return each process's (memory, disk) budget. Together they must hold any one update."""
-    layout = federation.layout
-    update_bytes = layout.compute_transfer_size(layout.blocks, layout.schema.encodings.upload)
+    update_bytes = _compute_update_bytes(federation)
     memory_bytes, disk_bytes = config.staging_memory_bytes, config.staging_disk_bytes
     if memory_bytes is None:
         share_count = max(process_count, os.cpu_count() or 1)
@@ -99,16 +105,28 @@ def resolve_staging_budgets(
     return memory_bytes, disk_bytes
 
 
+def _compute_update_bytes(federation: Federation) -> int:
+    layout = federation.layout
+    return layout.compute_transfer_size(layout.blocks, layout.schema.encodings.upload)
+
+
 async def _serve_worker(
     credentials: Credentials,
     data_directory: Path,
     federation: Federation,
     config: WorkerConfig,
     info: WorkerInfo,
+    foreign_bytes: int,
 ) -> None:
     async with HttpNetwork(credentials) as network:
         worker = Worker(
-            info, federation, config.replicas, network, data_directory, time.process_time
+            info,
+            federation,
+            config.replicas,
+            network,
+            data_directory,
+            time.process_time,
+            foreign_bytes,
         )
         monitor_worker(worker, credentials)
         leader, directory = LeaderClient(network, config.replicas), credentials.directory

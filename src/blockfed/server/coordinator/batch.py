@@ -11,8 +11,15 @@ from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Completion, Refusal, SequenceId, build_refusal, select_refusal
-from blockfed.protocol.workers import FOLD, PREPARE, Fold, FoldMember, Prepare, StagedSummary
+from blockfed.protocol.workers import (
+    FOLD,
+    Fold,
+    FoldMember,
+    StagedSummary,
+    WorkerInfo,
+)
 from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.prepare import PreparedUpload, prepare_uploads
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.uploads import PendingUpload
 from blockfed.server.coordinator.voiding import refuse_early_outliers
@@ -38,12 +45,15 @@ async def run_batch(
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = [
-        FoldMember(
-            upload_id=completions[upload].upload_id,
-            weights=update.weights,
-            buffer_only_blocks=update.buffer_only_blocks,
+        (
+            FoldMember(
+                upload_id=completions[upload].upload_id,
+                weights=update.weights,
+                buffer_only_blocks=update.buffer_only_blocks,
+            ),
+            prepared,
         )
-        for upload in staged_uploads
+        for upload, prepared in staged_uploads.items()
         if (update := accepted.get(upload.site))
     ]
     batch = BatchRecord(
@@ -74,35 +84,17 @@ async def run_batch(
 
 async def _select_staged_uploads(
     context: LeaderContext, assignment: Assignment, completions: dict[PendingUpload, Completion]
-) -> dict[PendingUpload, tuple[StagedSummary, ...]]:
+) -> dict[PendingUpload, PreparedUpload]:
     """Return the undecided uploads whose every chunk is staged, with the workers' summaries."""
     upload_ids = [completion.upload_id for completion in completions.values()]
-    summaries = await _prepare_uploads(context, assignment, upload_ids)
+    results = await prepare_uploads(context, assignment, upload_ids)
     staged_uploads = {
-        upload: parts
-        for (upload, completion), parts in zip(completions.items(), summaries, strict=True)
-        if await _check_upload(context, upload, completion, parts)
+        upload: prepared
+        for (upload, completion), prepared in zip(completions.items(), results, strict=True)
+        if await _check_upload(context, upload, completion, prepared.parts)
     }
     # A site may have been revoked while another upload was checked.
-    return {u: parts for u, parts in staged_uploads.items() if u.site in context.state_store.sites}
-
-
-async def _prepare_uploads(
-    context: LeaderContext, assignment: Assignment, upload_ids: Sequence[SequenceId]
-) -> list[tuple[StagedSummary, ...]]:
-    """Return every worker's summary of each upload."""
-    stamp = context.issue_stamp()
-    replies = await context.send_commands(
-        assignment.placement.workers,
-        PREPARE,
-        lambda _, worker: Prepare(
-            stamp=stamp,
-            worker_id=worker.worker_id,
-            assignment_id=assignment.id,
-            upload_ids=tuple(upload_ids),
-        ),
-    )
-    return list(zip(*(reply.summaries for reply in replies), strict=True))
+    return {u: p for u, p in staged_uploads.items() if u.site in context.state_store.sites}
 
 
 async def _check_upload(
@@ -134,11 +126,11 @@ async def _check_upload(
 
 
 def _measure_uploads(
-    context: LeaderContext, uploads: dict[PendingUpload, tuple[StagedSummary, ...]]
+    context: LeaderContext, uploads: dict[PendingUpload, PreparedUpload]
 ) -> tuple[dict[str, AcceptedUpdate], dict[str, Refusal]]:
     """Return the updates with valid values, which join the guard's samples, and the faults."""
     state_store, updates, faults = context.state_store, {}, {}
-    for upload, parts in uploads.items():
+    for upload, (parts, _) in uploads.items():
         site, declaration = state_store.sites[upload.site], upload.declaration
         value_fault = _find_value_fault(context.layout, parts)
         if fault := select_refusal([state_store.check_declaration(site, declaration), value_fault]):
@@ -182,18 +174,30 @@ async def _fold_batch(
     context: LeaderContext,
     assignment: Assignment,
     batch_id: SequenceId,
-    members: Sequence[FoldMember],
+    members: Sequence[tuple[FoldMember, PreparedUpload]],
 ) -> None:
     workers = assignment.placement.workers
-    await context.send_commands(
-        workers,
-        FOLD,
-        lambda _, worker: Fold(
+
+    def build_command(worker_index: int, worker: WorkerInfo) -> Fold:
+        own_members = tuple(
+            member.replace(delegates=prepared.delegates[worker_index])
+            if worker_index in prepared.delegates
+            else member
+            for member, prepared in members
+        )
+        delegate_ids = {i for member in own_members for i in member.delegates.values()}
+        return Fold(
             stamp=batch_id,
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
             parents=context.state_store.round.heads,
-            members=tuple(members),
-        ),
+            members=own_members,
+            delegates=tuple(other for other in workers if other.worker_id in delegate_ids),
+        )
+
+    await context.send_commands(
+        workers,
+        FOLD,
+        build_command,
         bytes_per_worker=context.layout.size * (1 + len(members) / 10) / len(workers),
     )

@@ -5,12 +5,12 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import Digest, compute_digest
+from blockfed.model.record import Digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame
 from blockfed.transport.download import ChunkDownloader
 
-UNPINNED_BUDGET_BYTES = 64 << 20
+MIN_UNPINNED_BYTES = 64 << 20
 CHUNKS_PER_READ = 16
 CHUNKS_PER_STREAM_READ = 4  # each stream may have this many queued when the throttle starts
 
@@ -26,6 +26,7 @@ class ChunkCache:
         self._state_digests: list[Digest] = []
         self._unpinned: dict[Digest, memoryview] = {}
         self._unpinned_bytes = 0
+        self._unpinned_budget = MIN_UNPINNED_BYTES
 
     def pin_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:
         """Make `chunks`, with their optimizer state and their steps, the only pinned ones."""
@@ -33,11 +34,12 @@ class ChunkCache:
         steps = (s for i, stored in chunks.items() for s in stored.list_steps(layout.chunks[i]))
         digests = [*self._state_digests, *(step.digest for step in steps)]
         self._pinned = {digest: self._get_payload(digest) for digest in digests}
+        # About what sites ask of it as the alternate of other workers.
+        shard_bytes = sum(layout.chunks[index].size for index in chunks)
+        self._unpinned_budget = max(MIN_UNPINNED_BYTES, shard_bytes)
 
-    def add_pinned_chunk(self, payload: memoryview) -> Digest:
-        digest = compute_digest(payload)
-        self._pinned[digest] = payload
-        return digest
+    def add_pinned_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
+        self._pinned.update(payloads)
 
     def list_missing_digests(self) -> list[Digest]:
         """Steps are read only on demand, because no replica needs to have them."""
@@ -86,5 +88,5 @@ class ChunkCache:
         elif digest not in self._unpinned:
             self._unpinned[digest] = payload
             self._unpinned_bytes += len(payload)
-            while self._unpinned_bytes > UNPINNED_BUDGET_BYTES:
+            while self._unpinned_bytes > self._unpinned_budget:
                 self._unpinned_bytes -= len(self._unpinned.pop(next(iter(self._unpinned))))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -35,6 +36,7 @@ from blockfed.security.revocation import check_revocation
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
+from blockfed.server.worker.finalizer import Finalizer
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.server.worker.shard import Shard
 from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
@@ -58,6 +60,7 @@ class Worker:
         network: Network,
         spill_directory: Path,
         get_cpu_seconds: Callable[[], float] = lambda: 0,
+        foreign_bytes: int = 0,  # staging memory beyond `info`'s, for other workers' chunks
     ) -> None:
         self.info = info
         self._layout = federation.layout
@@ -65,13 +68,14 @@ class Worker:
         self._network = network
         self._timeout = federation.cluster.worker_timeout_seconds
         self.disk = DiskMonitor(spill_directory)
-        self.staging = Staging(info.memory_bytes, info.disk_bytes, self.disk)
+        self.staging = Staging(info.memory_bytes, info.disk_bytes, self.disk, foreign_bytes)
         self._accumulators = Accumulators(self._layout)
         self._persisted = PersistedChunks(
             self._layout, spill_directory / PERSISTED_DIRECTORY_NAME, self._get_grant_key
         )
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
+        self._finalizer = Finalizer(self._layout, self._accumulators, self._cache)
         self._shard: Shard | None = None
         self._mirror: WorkerInfo | None = None
         self._epoch = 0
@@ -102,6 +106,7 @@ class Worker:
         router.add_call(workers.FOLD, self._fold_batch)
         router.add_call(workers.FINALIZE, self._finalize_chunks)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
+        router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
         router.add_upload(persistence.PERSIST_CHUNKS, self._persist_chunks)
         router.add_call(persistence.LIST_PERSISTED, self._list_persisted_chunks)
@@ -185,10 +190,13 @@ class Worker:
         chunk, encoding = self._validate_header(upload.grant, header)
         upload_id = upload.grant.upload_id
 
+        def is_foreign() -> bool:
+            return self._shard is None or chunk.index not in self._shard.chunks
+
         def check_ownership() -> None:
             if self.staging.uploads.get(upload_id) is not upload:
                 raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
-            if self._shard is None or chunk.index not in self._shard.chunks:
+            if is_foreign() and not self.staging.has_foreign_space(header.size):
                 detail = f"{self.info.address} does not own chunk {chunk.index}"
                 raise RequestError(ErrorCode.STALE_GRANT, detail)
 
@@ -197,7 +205,9 @@ class Worker:
         if chunk.index not in upload.chunks:
             self._active_upload_ids.add(upload_id)
             self._ingested_bytes += header.size
-        await self.staging.add_chunk(upload, chunk, payload, check_ownership)
+        await self.staging.add_chunk(
+            upload, chunk, payload, check_ownership, is_foreign=is_foreign()
+        )
 
     def _validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
         if header.index >= len(self._layout.chunks):
@@ -372,27 +382,34 @@ class Worker:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
         self._shard, self._mirror = shard, command.mirror
-        self.staging.remove_chunks(lambda index: index not in shard.chunks)
+        self.staging.remove_moved_chunks(shard.chunks)
         self._cache.pin_chunks(self._layout, command.owned_chunks)
         self._changed.notify()
         await shard.restore_accumulators()
         return Empty()
 
     async def _prepare_uploads(self, _: Peer, command: workers.Prepare) -> workers.PrepareReply:
-        self._get_shard(command)
+        owned_indexes = self._get_shard(command).chunks
         uploads = map(self.staging.uploads.get, command.upload_ids)
         return workers.PrepareReply(
             summaries=tuple(
-                upload.summarize_chunks() if upload else StagedSummary() for upload in uploads
+                upload.summarize_chunks(owned_indexes, set(indexes or ()))
+                if upload
+                else StagedSummary()
+                for upload, indexes in itertools.zip_longest(uploads, command.delegated_indexes)
             )
         )
+
+    def _read_partial_sums(self, _: Peer, request: workers.ReadPartialSums) -> AsyncIterator[Frame]:
+        return self._get_shard(request).compute_partial_sums(request, self.staging)
 
     async def _fold_batch(self, _: Peer, command: workers.Fold) -> Empty:
         await self._get_shard(command).fold_batch(command, self.staging)
         return Empty()
 
     async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
-        return await self._get_shard(command).finalize_chunks(command, self._cache)
+        chunks = self._get_shard(command).chunks.values()
+        return await self._finalizer.finalize_chunks(command, chunks)
 
     async def _store_backup(self, _: Peer, command: Command, frames: FrameReader) -> Empty:
         self._fence_command(command)

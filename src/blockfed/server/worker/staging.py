@@ -4,7 +4,7 @@ import contextlib
 import math
 import threading
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -48,6 +48,7 @@ class StagedChunk:
     checksum: int
     squared_norm: float
     range_fault: str | None
+    is_foreign: bool  # another worker owned the chunk when it arrived
 
 
 class StagedUpload:
@@ -67,11 +68,18 @@ class StagedUpload:
             self.spill_file = self.spill_file or ChunkFile.create_anonymous(directory)
         self.spill_file.write_chunk(chunk, payload)
 
-    def summarize_chunks(self) -> StagedSummary:
+    def summarize_chunks(
+        self, owned_indexes: Container[int], delegated_indexes: Container[int]
+    ) -> StagedSummary:
+        """Describe the owned chunks that are not delegated, and the others that are."""
         squared_norms: dict[str, float] = defaultdict(float)
         squared_buffer_norms: dict[str, float] = defaultdict(float)
         non_finite_index = range_fault = None
+        checksums = []
         for index, staged in self.chunks.items():
+            if (index in owned_indexes) == (index in delegated_indexes):
+                continue
+            checksums.append(staged.checksum)
             if not math.isfinite(staged.squared_norm):
                 non_finite_index = index
             elif staged.range_fault:
@@ -81,17 +89,21 @@ class StagedUpload:
             else:
                 squared_buffer_norms[staged.chunk.block] += staged.squared_norm
         return StagedSummary(
-            chunk_count=len(self.chunks),
-            checksum=add_checksums(staged.checksum for staged in self.chunks.values()),
+            chunk_count=len(checksums),
+            checksum=add_checksums(checksums),
             squared_norms=squared_norms,
             squared_buffer_norms=squared_buffer_norms,
             non_finite_chunk_index=non_finite_index,
             range_fault=range_fault,
+            foreign_indexes=tuple(index for index in self.chunks if index not in owned_indexes),
         )
 
 
 class Staging:
-    def __init__(self, memory_budget: int, disk_budget: int, disk: DiskMonitor) -> None:
+    def __init__(
+        self, memory_budget: int, disk_budget: int, disk: DiskMonitor, foreign_budget: int = 0
+    ) -> None:
+        """`foreign_budget` is further memory, for other workers' chunks. No grant reserves it."""
         self.uploads: dict[SequenceId, StagedUpload] = {}
         self.memory_bytes = 0
         self.disk_bytes = 0
@@ -99,6 +111,11 @@ class Staging:
         self._memory_budget = memory_budget
         self._disk_budget = disk_budget
         self._disk = disk
+        self._foreign_budget = foreign_budget
+        self._foreign_bytes = 0
+
+    def has_foreign_space(self, size: int) -> bool:
+        return self._foreign_bytes + size < self._foreign_budget
 
     def open_upload(self, grant: Grant) -> StagedUpload:
         if grant.upload_id not in self.uploads:
@@ -106,7 +123,13 @@ class Staging:
         return self.uploads[grant.upload_id]
 
     async def add_chunk(
-        self, upload: StagedUpload, chunk: Chunk, payload: Payload, check: Callable[[], None]
+        self,
+        upload: StagedUpload,
+        chunk: Chunk,
+        payload: Payload,
+        check: Callable[[], None],
+        *,
+        is_foreign: bool = False,
     ) -> None:
         """Stage `payload`, unless the chunk is staged already. `check` runs last and may raise."""
         if chunk.index in upload.chunks or chunk.index in upload.spilling_indexes:
@@ -115,7 +138,8 @@ class Staging:
         checksum = compute_chunk_checksum(chunk.index, content)
         squared_norm = compute_payload_squared_norm(payload)
         range_fault = describe_range_fault(chunk, content, squared_norm)
-        is_spilled = self.memory_bytes + size > self._memory_budget
+        own_bytes = self.memory_bytes - self._foreign_bytes
+        is_spilled = not is_foreign and own_bytes + size > self._memory_budget
         if is_spilled:
             await self._spill_chunk(upload, chunk, content)
         check()
@@ -127,6 +151,7 @@ class Staging:
             checksum,
             squared_norm,
             range_fault,
+            is_foreign,
         )
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
@@ -150,9 +175,15 @@ class Staging:
         for upload_id in list(filter(is_obsolete, self.uploads)):
             self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
 
-    def remove_chunks(self, is_obsolete: Callable[[int], bool]) -> None:
+    def remove_moved_chunks(self, owned_indexes: Container[int]) -> None:
+        """Free the space that the grants of an earlier placement reserved."""
         for upload in self.uploads.values():
-            self._remove_chunks(upload, is_obsolete)
+            moved_indexes = {
+                index
+                for index, staged in upload.chunks.items()
+                if index not in owned_indexes and not staged.is_foreign
+            }
+            self._remove_chunks(upload, moved_indexes.__contains__)
 
     def _remove_chunks(self, upload: StagedUpload, is_obsolete: Callable[[int], bool]) -> None:
         for index in list(filter(is_obsolete, upload.chunks)):
@@ -163,6 +194,7 @@ class Staging:
             self.disk_bytes += sign * staged.size
         else:
             self.memory_bytes += sign * staged.size
+            self._foreign_bytes += sign * staged.size * staged.is_foreign
 
     async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
         if self.disk_bytes + len(payload) > self._disk_budget:

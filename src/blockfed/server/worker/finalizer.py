@@ -1,0 +1,126 @@
+"""Computes the next revision of a shard's chunks from their accumulators."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
+from blockfed.codec.kernels import view_bytes, view_values
+from blockfed.codec.steps import trim_chain
+from blockfed.model.capacity import MAX_STEP_COUNT, MAX_STEPS_PER_CHUNK
+from blockfed.model.codec import Encoding
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import LegacyStep, StoredChunk, StoredStep
+from blockfed.model.record import Digest, compute_digest
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.workers import (
+    Finalize,
+    FinalizeReply,
+)
+from blockfed.server.worker.accumulators import Accumulators
+from blockfed.server.worker.cache import ChunkCache
+
+
+class _Result(NamedTuple):
+    stored: StoredChunk
+    payloads: dict[Digest, memoryview]
+    squared_step_norm: float
+
+
+class Finalizer:
+    """Keeps the last command's results, so that a commit repeats no work of an early vote."""
+
+    def __init__(self, layout: Layout, accumulators: Accumulators, cache: ChunkCache) -> None:
+        self._layout = layout
+        self._accumulators = accumulators
+        self._cache = cache
+        # By chunk index: every input, and the result, which is None if it is not finite.
+        self._results: dict[int, tuple[object, _Result | None]] = {}
+
+    async def finalize_chunks(self, command: Finalize, chunks: Iterable[Chunk]) -> FinalizeReply:
+        """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
+        chunks = [chunk for chunk in chunks if chunk.block in _select_weights(command, chunk)]
+        inputs = {chunk.index: _list_inputs(command, chunk) for chunk in chunks}
+        results = {i: entry for i, entry in self._results.items() if entry[0] == inputs.get(i)}
+        self._results = results
+        self._cache.pin_chunks(self._layout, command.owned_chunks)
+        for _, result in results.values():  # a replica may still be reading them
+            self._cache.add_pinned_chunks(result.payloads if result else {})
+
+        digests = [d for chunk in chunks for d in command.owned_chunks[chunk.index].state_digests]
+        payloads = await self._cache.load_chunks(digests)
+        if missing := set(digests) - payloads.keys():
+            raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
+        new_chunks = {}
+        squared_step_norms: dict[str, float] = defaultdict(float)
+        non_finite_blocks = set()
+        for chunk in chunks:
+            if chunk.index not in results:
+                result = self._compute_result(command, chunk, payloads)
+                results[chunk.index] = inputs[chunk.index], result
+                await asyncio.sleep(0)
+            if result := results[chunk.index][1]:
+                self._cache.add_pinned_chunks(result.payloads)
+                new_chunks[chunk.index] = result.stored
+                squared_step_norms[chunk.block] += result.squared_step_norm
+            else:
+                non_finite_blocks.add(chunk.block)
+        return FinalizeReply(
+            new_chunks=new_chunks,
+            squared_step_norms=squared_step_norms,
+            non_finite_blocks=tuple(sorted(non_finite_blocks)),
+        )
+
+    def _compute_result(
+        self, command: Finalize, chunk: Chunk, payloads: Mapping[Digest, memoryview]
+    ) -> _Result | None:
+        old, head, total_weight, step_encoding = _list_inputs(command, chunk)
+        step = advance_chunk(
+            self._layout.blocks[chunk.block].config,
+            chunk,
+            view_values(payloads[old.digest]),
+            [view_values(payloads[digest]) for digest in old.optimizer_digests],
+            self._accumulators.get_values(chunk, head),
+            total_weight,
+            chunk.select_encoding(step_encoding or chunk.step_encoding),
+        )
+        chain_limit = min(MAX_STEPS_PER_CHUNK, -(-MAX_STEP_COUNT // len(self._layout.chunks)))
+        # A manifest of protocol 1, whose commands name no encoding, has no chains.
+        max_step_count = chain_limit if step_encoding else 0
+        return None if step is None else _build_result(chunk, old, step, max_step_count)
+
+
+def _select_weights(command: Finalize, chunk: Chunk) -> Mapping[str, float]:
+    return command.total_weights if chunk.kind is TensorKind.BUFFER else command.parameter_weights
+
+
+def _list_inputs(
+    command: Finalize, chunk: Chunk
+) -> tuple[StoredChunk, SequenceId, float, Encoding | None]:
+    """Return everything in `command` that the chunk's result depends on."""
+    total_weight = _select_weights(command, chunk)[chunk.block]
+    old = command.owned_chunks[chunk.index]
+    return old, command.heads[chunk.block], total_weight, command.step_encoding
+
+
+def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_count: int) -> _Result:
+    contents = [view_bytes(values) for values in (step.values, *step.optimizer_state)]
+    digests = tuple(map(compute_digest, contents))
+    payloads = dict(zip(digests, contents, strict=True))
+    new = StoredChunk(digest=digests[0], optimizer_digests=digests[1:])
+    if new.digest == old.digest:  # its steps still lead to it
+        new = old.replace(optimizer_digests=new.optimizer_digests)
+    elif step.encoded_step is not None:
+        encoding, _, content = step.encoded_step
+        link = LegacyStep(digest=compute_digest(content), base_digest=old.digest)
+        payloads[link.digest] = content
+        last_step = StoredStep(**dict(link), encoding=encoding, size=len(content))
+        steps = (*old.list_steps(chunk), last_step)
+        new = new.replace(
+            step=link if encoding is Encoding.INT8 else None,
+            steps=tuple(trim_chain(steps[-max_step_count:], chunk.size)) if max_step_count else (),
+        )
+    return _Result(new, payloads, step.squared_step_norm)
