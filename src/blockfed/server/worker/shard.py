@@ -29,6 +29,11 @@ from blockfed.protocol.workers import (
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.staging import Staging
 
+# TCP shares a link by streams. With one beside dozens of uploads, a batch would take seconds,
+# during which its staging memory admits nobody. See journal/batch-latency.md.
+MAX_BACKUP_STREAMS = 12
+MIN_BACKUP_STREAM_BYTES = 3 << 20
+
 
 class Shard:
     """The chunks of one assignment."""
@@ -56,7 +61,18 @@ class Shard:
     async def fold_batch(self, command: Fold, staging: Staging) -> None:
         """Create the batch's accumulators, and stream each to the backup as it is computed."""
         partial_sums = await run_all(self._read_partial_sums(command, d) for d in command.delegates)
-        frames = self._compute_accumulators(command, staging, partial_sums)
+        blocks = {block for member in command.members for block in member.weights}
+        chunks = [chunk for chunk in self.chunks.values() if chunk.block in blocks]
+        stream_count = 1 + sum(chunk.size for chunk in chunks) // MIN_BACKUP_STREAM_BYTES
+        queue = iter(chunks)
+        await run_all(
+            self._back_up(
+                command, self._compute_accumulators(command, queue, staging, partial_sums)
+            )
+            for _ in range(min(stream_count, MAX_BACKUP_STREAMS))
+        )
+
+    async def _back_up(self, command: Fold, frames: AsyncIterator[Frame]) -> None:
         backup = self._assignment.backup
         if backup is None:
             async for _ in frames:
@@ -97,12 +113,14 @@ class Shard:
         return sums
 
     async def _compute_accumulators(
-        self, command: Fold, staging: Staging, partial_sums: Iterable[Mapping[int, Payload]]
+        self,
+        command: Fold,
+        chunks: Iterable[Chunk],
+        staging: Staging,
+        partial_sums: Iterable[Mapping[int, Payload]],
     ) -> AsyncIterator[Frame]:
-        for chunk in self.chunks.values():
+        for chunk in chunks:
             members = [member for member in command.members if chunk.block in member.weights]
-            if not members:
-                continue
             parent_id = command.parents.get(chunk.block)
             values = self._accumulators.get_values(chunk, parent_id) if parent_id else None
             terms = await _read_terms(staging, chunk, members, None)
