@@ -109,7 +109,7 @@ def test_deadline_run_verifies_stale_refused_resumed_and_held_updates(start_simu
     assert report["all_on_time_sites_counted"]
     assert [figures["stale_site_count"] for figures in report["rounds"]] == [0, 2, 0]
     assert [figures["refused_site_count"] for figures in report["rounds"]] == [0, 0, 1]
-    assert 0.8 < report["downloaded_bytes"] / (6 * 80_000) < 0.9  # the held block is not fetched
+    assert 0.65 < report["downloaded_bytes"] / (6 * 80_000) < 0.75  # the held block is not fetched
     assert 0 < report["deadline_to_commit_seconds"] < 6
 
 
