@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import resource
+import threading
 
 # Parameter numbers from glibc's malloc.h.
 M_TRIM_THRESHOLD = -1
@@ -11,23 +12,27 @@ M_MMAP_THRESHOLD = -3
 M_MMAP_MAX = -4
 DEFAULT_MMAP_MAX = 65536
 
+MADV_POPULATE_WRITE = 23  # from Linux 5.14; it leaves the content unchanged
+POPULATE_STEP_BYTES = 4 << 20  # each call blocks the process's changes of its mappings
+
 BASE_HEAP_BYTES = 1 << 30
 
 
-def tune_process(payload_bytes: int = 0) -> None:
+def tune_process(payload_bytes: int = 0, resident_bytes: int = 0) -> None:
     """Tune a server or simulator process that expects to hold up to `payload_bytes` of payloads.
 
+    A thread faults in the first `resident_bytes`, which the first round would otherwise wait for.
     A library never calls this in its user's process.
     """
     libc = ctypes.CDLL(None)
     if hasattr(libc, "mallopt") and hasattr(mmap, "MADV_HUGEPAGE"):
-        _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes)
+        _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes, resident_bytes)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):  # macOS refuses an unlimited soft limit
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
-def _reserve_heap(libc: ctypes.CDLL, size: int) -> None:
+def _reserve_heap(libc: ctypes.CDLL, size: int, resident_bytes: int) -> None:
     """Grow the heap by `size` untouched bytes on huge pages, and keep freed payloads in it.
 
     Faulting in new pages costs as much as decryption.
@@ -40,4 +45,13 @@ def _reserve_heap(libc: ctypes.CDLL, size: int) -> None:
         page_address = ctypes.c_void_p(address - address % mmap.PAGESIZE)
         libc.madvise(page_address, ctypes.c_size_t(size), mmap.MADV_HUGEPAGE)
         libc.free(ctypes.c_void_p(address))
+        if resident_bytes:
+            arguments = (libc, page_address.value, resident_bytes)
+            threading.Thread(target=_populate_pages, args=arguments, daemon=True).start()
     libc.mallopt(M_MMAP_MAX, DEFAULT_MMAP_MAX)
+
+
+def _populate_pages(libc: ctypes.CDLL, address: int, size: int) -> None:
+    length = ctypes.c_size_t(POPULATE_STEP_BYTES)
+    for start in range(address, address + size, POPULATE_STEP_BYTES):
+        libc.madvise(ctypes.c_void_p(start), length, MADV_POPULATE_WRITE)

@@ -35,6 +35,7 @@ from blockfed.transport.tls import Credentials
 DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles
 DEFAULT_DISK_FRACTION = 0.4  # of the free space, which a replica may share
 FOREIGN_MEMORY_FRACTION = 0.2  # of the staging memory, for chunks of slower workers
+RESIDENT_UPDATE_COUNT = 2  # bounds the staging memory that a small model occupies from the start
 DRAIN_TIMEOUT_SECONDS = 30
 
 logger = logging.getLogger(__name__)
@@ -66,7 +67,8 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         ports = range(config.address.port, config.address.port + process_count)
         supervise_processes([NodeProcess([*arguments, f"--port={port}"]) for port in ports])
         return
-    spare_bytes = memory_bytes + disk_bytes - _compute_update_bytes(federation)
+    update_bytes = _compute_update_bytes(federation)
+    spare_bytes = memory_bytes + disk_bytes - update_bytes
     foreign_bytes = min(int(FOREIGN_MEMORY_FRACTION * memory_bytes), spare_bytes)
     info = WorkerInfo(
         worker_id=secrets.token_hex(8),
@@ -76,7 +78,9 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         disk_bytes=disk_bytes,
         weight=config.weight,
     )
-    tune_process(memory_bytes)
+    tune_process(
+        memory_bytes, min(memory_bytes - foreign_bytes, RESIDENT_UPDATE_COUNT * update_bytes)
+    )
     with hold_lock(data_directory / WORKER_LOCK_FILE_NAME, is_shared=True):
         asyncio.run(
             _serve_worker(
