@@ -1,9 +1,10 @@
-"""Faults while sites move chunks between workers far more eagerly than by default."""
+"""Faults while sites move chunks, and workers compact uploads, far more eagerly than by default."""
 
 from dataclasses import replace
 
 import pytest
 
+from blockfed.server.coordinator import uploads
 from blockfed.server.worker.shard import Shard
 from blockfed.transport import work_queue
 from tests.deterministic import config
@@ -34,3 +35,25 @@ def test_schedules_with_delegated_chunks_keep_every_promise(first_seed, monkeypa
             pytest.fail(result.format_report(), pytrace=False)
 
     assert len(requests) > 20
+
+
+@pytest.mark.parametrize("first_seed", [100, 108, 116])
+def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeypatch):
+    commands = []
+    compact_uploads = Shard.compact_uploads
+
+    def record_command(shard, command, staging):
+        commands.append(command)
+        return compact_uploads(shard, command, staging)
+
+    monkeypatch.setattr(Shard, "compact_uploads", record_command)
+    monkeypatch.setattr(uploads, "MIN_GROUP_SIZE", 2)
+    monkeypatch.setattr(uploads.UploadTable, "has_waiting_uploads", True)
+    monkeypatch.setattr(
+        uploads.UploadTable, "is_batch_due", lambda table, *_: bool(table.list_groups())
+    )
+
+    test_schedules_with_delegated_chunks_keep_every_promise(first_seed, monkeypatch)
+
+    assert len(commands) > 20
+    assert any(member.delegates for command in commands for member in command.members)

@@ -120,6 +120,13 @@ class FoldMember(Record):
     buffer_only_blocks: tuple[str, ...] = ()
     # By chunk index: the ID of the worker whose staged copy counts, if that is not the owner.
     delegates: Annotated[dict[int, str], OMIT_IF_EMPTY] = {}
+    sum_id: Annotated[SequenceId | None, OMIT_IF_EMPTY] = None  # if `Compact` replaced its chunks
+
+
+class Compact(ShardCommand):
+    """Replaces the members' staged chunks with their weighted sums. The stamp is the sums' ID."""
+
+    members: tuple[FoldMember, ...]
 
 
 class Fold(ShardCommand):
@@ -173,6 +180,7 @@ RECONCILE = define_command("reconcile", Reconcile, WorkerReport)
 LIST_ACCUMULATORS = define_command("inventory", ListAccumulators, ChunkIndexes)
 ASSIGN = define_command("assign", Assign, Empty)
 PREPARE = define_command("prepare", Prepare, PrepareReply)
+COMPACT = define_command("compact", Compact, Empty)
 FOLD = define_command("fold", Fold, Empty)
 FINALIZE = define_command("finalize", Finalize, FinalizeReply)
 # Served by workers, for other workers.

@@ -68,7 +68,12 @@ class Admission:
         free_late_disk = free_disk // 2
         are_workers_idle = self._update_idle_state(reports, now)
         admitted = [upload for upload in uploads if upload.grant]
+        for group in {upload.group for upload in admitted if upload.group}:
+            blocks = {block for member in group.members.values() for block in member.term.weights}
+            free_memory -= sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
+            if upload.group and upload.group.is_summed:
+                continue
             size = self._demands[upload].size
             is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
             if is_overdue and are_workers_idle and not upload.is_slow:

@@ -19,9 +19,9 @@ from blockfed.protocol.workers import (
     WorkerInfo,
 )
 from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.prepare import PreparedUpload, prepare_uploads
+from blockfed.server.coordinator.prepare import prepare_uploads
 from blockfed.server.coordinator.state import BatchRecord
-from blockfed.server.coordinator.uploads import PendingUpload
+from blockfed.server.coordinator.uploads import Member, PendingUpload, PreparedUpload
 from blockfed.server.coordinator.voiding import refuse_early_outliers
 
 logger = logging.getLogger(__name__)
@@ -31,12 +31,11 @@ async def run_batch(
     context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
 ) -> None:
     state_store = context.state_store
-    completions = {upload: upload.completion for upload in uploads if upload.completion}
-    staged_uploads = await _select_staged_uploads(context, assignment, completions)
+    staged_uploads = await select_staged_uploads(context, assignment, uploads)
     if not staged_uploads:
         return
 
-    updates, faults = _measure_uploads(context, staged_uploads)
+    updates, faults = measure_uploads(context, staged_uploads)
     if await refuse_early_outliers(context):
         return  # these uploads stay staged for the next batch, so their sites need not resend
     state = state_store.state
@@ -44,18 +43,11 @@ async def run_batch(
     updates, faults = updates | verdicts.limited_updates, verdicts.refusals | faults
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
-    members = [
-        (
-            FoldMember(
-                upload_id=completions[upload].upload_id,
-                weights=update.weights,
-                buffer_only_blocks=update.buffer_only_blocks,
-            ),
-            prepared,
-        )
-        for upload, prepared in staged_uploads.items()
-        if (update := accepted.get(upload.site))
-    ]
+    members = build_members(staged_uploads, accepted)
+    for group in dict.fromkeys(upload.group for upload in staged_uploads if upload.group):
+        if any(members.get(upload) != member for upload, member in group.members.items()):
+            context.dissolve_groups([group])  # its sums hold an update or a weight that is void
+            return
     batch = BatchRecord(
         batch_id=context.issue_stamp(),
         updates=tuple(accepted.values()),
@@ -73,7 +65,7 @@ async def run_batch(
 
     with context.open_batch(batch.batch_id):
         if members:
-            await _fold_batch(context, assignment, batch.batch_id, members)
+            await _fold_batch(context, assignment, batch.batch_id, list(members.values()))
         refusals = {(site, update_ids[site]): value for site, value in faults.items()}
         if await state_store.record_batch(batch, refusals, is_still_valid):
             for upload in staged_uploads:
@@ -82,16 +74,36 @@ async def run_batch(
     context.publish_changes(update_ids)
 
 
-async def _select_staged_uploads(
-    context: LeaderContext, assignment: Assignment, completions: dict[PendingUpload, Completion]
+def build_members(
+    uploads: Mapping[PendingUpload, PreparedUpload], updates: Mapping[str, AcceptedUpdate]
+) -> dict[PendingUpload, Member]:
+    """Return those of `uploads` that count, with the weights of their sites' `updates`."""
+    members = {}
+    for upload, prepared in uploads.items():
+        if upload.grant and (update := updates.get(upload.site)):
+            term = FoldMember(
+                upload_id=upload.grant.upload_id,
+                weights=update.weights,
+                buffer_only_blocks=update.buffer_only_blocks,
+                sum_id=upload.group.sum_id if upload.group else None,
+            )
+            members[upload] = Member(term, prepared)
+    return members
+
+
+async def select_staged_uploads(
+    context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
 ) -> dict[PendingUpload, PreparedUpload]:
     """Return the undecided uploads whose every chunk is staged, with the workers' summaries."""
-    upload_ids = [completion.upload_id for completion in completions.values()]
-    results = await prepare_uploads(context, assignment, upload_ids)
+    completions = {upload: upload.completion for upload in uploads if upload.completion}
+    results = {u: u.group.members[u].prepared for u in completions if u.group}
+    if upload_ids := {u: c.upload_id for u, c in completions.items() if u not in results}:
+        replies = await prepare_uploads(context, assignment, list(upload_ids.values()))
+        results.update(zip(upload_ids, replies, strict=True))
     staged_uploads = {
-        upload: prepared
-        for (upload, completion), prepared in zip(completions.items(), results, strict=True)
-        if await _check_upload(context, upload, completion, prepared.parts)
+        upload: results[upload]
+        for upload, completion in completions.items()
+        if await _check_upload(context, upload, completion, results[upload].parts)
     }
     # A site may have been revoked while another upload was checked.
     return {u: p for u, p in staged_uploads.items() if u.site in context.state_store.sites}
@@ -112,6 +124,7 @@ async def _check_upload(
         await state_store.look_up_update(upload.site, upload.declaration)
         or upload.site in state_store.round.updates
         or upload.site not in state_store.sites
+        or context.uploads.by_site.get(upload.site) is not upload
     ):
         context.uploads.remove_upload(upload)
     elif sum(part.chunk_count for part in parts) < chunk_count:
@@ -125,7 +138,7 @@ async def _check_upload(
     return False
 
 
-def _measure_uploads(
+def measure_uploads(
     context: LeaderContext, uploads: dict[PendingUpload, PreparedUpload]
 ) -> tuple[dict[str, AcceptedUpdate], dict[str, Refusal]]:
     """Return the updates with valid values, which join the guard's samples, and the faults."""
@@ -174,18 +187,14 @@ async def _fold_batch(
     context: LeaderContext,
     assignment: Assignment,
     batch_id: SequenceId,
-    members: Sequence[tuple[FoldMember, PreparedUpload]],
+    members: Sequence[Member],
 ) -> None:
     workers = assignment.placement.workers
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Fold:
-        own_members = tuple(
-            member.replace(delegates=prepared.delegates[worker_index])
-            if worker_index in prepared.delegates
-            else member
-            for member, prepared in members
-        )
+        own_members = tuple(member.build_term(worker_index) for member in members)
         delegate_ids = {i for member in own_members for i in member.delegates.values()}
+        delegate_ids.discard(worker.worker_id)
         return Fold(
             stamp=batch_id,
             worker_id=worker.worker_id,

@@ -22,7 +22,7 @@ from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.schedule import Schedule
 from blockfed.server.coordinator.state_store import StateStore
-from blockfed.server.coordinator.uploads import UploadTable
+from blockfed.server.coordinator.uploads import Group, UploadTable
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.coordinator.workers import WorkerPool
 from blockfed.server.deployment.federation import Federation
@@ -122,6 +122,10 @@ class LeaderContext:
         self.version_signal.notify()
         self.publish_changes(list(self.site_signals))
 
+    @property
+    def is_closing(self) -> bool:
+        return self._throttle.is_enabled
+
     def set_closing(self, is_closing: bool) -> None:
         """Have this replica and the workers throttle readers, or stop that."""
         if is_closing != self._throttle.is_enabled:
@@ -133,6 +137,8 @@ class LeaderContext:
 
     def record_error(self, error: RequestError) -> None:
         self.last_error = error
+        if error.code is ErrorCode.MISSING_STATE:  # `prepare` does not look for a group's sums
+            self.dissolve_groups(self.uploads.list_groups())
         self.schedule.clear_cutoff()
 
     def end_recovery(self) -> None:
@@ -147,8 +153,19 @@ class LeaderContext:
             # These sites were on time, but must now resend the chunks that moved.
             sites = [upload.site for upload in self.uploads.list_complete_uploads()]
             self.schedule.extend_for_sites(sites, get_monotonic_time())
+        if not (old and new and old.placement == new.placement):
+            self.dissolve_groups(self.uploads.list_groups())
         if new:
             self.publish_changes(self.uploads.by_site)
+
+    def dissolve_groups(self, groups: Iterable[Group]) -> None:
+        """Have the members' sites, which were on time, ask for a new grant and resend."""
+        uploads = [upload for group in groups for upload in group.members]
+        for upload in uploads:
+            self.uploads.remove_upload(upload)  # its memory is no longer reserved
+        if sites := [upload.site for upload in uploads]:
+            self.schedule.extend_for_sites(sites, get_monotonic_time())
+            self.publish_changes(sites)
 
     def set_rollback_number(self, number: int | None) -> None:
         self.rollback_number = number
@@ -205,7 +222,7 @@ class LeaderContext:
             worker_id=worker.worker_id,
             heads=self.state_store.round.heads,
             open_batch_id=self.open_batch_id,
-            live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
+            live_upload_ids=None if self.is_recovering else self.uploads.list_live_ids(),
             persisted_ids=self.persisted.list_ids(),
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
@@ -213,7 +230,7 @@ class LeaderContext:
             and worker.worker_id in placement.worker_ids
             and self.pool.has_eligible_worker(),
             attestation=self.witnesses.issue_attestation(self.state_store.state),
-            is_closing=self._throttle.is_enabled and self.state_store.state.feature_level >= 2,
+            is_closing=self.is_closing and self.state_store.state.feature_level >= 2,
         )
 
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:

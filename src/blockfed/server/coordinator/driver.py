@@ -17,11 +17,12 @@ from blockfed.server.coordinator.commit import (
     commit_candidate,
     finalize_round,
 )
+from blockfed.server.coordinator.compaction import run_compactions
 from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.early_vote import EarlyVoter
 from blockfed.server.coordinator.replay import run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
-from blockfed.server.coordinator.uploads import limit_batch
+from blockfed.server.coordinator.uploads import claim_uploads, select_batch
 from blockfed.server.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
@@ -47,7 +48,11 @@ class Driver:
         context = self._context
         try:
             await run_until_first(
-                context.pool.run(), self._run_steps(), self._run_admission(), run_replays(context)
+                context.pool.run(),
+                self._run_steps(),
+                self._run_admission(),
+                run_replays(context),
+                run_compactions(context),
             )
         finally:
             await self._early_voter.cancel_vote()
@@ -110,11 +115,14 @@ class Driver:
             await context.driver_signal.wait(timeout)
             return
 
-        if uploads:
+        if batch := select_batch(uploads):
             self._is_assignment_valid = False  # stays so if a worker fails
             context.set_activity("the workers to fold a batch of updates")
-            await run_batch(context, assignment, limit_batch(uploads))
+            with claim_uploads(batch):
+                await run_batch(context, assignment, batch)
             self._is_assignment_valid = True
+        elif uploads:  # a compaction has claimed them
+            await context.driver_signal.wait(TICK_SECONDS)
         elif not await refuse_early_outliers(context, is_closing=True):
             await self._commit_round(assignment)
 

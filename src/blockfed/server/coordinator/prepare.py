@@ -4,18 +4,12 @@ A site may stage a chunk at a delegate instead of its owner, and after a retry a
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import PREPARE, Prepare, StagedSummary, WorkerInfo
 from blockfed.server.coordinator.context import Assignment, LeaderContext
-
-
-class PreparedUpload(NamedTuple):
-    parts: tuple[StagedSummary, ...]  # by worker; no chunk is in two of them
-    # By the owner's index, then by chunk index: the ID of the delegate.
-    delegates: Mapping[int, dict[int, str]]
+from blockfed.server.coordinator.uploads import PreparedUpload
 
 
 async def prepare_uploads(
@@ -46,10 +40,9 @@ async def prepare_uploads(
     for upload_index, parts in enumerate(summaries if has_delegates else ()):
         holders = {i: holder for holder, part in enumerate(parts) for i in part.foreign_indexes}
         for index, holder in holders.items():
-            owner = placement.owners[index]
-            delegates[upload_index][owner][index] = placement.workers[holder].worker_id
-            delegated_indexes[owner][upload_index].append(index)
-            delegated_indexes[holder][upload_index].append(index)
+            for worker_index in (placement.owners[index], holder):
+                delegates[upload_index][worker_index][index] = placement.workers[holder].worker_id
+                delegated_indexes[worker_index][upload_index].append(index)
     if delegated_indexes:
         summaries = await request_summaries()
     return list(map(PreparedUpload, summaries, delegates))

@@ -103,6 +103,7 @@ class Worker:
         router.add_call(workers.LIST_ACCUMULATORS, self._list_accumulators)
         router.add_call(workers.ASSIGN, self._assign_shard)
         router.add_call(workers.PREPARE, self._prepare_uploads)
+        router.add_call(workers.COMPACT, self._compact_uploads)
         router.add_call(workers.FOLD, self._fold_batch)
         router.add_call(workers.FINALIZE, self._finalize_chunks)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
@@ -402,6 +403,10 @@ class Worker:
 
     def _read_partial_sums(self, _: Peer, request: workers.ReadPartialSums) -> AsyncIterator[Frame]:
         return self._get_shard(request).compute_partial_sums(request, self.staging)
+
+    async def _compact_uploads(self, _: Peer, command: workers.Compact) -> Empty:
+        await self._get_shard(command).compact_uploads(command, self.staging)
+        return Empty()
 
     async def _fold_batch(self, _: Peer, command: workers.Fold) -> Empty:
         await self._get_shard(command).fold_batch(command, self.staging)

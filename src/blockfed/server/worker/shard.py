@@ -20,6 +20,7 @@ from blockfed.protocol.workers import (
     AccumulatorSource,
     Assign,
     Command,
+    Compact,
     Fold,
     FoldMember,
     ReadAccumulators,
@@ -84,12 +85,23 @@ class Shard:
                 backup.address, BACK_UP_ACCUMULATORS, request, frames, self._peer_timeout
             )
 
+    async def compact_uploads(self, command: Compact, staging: Staging) -> None:
+        delegated_indexes = {index for member in command.members for index in member.delegates}
+        for index in sorted(delegated_indexes.union(self.chunks)):
+            chunk, is_foreign = self._layout.chunks[index], index not in self.chunks
+            delegate_id = command.worker_id if is_foreign else None
+            if members := _select_members(chunk, command.members, delegate_id):
+                await staging.compact_chunk(command.stamp, chunk, members, is_foreign=is_foreign)
+                await asyncio.sleep(0)
+
     async def compute_partial_sums(
         self, request: ReadPartialSums, staging: Staging
     ) -> AsyncIterator[Frame]:
         for index in request.list_chunk_indexes():
             chunk = self._layout.chunks[index]
-            terms = await _read_terms(staging, chunk, request.members, request.worker_id)
+            terms = await staging.read_terms(
+                chunk, _select_members(chunk, request.members, request.worker_id)
+            )
             yield Frame(index, view_bytes(fold_payloads(None, terms)))
             await asyncio.sleep(0)
 
@@ -98,7 +110,11 @@ class Shard:
             stamp=command.stamp,
             worker_id=delegate.worker_id,
             assignment_id=self.id,
-            members=tuple(m for m in command.members if delegate.worker_id in m.delegates.values()),
+            members=tuple(
+                m.replace(delegates={i: d for i, d in m.delegates.items() if i in self.chunks})
+                for m in command.members
+                if delegate.worker_id in m.delegates.values()
+            ),
         )
         sums = {}
         with _convert_peer_errors(delegate):
@@ -120,10 +136,9 @@ class Shard:
         partial_sums: Iterable[Mapping[int, Payload]],
     ) -> AsyncIterator[Frame]:
         for chunk in chunks:
-            members = [member for member in command.members if chunk.block in member.weights]
             parent_id = command.parents.get(chunk.block)
             values = self._accumulators.get_values(chunk, parent_id) if parent_id else None
-            terms = await _read_terms(staging, chunk, members, None)
+            terms = await staging.read_terms(chunk, _select_members(chunk, command.members, None))
             terms += [(sums[chunk.index], 1) for sums in partial_sums if chunk.index in sums]
             if terms:
                 values = fold_payloads(values, terms)
@@ -151,14 +166,15 @@ class Shard:
                     self._accumulators.store_values(header.index, batch_id, values)
 
 
-async def _read_terms(
-    staging: Staging, chunk: Chunk, members: Iterable[FoldMember], delegate_id: str | None
-) -> list[tuple[Payload, float]]:
-    """Return the copies of `chunk` that count at the worker `delegate_id`, or else at its owner."""
+def _select_members(
+    chunk: Chunk, members: Iterable[FoldMember], delegate_id: str | None
+) -> list[FoldMember]:
+    """Return those whose copy of `chunk` counts at worker `delegate_id`, or else at the owner."""
     return [
-        (await staging.read_payload(member.upload_id, chunk), member.weights[chunk.block])
+        member
         for member in members
-        if member.delegates.get(chunk.index) == delegate_id
+        if chunk.block in member.weights
+        and member.delegates.get(chunk.index) == delegate_id
         and not chunk.is_parameter_of(member.buffer_only_blocks)
     ]
 

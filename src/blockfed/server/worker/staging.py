@@ -4,13 +4,13 @@ import contextlib
 import math
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from blockfed.aggregation.value_range import describe_range_fault
-from blockfed.codec.kernels import compute_payload_squared_norm
+from blockfed.codec.kernels import compute_payload_squared_norm, encode_values, fold_payloads
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
@@ -18,7 +18,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import FrameHeader
 from blockfed.protocol.sites import Grant, SequenceId
-from blockfed.protocol.workers import StagedSummary
+from blockfed.protocol.workers import FoldMember, StagedSummary
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
 
@@ -49,6 +49,15 @@ class StagedChunk:
     squared_norm: float
     range_fault: str | None
     is_foreign: bool  # another worker owned the chunk when it arrived
+
+
+@dataclass(frozen=True, slots=True)
+class StagedSum:
+    """What replaces one chunk of several uploads."""
+
+    weights: dict[SequenceId, float]  # by upload ID
+    payload: Payload
+    is_foreign: bool
 
 
 class StagedUpload:
@@ -113,6 +122,7 @@ class Staging:
         self._disk = disk
         self._foreign_budget = foreign_budget
         self._foreign_bytes = 0
+        self._sums: dict[SequenceId, dict[int, StagedSum]] = {}  # by ID, then by chunk index
 
     def has_foreign_space(self, size: int) -> bool:
         return self._foreign_bytes + size < self._foreign_budget
@@ -171,7 +181,42 @@ class Staging:
         detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
         raise RequestError(ErrorCode.MISSING_STATE, detail)
 
+    async def read_terms(
+        self, chunk: Chunk, members: Sequence[FoldMember]
+    ) -> list[tuple[Payload, float]]:
+        """Return payloads and weights whose sum is the members' weighted sum of `chunk`."""
+        terms = []
+        weights_by_sum: dict[SequenceId, dict[SequenceId, float]] = defaultdict(dict)
+        for member in members:
+            weight = member.weights[chunk.block]
+            if member.sum_id:
+                weights_by_sum[member.sum_id][member.upload_id] = weight
+            else:
+                terms.append((await self.read_payload(member.upload_id, chunk), weight))
+        for sum_id, weights in weights_by_sum.items():
+            staged = self._sums.get(sum_id, {}).get(chunk.index)
+            if staged is None or staged.weights != weights:
+                detail = f"chunk {chunk.index} of sum {sum_id} is not staged with these weights"
+                raise RequestError(ErrorCode.MISSING_STATE, detail)
+            terms.append((staged.payload, 1))
+        return terms
+
+    async def compact_chunk(
+        self, sum_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember], *, is_foreign: bool
+    ) -> None:
+        weights = {member.upload_id: member.weights[chunk.block] for member in members}
+        terms = [(await self.read_payload(i, chunk), weight) for i, weight in weights.items()]
+        staged = StagedSum(weights, encode_values(fold_payloads(None, terms)), is_foreign)
+        if self._sums.setdefault(sum_id, {}).setdefault(chunk.index, staged) is staged:
+            self._add_memory_bytes(len(staged.payload.content), is_foreign)
+        for upload in filter(None, map(self.uploads.get, weights)):
+            if replaced := upload.chunks.pop(chunk.index, None):
+                self._update_usage(replaced, -1)
+
     def remove_uploads(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
+        for sum_id in list(filter(is_obsolete, self._sums)):
+            for staged in self._sums.pop(sum_id).values():
+                self._add_memory_bytes(-len(staged.payload.content), staged.is_foreign)
         for upload_id in list(filter(is_obsolete, self.uploads)):
             self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
 
@@ -193,8 +238,11 @@ class Staging:
         if staged.content is None:
             self.disk_bytes += sign * staged.size
         else:
-            self.memory_bytes += sign * staged.size
-            self._foreign_bytes += sign * staged.size * staged.is_foreign
+            self._add_memory_bytes(sign * staged.size, staged.is_foreign)
+
+    def _add_memory_bytes(self, size: int, is_foreign: bool) -> None:
+        self.memory_bytes += size
+        self._foreign_bytes += size * is_foreign
 
     async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
         if self.disk_bytes + len(payload) > self._disk_budget:
