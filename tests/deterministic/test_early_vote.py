@@ -19,9 +19,9 @@ def test_schedules_with_early_votes_keep_every_promise(first_seed, monkeypatch):
     early_records = []
     store_candidate = early_vote.store_candidate
 
-    async def record_early_vote(context, record):
+    async def record_early_vote(context, record, **options):
         early_records.append(record)
-        return await store_candidate(context, record)
+        return await store_candidate(context, record, **options)
 
     monkeypatch.setattr(early_vote, "store_candidate", record_early_vote)
     monkeypatch.setattr(early_vote, "REPLICA_BYTES_PER_SECOND", 3000)

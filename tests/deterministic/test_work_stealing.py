@@ -42,6 +42,10 @@ def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeyp
     commands = []
     compact_uploads = Shard.compact_uploads
 
+    def is_batch_due(table, _, now):
+        complete = table.list_complete_uploads()
+        return table.list_groups() or (complete and now - complete[0].completed_at > 0.8)
+
     def record_command(shard, command, staging):
         commands.append(command)
         return compact_uploads(shard, command, staging)
@@ -49,9 +53,7 @@ def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeyp
     monkeypatch.setattr(Shard, "compact_uploads", record_command)
     monkeypatch.setattr(uploads, "MIN_GROUP_SIZE", 2)
     monkeypatch.setattr(uploads.UploadTable, "has_waiting_uploads", True)
-    monkeypatch.setattr(
-        uploads.UploadTable, "is_batch_due", lambda table, *_: bool(table.list_groups())
-    )
+    monkeypatch.setattr(uploads.UploadTable, "is_batch_due", is_batch_due)
 
     test_schedules_with_delegated_chunks_keep_every_promise(first_seed, monkeypatch)
 

@@ -1,10 +1,11 @@
 """What replicas exchange with the coordinator and with each other."""
 
 from functools import cached_property
+from typing import Annotated
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import PositiveCount, Record
+from blockfed.model.record import OMIT_IF_EMPTY, PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import Routing, SequenceId
@@ -15,6 +16,7 @@ class VoteRequest(Record):
     stamp: SequenceId
     record: VersionRecord
     routing: Routing | None  # where the new chunks are
+    is_early: Annotated[bool, OMIT_IF_EMPTY] = False  # the vote is discarded, so nothing is reread
 
     def encode(self) -> bytes:
         """Every replica and every poll get the same message, which may take a second to encode."""

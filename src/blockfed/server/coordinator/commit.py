@@ -64,13 +64,20 @@ async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
     return await _build_record(context, entries, ledger, rollback_of=number)
 
 
-async def store_candidate(context: LeaderContext, record: VersionRecord) -> dict[str, str]:
+async def store_candidate(
+    context: LeaderContext, record: VersionRecord, *, is_early: bool = False
+) -> dict[str, str]:
     """Have a majority store `record`, and return the votes."""
     if len(record.ledger_json) > LARGE_LEDGER_BYTES:
         await (
             context.confirm_leadership()
         )  # building and sending it together may outlast the timeout
-    request = VoteRequest(stamp=context.issue_stamp(), record=record, routing=context.routing)
+    request = VoteRequest(
+        stamp=context.issue_stamp(),
+        record=record,
+        routing=context.routing,
+        is_early=is_early and context.state_store.state.feature_level >= 2,
+    )
     return await collect_votes(context.network, context.replicas, request)
 
 

@@ -75,7 +75,7 @@ class EarlyVoter:
 
     async def _store_candidate(self, candidate: VersionRecord) -> None:
         try:
-            await store_candidate(self._context, candidate)
+            await store_candidate(self._context, candidate, is_early=True)
         except RequestError as error:
             logger.info("an early vote on version %d failed: %s", candidate.manifest.number, error)
         self._context.driver_signal.notify()

@@ -272,7 +272,9 @@ class Replica:
             if manifest.parent_id:
                 await self.history.load_chain(manifest.parent_id)
                 await self.history.save_records()
-            await self._version_store.store_candidate(request.record, request.routing)
+            await self._version_store.store_candidate(
+                request.record, request.routing, is_early=request.is_early
+            )
         except RequestError as error:
             return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
         except OSError as error:

@@ -10,7 +10,7 @@ import logging
 from collections.abc import AsyncIterator, Collection, Mapping
 from dataclasses import dataclass
 
-from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.concurrency import run_all
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest
@@ -26,7 +26,6 @@ from blockfed.transport.download import ChunkDownloader, Revision, StoreChunk
 
 MAX_PARALLEL_WRITES = 16  # concurrent syncs share one journal commit
 MAX_PARALLEL_READS = 4
-MAX_CHECK_AGE_SECONDS = 60  # of an early vote's write or read, which a later vote does not repeat
 
 logger = logging.getLogger(__name__)
 
@@ -78,32 +77,25 @@ class VersionStore:
         self._candidates: dict[int, _VersionContent] = {}  # pinned until their number commits
         self._retained: dict[int, _VersionContent] = {}  # by version number
         self._collection_lock = asyncio.Lock()
-        self._checked_at: dict[tuple[int, Digest], float] = {}  # by the candidate's number too
 
-    async def store_candidate(self, record: VersionRecord, routing: Routing | None) -> None:
+    async def store_candidate(
+        self, record: VersionRecord, routing: Routing | None, *, is_early: bool = False
+    ) -> None:
         """Pin `record`, in place of an abandoned candidate, and sync all of it to the disk."""
         content = _VersionContent(self._layout, record)
         async with self._collection_lock:
             self._candidates[record.manifest.number] = content
         digests = record.chunk_digests
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
-        number, started_at = record.manifest.number, get_monotonic_time()
-        self._checked_at = {
-            key: checked_at
-            for key, checked_at in self._checked_at.items()
-            if key[0] == number and started_at - checked_at < MAX_CHECK_AGE_SECONDS
-        }
-        unchecked_digests = {d for d in digests if (number, d) not in self._checked_at}
         # The chunks of held blocks are already here, and are read back while the others arrive.
         _, damaged_digests = await run_all(
             [
                 self._copy_chunks(record, content, missing_digests, routing),
-                self._find_damaged_chunks(unchecked_digests.difference(missing_digests)),
+                self._find_damaged_chunks(() if is_early else digests.difference(missing_digests)),
             ]
         )
         if damaged_digests:
             await self._copy_chunks(record, content, damaged_digests, routing)
-        self._checked_at |= {(number, digest): started_at for digest in unchecked_digests}
         if routing:  # no other replica may have the new steps that rebuilt no chunk here
             new_steps = set(content.lossy_steps).difference(
                 *(retained.lossy_steps for retained in self._retained.values())
