@@ -120,8 +120,9 @@ class VersionFetcher:
         self.highest_seen = highest_seen
         self.modalities = profile.modalities  # the site's, as of the last offer
         self.feature_level = profile.feature_level
-        self.upload_encodings = profile.upload_encodings
-        self.frozen_blocks = profile.frozen_blocks
+        self.upload_encodings = profile.upload_encodings  # as of the highest offered version
+        self.frozen_blocks = profile.frozen_blocks  # likewise
+        self._highest_offered_number = 0
         self.last_error: RequestError | None = None
         self._leader = leader
         self._profile = profile
@@ -220,14 +221,15 @@ class VersionFetcher:
                 raise VersionUnavailableError(error.detail) from None
             raise
         self.modalities, self.feature_level = reply.modalities, reply.feature_level
-        self.upload_encodings = reply.upload_encodings
-        self.frozen_blocks = reply.frozen_blocks
         if previous and reply.digest == previous.version.digest:
             version, manifest = previous.version, previous.manifest
         else:
             version, manifest = _parse_manifest(reply.manifest_json or "")
         # Not `self.highest_seen`, which a concurrent fetch may have raised since the request.
         self._check_history(version, manifest, request.highest_seen)
+        if version.number >= self._highest_offered_number:  # concurrent replies may be reordered
+            self._highest_offered_number = version.number
+            self.upload_encodings, self.frozen_blocks = reply.upload_encodings, reply.frozen_blocks
         return _Offer(version, manifest, reply.routing)
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:

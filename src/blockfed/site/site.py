@@ -103,7 +103,8 @@ class Site:
 
     async def get_profile(self) -> Profile:
         if self._profile is None:
-            self._profile = await fetch_profile(self._leader)
+            profile = await fetch_profile(self._leader)
+            self._profile = self._profile or profile  # a concurrent fetch may have a newer one
             self._on_layout(self._profile.layout)
         return self._profile
 
