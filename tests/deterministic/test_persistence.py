@@ -1,6 +1,7 @@
 """An accepted update counts after its site has exited, whatever voids the round."""
 
 import asyncio
+import itertools
 import math
 
 import pytest
@@ -9,6 +10,7 @@ from blockfed.protocol import control, membership, persistence, sites, workers
 from blockfed.server.coordinator import persisted
 from blockfed.server.coordinator.api import persistence as handler
 from blockfed.server.coordinator.api import versions
+from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.site.persistence import OUTAGE_TIMEOUT_SECONDS
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
@@ -207,6 +209,35 @@ def test_chunks_that_are_lost_before_the_completion_are_not_confirmed():
         persisted_ids = await wait_until_persisted(simulation)
 
         assert len(persisted_ids - {lost_ids[0]}) == len(simulation.workload.sites)
+
+    run_until_checked(scenario)
+
+
+@pytest.mark.parametrize("frame_number", [0, 30, 50])
+def test_chunk_that_is_corrupted_before_its_write_is_not_confirmed(monkeypatch, frame_number):
+    write_frames, frame_numbers = PersistedChunks.write_frames, itertools.count()
+
+    async def corrupt_frame(frames):
+        async for frame in frames:
+            payload = bytearray(frame.payload)
+            payload[0] ^= next(frame_numbers) == frame_number
+            yield frame._replace(payload=memoryview(payload))
+
+    def write_corrupted_frames(chunks, persisted_id, frames, **options):
+        written_ids.add(persisted_id)
+        return write_frames(chunks, persisted_id, corrupt_frame(frames), **options)
+
+    written_ids = set()
+    monkeypatch.setattr(PersistedChunks, "write_frames", write_corrupted_frames)
+
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        assert len(written_ids) == len(simulation.workload.sites) + 1
+
+        await kill_workers(simulation)
+        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
+        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
 
     run_until_checked(scenario)
 

@@ -87,7 +87,8 @@ def test_no_request_lists_the_directory(persisted, frame, monkeypatch):
     with monkeypatch.context() as patch:
         patch.delattr(os, "listdir")
         write_frames(persisted, [frame])
-        assert asyncio.run(persisted.list_chunks(PERSISTED_ID, verify_checksums=True)) == [0]
+        listing = asyncio.run(persisted.list_chunks(PERSISTED_ID, verify_checksums=True))
+        assert listing.chunk_indexes == (0,)
 
 
 def test_empty_or_failed_stream_leaves_no_file(persisted, frame, tmp_path):

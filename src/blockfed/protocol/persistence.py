@@ -44,6 +44,10 @@ class ListPersisted(_PersistedCommand):
     verify_checksums: Annotated[bool, OMIT_IF_EMPTY] = False  # from feature level 2
 
 
+class PersistedListing(ChunkIndexes):
+    checksums: tuple[int, ...] = ()  # of every copy of the chunks; empty before release 0.3.0
+
+
 class ReadPersisted(_PersistedCommand):
     chunk_indexes: tuple[int, ...]
 
@@ -65,5 +69,5 @@ PERSIST_UPDATE = Call("/v1/update/persist", {Role.SITE}, PersistRequest, Persist
 # Served by workers. The owner forwards a site's chunks to its backup.
 PERSIST_CHUNKS = Upload("/v1/persisted/put", {Role.SITE, Role.WORKER}, Grant, Empty)
 READ_PERSISTED = Download("/v1/persisted/get", {Role.WORKER}, ReadPersisted)
-LIST_PERSISTED = define_command("persisted", ListPersisted, ChunkIndexes)
+LIST_PERSISTED = define_command("persisted", ListPersisted, PersistedListing)
 RESTAGE = define_command("restage", Restage, Empty)

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from blockfed.concurrency import run_all, run_until_first
+from blockfed.model.checksum import add_checksums
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import LIST_PERSISTED, ListPersisted
 from blockfed.protocol.workers import WorkerInfo
@@ -22,8 +23,9 @@ async def locate_chunks(
     require_mirror: bool = False,
     verify_checksums: bool = False,
 ) -> Inventory:
-    """Return an inventory with every chunk; with `require_mirror`, on two machines if two serve.
+    """Return an inventory with every chunk.
 
+    With `require_mirror`, each is on two machines if two serve, and all match the site's checksum.
     Raises `missing_state` if there is none, and `unavailable` if that is not known yet.
     """
     if context.assignment is None:
@@ -37,10 +39,12 @@ async def locate_chunks(
     }
     expected_ids = {worker.worker_id for worker in expected_holders}
     copy_count = min(2, len({w.machine for w in expected_holders})) if require_mirror else 1
-    verify_checksums &= context.state_store.state.feature_level >= 2
+    has_checksums = context.state_store.state.feature_level >= 2
+    verify_checksums &= has_checksums
     timeout = context.federation.cluster.worker_timeout_seconds
     timeout += verify_checksums * context.layout.size / MIN_COMMAND_BYTES_PER_SECOND
     inventory: Inventory = {}
+    checksums: set[int] = set()  # equal copies of a chunk share one
 
     async def list_chunks(worker: WorkerInfo) -> None:
         command = ListPersisted(
@@ -52,6 +56,7 @@ async def locate_chunks(
         with contextlib.suppress(RequestError):
             reply = await context.network.call(worker.address, LIST_PERSISTED, command, timeout)
             inventory[worker] = frozenset(reply.chunk_indexes)
+            checksums.update(reply.checksums)
 
     async def ask_member(member: Member) -> None:
         await run_until_first(list_chunks(member.info), member.lost.wait())
@@ -64,6 +69,9 @@ async def locate_chunks(
                 if (member.info.worker_id in expected_ids) == is_expected
             )
             if _has_copies(inventory, indexes, copy_count):
+                if require_mirror and has_checksums and add_checksums(checksums) != update.checksum:
+                    detail = "the persisted chunks do not match the site's checksum"
+                    raise RequestError(ErrorCode.MISSING_STATE, detail)
                 return inventory
     if expected_ids - {worker.worker_id for worker in inventory}:
         raise RequestError(ErrorCode.UNAVAILABLE, "a worker did not list its persisted chunks")

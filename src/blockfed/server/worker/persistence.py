@@ -28,6 +28,7 @@ from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import PersistedListing
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import SequenceId
 from blockfed.storage.chunk_file import ChunkFile
@@ -141,11 +142,14 @@ class PersistedChunks:
                 raise RequestError(ErrorCode.STORAGE_FULL, detail) from None
             raise
 
-    async def list_chunks(self, persisted_id: SequenceId, *, verify_checksums: bool) -> list[int]:
-        indexes = sorted(await self._locate_chunks(persisted_id))
+    async def list_chunks(
+        self, persisted_id: SequenceId, *, verify_checksums: bool
+    ) -> PersistedListing:
+        indexes = sorted(locations := await self._locate_chunks(persisted_id))
         if verify_checksums:
-            return [frame.index async for frame in self.read_frames(persisted_id, indexes)]
-        return indexes
+            indexes = [frame.index async for frame in self.read_frames(persisted_id, indexes)]
+        checksums = (footer.checksums[i] for i in indexes for _, footer in locations[i])
+        return PersistedListing(chunk_indexes=tuple(indexes), checksums=tuple(checksums))
 
     async def read_frames(
         self, persisted_id: SequenceId, chunk_indexes: Collection[int]

@@ -278,12 +278,11 @@ class Worker:
 
     async def _list_persisted_chunks(
         self, _: Peer, command: persistence.ListPersisted
-    ) -> ChunkIndexes:
+    ) -> persistence.PersistedListing:
         self._fence_command(command)
-        chunk_indexes = await self._persisted.list_chunks(
+        return await self._persisted.list_chunks(
             command.persisted_id, verify_checksums=command.verify_checksums
         )
-        return ChunkIndexes(chunk_indexes=tuple(chunk_indexes))
 
     def _read_persisted_chunks(
         self, _: Peer, request: persistence.ReadPersisted
