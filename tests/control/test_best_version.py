@@ -5,10 +5,10 @@ from safetensors.numpy import load_file
 
 from blockfed import Client, ConfigurationError, RequestError
 from blockfed.client.revocations import read_revocations
+from blockfed.errors import EXPECTED_ERROR_STATUS
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.protocol.control import GET_DASHBOARD
 from blockfed.protocol.rpc import Empty
-from blockfed.server.cluster.process import EXPECTED_ERROR_STATUS
 from blockfed.site.exchange import read_version_id
 from tests.control.harness import create_cluster, run_command
 from tests.control.test_retention import run_rounds

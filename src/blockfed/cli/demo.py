@@ -3,17 +3,16 @@
 import json
 import signal
 from contextlib import closing
-from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
 import typer
 from rich.console import Console
 
-from blockfed.errors import BlockfedError
+from blockfed.errors import require_extra
 from blockfed.transport.runtime import tune_process
 
-REQUIRED_MODULES = ("torch", "matplotlib", "tomli_w")
+REQUIRED_MODULES = ("torch", "matplotlib", "tomli_w", "psutil")
 
 
 def run_demo(
@@ -37,11 +36,7 @@ def run_demo(
     as_json: Annotated[bool, typer.Option("--json", help="Print the results as JSON.")] = False,
 ) -> None:
     """Train a five-modality model on a local cluster, and compare it with whole-model FedAvg."""
-    if missing_names := [name for name in REQUIRED_MODULES if find_spec(name) is None]:
-        raise BlockfedError(
-            f"the demo needs {', '.join(missing_names)}; install the `demo` extra with "
-            "`pip install '.[demo]'` in the source directory"
-        )
+    require_extra("demo", REQUIRED_MODULES)
     output_directory.mkdir(parents=True, exist_ok=True)
 
     # Imported here, so that the other commands start quickly and need no extra.

@@ -318,7 +318,9 @@ class Operator(Session):
     ) -> Version:
         block_names = list(profile.layout.blocks)
         with contextlib.ExitStack() as stack:
-            directory = stack.enter_context(tempfile.TemporaryDirectory(dir=parent_directory))
+            directory = stack.enter_context(
+                tempfile.TemporaryDirectory(dir=parent_directory, ignore_cleanup_errors=True)
+            )
             while number is None:  # a slow export that followed the latest version might never end
                 latest = self.call(operators.GET_LATEST, Empty(), timeout).number
                 if stack.enter_context(self.lease_versions([latest], timeout)):

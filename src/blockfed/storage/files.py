@@ -66,7 +66,9 @@ def write_file_durably(path: Path, content: bytes | memoryview) -> None:
 def stage_file(path: Path) -> Iterator[Path]:
     """Yield a temporary path to write, which then replaces `path` like `write_file_durably`."""
     prefix = f".{path.name}."
-    with tempfile.TemporaryDirectory(TEMPORARY_SUFFIX, prefix, path.parent) as directory:
+    with tempfile.TemporaryDirectory(
+        TEMPORARY_SUFFIX, prefix, path.parent, ignore_cleanup_errors=True
+    ) as directory:
         staged_path = Path(directory, path.name)
         yield staged_path
         with contextlib.suppress(OSError):  # on SMB and FAT, the mount options set every mode

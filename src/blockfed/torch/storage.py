@@ -52,7 +52,7 @@ class PrivateStore:
         self._baseline: dict[str, torch.Tensor] = {}
         with self._lock_file():
             for abandoned in site_directory.glob(f".{self.path.stem}.*{TEMPORARY_SUFFIX}"):
-                shutil.rmtree(abandoned)
+                shutil.rmtree(abandoned, ignore_errors=True)  # NFS keeps a file that is open
 
     def restore_tensors(self, tensors: Tensors, are_newer: bool = False) -> None:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value.

@@ -12,12 +12,11 @@ from pathlib import Path
 from typing import NoReturn
 
 from blockfed.concurrency import run_until_first
-from blockfed.errors import BlockfedError
+from blockfed.errors import EXPECTED_ERROR_STATUS, BlockfedError
 from blockfed.server.cluster.shutdown import EXIT_WITH_PARENT_VARIABLE, wait_for_shutdown
 
 STOP_TIMEOUT_SECONDS = 40
 RESTART_INTERVAL_SECONDS = 1
-EXPECTED_ERROR_STATUS = 2  # the command's exit status after an error that it has explained
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,100 @@
+"""The table of commands. A command's module is imported only to run or to list it."""
+
+import pkgutil
+from collections.abc import Sequence
+
+import typer
+
+from blockfed.errors import MissingExtraError
+
+# By command: its module in this package, and its function.
+COMMANDS = {
+    "demo": "demo:run_demo",
+    "simulate": "simulate:run_simulation",
+    "init": "initialize:create_federation",
+    "replica": "nodes:start_replica",
+    "worker": "nodes:start_worker",
+    "fetch": "exchange:fetch_version",
+    "submit": "exchange:submit_update",
+    "report": "evaluation:report_evaluation",
+    "status": "status:show_status",
+    "dashboard": "monitoring:show_dashboard",
+    "health": "status:check_health",
+    "backup": "backup:create_backup",
+    "restore": "backup:restore_replica",
+    "gateway": "topology:configure_gateway",
+    "node add-worker": "topology:add_worker",
+    "node reissue": "topology:reissue_node",
+    "node revoke": "topology:revoke_node",
+    "site invite": "sites:create_invitations",
+    "site join": "enrollment:join_with_token",
+    "site check": "enrollment:check_site",
+    "site list": "sites:list_sites",
+    "site update": "sites:update_site",
+    "site revoke": "sites:revoke_site",
+    "cluster up": "nodes:start_cluster",
+    "round close": "rounds:close_round",
+    "round pause": "rounds:pause_rounds",
+    "round resume": "rounds:resume_rounds",
+    "config show": "settings:show_config",
+    "config set": "settings:set_config",
+    "version list": "versions:list_versions",
+    "version show": "versions:show_version",
+    "version compare": "versions:compare_versions",
+    "version export": "versions:export_version",
+    "version rollback": "versions:roll_back",
+    "version accept-loss": "recovery:accept_loss",
+    "version pin": "versions:pin_version",
+    "version unpin": "versions:unpin_version",
+    "version verify": "audit:verify_versions",
+    "monitoring prometheus": "monitoring:configure_prometheus",
+    "monitoring tensorboard": "monitoring:export_tensorboard",
+    "audit contributions": "audit:list_contributions",
+    "audit actions": "audit:list_actions",
+}
+GROUP_DESCRIPTIONS = {
+    "node": "Add, replace or revoke a machine.",
+    "site": "Manage the sites, or join as one.",
+    "cluster": "Run the nodes.",
+    "round": "Control the open round.",
+    "config": "Show and change the settings of a running cluster.",
+    "version": "Inspect, export and restore versions.",
+    "monitoring": "Connect Prometheus or TensorBoard.",
+    "audit": "List contributions and operator actions.",
+}
+
+
+def add_commands(app: typer.Typer, arguments: Sequence[str]) -> None:
+    """Add the command or the group that `arguments` start with, or else every command."""
+    groups = {"": app}
+    for command in _select_commands(arguments):
+        group_name, _, name = command.rpartition(" ")
+        if group_name not in groups:
+            description = GROUP_DESCRIPTIONS[group_name]
+            groups[group_name] = typer.Typer(help=description, no_args_is_help=True)
+            app.add_typer(groups[group_name], name=group_name)
+        try:
+            function = pkgutil.resolve_name(f"{__package__}.{COMMANDS[command]}")
+        except MissingExtraError as error:
+            _add_unavailable_command(groups[group_name], name, error)
+        else:
+            groups[group_name].command(name)(function)
+
+
+def _select_commands(arguments: Sequence[str]) -> list[str]:
+    for word_count in (2, 1):
+        words = list(arguments[:word_count])
+        if commands := [name for name in COMMANDS if name.split()[:word_count] == words]:
+            return commands
+    return list(COMMANDS)
+
+
+def _add_unavailable_command(group: typer.Typer, name: str, error: MissingExtraError) -> None:
+    @group.command(
+        name,
+        help=f"Needs the `{error.extra}` extra.",
+        add_help_option=False,
+        context_settings={"allow_extra_args": True, "ignore_unknown_options": True},
+    )
+    def raise_error() -> None:
+        raise error
