@@ -5,14 +5,15 @@ import re
 from collections.abc import Mapping
 from typing import Any
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.model.dtypes import is_bfloat16
 from blockfed.model.schema import format_names
 
 POWER_ITERATION_COUNT = 64
 MIN_NORM_TOLERANCE = 1e-4
+BFLOAT16_EPSILON = 2**-7  # ml_dtypes has it too, but is slow to import
 # The name suffixes of the left vector, the right vector and the weight of a spectral normalization.
 SPECTRAL_NORM_SUFFIXES = (("_u", "_v", "_orig"), (".0._u", ".0._v", ".original"))
 # These depend on the module's code: an earlier parametrization, or a range of integers.
@@ -66,9 +67,9 @@ def _fit_vectors(
 ) -> tuple[Any, Any] | None:
     axes = [axis for axis, size in enumerate(weight.shape) if (size,) == left.shape]
     is_outer_product = right.ndim == 1 and 0 < weight.size == left.size * right.size
-    if not (axes and is_outer_product) or left.dtype.kind in "biuc":
+    if not (axes and is_outer_product and (left.dtype.kind == "f" or is_bfloat16(left.dtype))):
         return None
-    epsilon = float(ml_dtypes.finfo(left.dtype).eps)  # type: ignore[no-untyped-call]
+    epsilon = BFLOAT16_EPSILON if is_bfloat16(left.dtype) else float(np.finfo(left.dtype).eps)
     left, right, weight = (np.asarray(array, np.float32) for array in (left, right, weight))
     # No file records the output axis. Even the mean vectors have a large product only along it.
     matrices = (np.moveaxis(weight, axis, 0).reshape(left.size, -1) for axis in axes)
