@@ -11,6 +11,7 @@ from blockfed.codec.kernels import (
     fold_payloads,
 )
 from blockfed.model.codec import Encoding, Payload
+from tests.aggregation.fuzzing import run_fuzzer
 
 SIZES = [1, 127, 128, 129, 1000, 70_001]
 FIXED_SIZE_ENCODINGS = [Encoding.FLOAT32, Encoding.BFLOAT16, Encoding.INT8, Encoding.INT4]
@@ -182,3 +183,44 @@ def test_native_functions_validate_their_arguments(native):
     ]:
         with pytest.raises((TypeError, ValueError)):
             function(*arguments)
+
+
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("has_base", [True, False])
+def test_fused_step_has_the_bits_of_separate_operations(backend, size, has_base):
+    base, values = generate_values(size), generate_values(size, 1)
+    step = values / np.float32(1234.567) * 0.7
+    expected = base + step if has_base else step
+
+    result = kernels.add_quotients(base if has_base else None, values, 1234.567, 0.7)
+
+    assert result.values.tobytes() == expected.tobytes()
+    assert result.largest_magnitude == np.abs(expected).max()
+    assert result.squared_norm == pytest.approx(np.square(np.float64(step)).sum(), rel=1e-4)
+
+
+@pytest.mark.parametrize("index", [0, 200, 299])
+@pytest.mark.parametrize("value", [np.nan, -np.inf, 3e38])
+@pytest.mark.parametrize("encoding", Encoding)
+def test_step_reports_a_non_finite_result(backend, encoding, value, index):
+    base, direction = np.ones((2, 300), np.float32)
+    base[index], direction[index] = 3e38, value
+
+    assert not math.isfinite(kernels.CODECS[encoding].apply_step(base, direction).largest_magnitude)
+
+
+@pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS[1:])
+def test_sparse_lossy_payload_is_compressed_except_for_protocol_1(native, encoding):
+    values = np.pad(np.random.default_rng(0).normal(size=300).astype("f4"), 5000)
+    payload, zeros = encode_values(values, encoding), encode_values(np.zeros(9, "f4"), encoding)
+
+    compressed = kernels.compress_payload(payload)
+
+    assert len(compressed.content) < 1500
+    assert decode_values(compressed).tobytes() == decode_values(payload).tobytes()
+    assert kernels.compress_payload(payload, is_legacy=True) is payload
+    assert kernels.compress_payload(zeros, is_legacy=True).content == b""
+
+
+def test_fuzzing_under_sanitizers_finds_no_error(tmp_path):
+    run_fuzzer("fuzz_native.c", [generate_values(size).tobytes() for size in SIZES[:-1]], tmp_path)

@@ -1,10 +1,6 @@
 """The lossless encoding: every instruction set against the NumPy definition."""
 
 import math
-import shutil
-import subprocess
-import sysconfig
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,6 +9,7 @@ from blockfed.codec import kernels
 from blockfed.codec.kernels import compute_payload_squared_norm, encode_values, fold_payloads
 from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.codec import Encoding, Payload
+from tests.aggregation.fuzzing import run_fuzzer
 
 native = pytest.importorskip("blockfed.codec._lossless")
 
@@ -138,19 +135,9 @@ def test_encoder_falls_back_to_float32_but_not_for_zeros(monkeypatch, has_extens
 
 
 def test_fuzzing_under_sanitizers_finds_no_error(tmp_path):
-    options = ["-g", "-fsanitize=fuzzer,address,undefined", "-fno-sanitize-recover=all"]
-    probe = ["clang", *options, "-xc", "-", "-o", tmp_path / "probe"]
-    source = b"int LLVMFuzzerTestOneInput(void *data, long size) { return 0; }"
-    if not shutil.which("clang") or subprocess.run(probe, input=source).returncode:
-        pytest.skip("clang with libFuzzer is not installed")
-    options += [f"-I{sysconfig.get_path('include')}", f"-I{Path(kernels.__file__).parent}"]
-    target, corpus = Path(__file__).with_name("fuzz_lossless.c"), tmp_path / "corpus"
-    corpus.mkdir()
+    inputs = []
     for size in SIZES[:-1]:
         delta, parameters = generate_delta(size), np.uint16([size, 99, 5, 3]).tobytes()
-        (corpus / f"values-{size}").write_bytes(parameters + delta.tobytes())
-        (corpus / f"payload-{size}").write_bytes(parameters + native.encode(delta))
+        inputs += [parameters + delta.tobytes(), parameters + native.encode(delta)]
 
-    subprocess.run(["clang", *options, target, "-o", tmp_path / "fuzz"], check=True)
-
-    subprocess.run(["./fuzz", corpus, "-seed=1", "-runs=2000"], check=True, cwd=tmp_path)
+    run_fuzzer("fuzz_lossless.c", inputs, tmp_path)

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from blockfed import Operator
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.testing import LocalCluster
@@ -116,8 +117,17 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         expected_releases[name] = RELEASE
         wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
         wait_for_rounds(3)
+        if name == status.leader:
+            with pytest.raises(RequestError, match="needs feature level 2"):
+                operator.change_settings({"encodings.download": "int4"}, TIMEOUT)
     wait_until(lambda: operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSION, TIMEOUT)
     wait_for_rounds(5)
+    if settings:  # the old sites keep sending int8
+        operator.change_settings({"encodings.upload": None, "encodings.download": None}, TIMEOUT)
+        wait_for_rounds(4)
+        updates = operator.get_record(operator.get_status(TIMEOUT).latest.number).ledger.updates
+        encodings = {(u.site[:3], u.encoding.precision) for u in updates}
+        assert encodings == {("old", "int8"), ("new", "float32")}
 
     assert operator.get_status(TIMEOUT).sites_by_release == {
         PREVIOUS_RELEASE: ["old", "old-batch"],
@@ -132,7 +142,8 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
 
 def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, resources):
     tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
-    config = CONFIG + 'model = { lookup_tables = ["0.weight"] }'
+    config = CONFIG + 'model = { lookup_tables = ["0.weight"] }\n'
+    config += 'encodings = { upload = "int4", download = "int4" }'  # unknown to the old sites
     inputs = write_init_inputs(tmp_path, config, tensors)
     cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 2, partitionable=False))
     sites = [

@@ -1,3 +1,6 @@
+import pytest
+
+from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Declaration
 from blockfed.server.coordinator.admission import Admission
@@ -38,3 +41,19 @@ def test_slow_uploads_are_admitted_within_the_memory_if_a_disk_is_unusable():
         return len(admission.select_uploads(uploads, 0, 600, [], use_disks=use_disks))
 
     assert (count_admitted(True), count_admitted(False)) == (5, 2)
+
+
+@pytest.mark.parametrize(
+    ("encoding", "expected_count"),
+    [(Encoding.LOSSLESS, 2), (Encoding.INT8, 9), (Encoding.INT4, 19)],
+)
+def test_admission_reserves_the_size_of_the_declared_encoding(encoding, expected_count):
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, 800))  # 400 MiB for each worker, of 1 GiB
+    placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None)
+    uploads = [build_upload(f"site-{index}", "report", None) for index in range(30)]
+    for upload in uploads:
+        upload.declaration = upload.declaration.replace(encoding=encoding)
+
+    selected = Admission(layout, placement, SITE_COUNTS).select_uploads(uploads, 0, 600, [])
+
+    assert len(selected) == expected_count

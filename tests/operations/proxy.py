@@ -23,12 +23,18 @@ class Proxy(socketserver.ThreadingTCPServer):
         self._link_lock, self._link_free_at = threading.Lock(), 0
         self.tls_context = tls_context
         self.targets = []
+        self.sent_bytes = self.received_bytes = 0  # by the clients
         self.idle_close_count = 0
         url = f"http://127.0.0.1:{self.server_address[1]}"
         self.environment = {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
 
-    def wait_for_link(self, byte_count):
+    def transmit_bytes(self, byte_count, is_sent):
+        """Count the bytes, and wait until the link has carried them."""
         with self._link_lock:
+            self.sent_bytes += byte_count * is_sent
+            self.received_bytes += byte_count * (not is_sent)
+            if not self.bytes_per_second:
+                return
             now = time.monotonic()
             started_at = max(self._link_free_at, now - BURST_SECONDS)
             self._link_free_at = free_at = started_at + byte_count / self.bytes_per_second
@@ -65,7 +71,6 @@ class Tunnel(socketserver.StreamRequestHandler):
             for source in sources:
                 if not (content := source.recv(1 << 16)):
                     return
-                if self.server.bytes_per_second:
-                    self.server.wait_for_link(len(content))
+                self.server.transmit_bytes(len(content), source is self.connection)
                 destinations[source].sendall(content)
         self.server.idle_close_count += 1

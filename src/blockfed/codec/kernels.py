@@ -174,7 +174,7 @@ CODECS = {
         _LosslessCodec(Encoding.LOSSLESS, _encode_lossless),
         Codec(Encoding.BFLOAT16, _encode_bfloat16),
         Codec(Encoding.INT8, partial(_quantize_values, Encoding.INT8)),
-        Codec(Encoding.INT4, partial(_quantize_values, Encoding.INT4)),
+        _Int4Codec(Encoding.INT4, partial(_quantize_values, Encoding.INT4)),
     )
 }
 

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pydantic import model_validator
 
+from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig, EncodingConfig
 from blockfed.model.record import Record, compute_digest
 from blockfed.protocol.errors import RefusalReason
@@ -57,7 +58,8 @@ class Probe(Record):
     min_contributors: int = 2
     rare_site_count: int = 3  # also K of the rare modality, so one absent site holds its block
     max_staleness: int = 3
-    encodings: EncodingConfig = EncodingConfig()  # each represents the updates exactly
+    # Every upload encoding represents the updates exactly. `download` is the run's least exact one.
+    encodings: EncodingConfig = EncodingConfig()
 
     @model_validator(mode="after")
     def validate_chunk_bytes(self) -> Self:
@@ -198,8 +200,9 @@ class Probe(Record):
         tolerance = 16 * float(np.spacing(max(np.abs(old_patterns).max(), np.float32(1))))
         steps = new_patterns.astype(np.float64)
         steps[:-1] -= old_patterns[:-1]  # the buffer is a mean of values, not of deltas
-        if self.encodings.download == "int8":  # near a tie, equal weights round one quantum apart
-            tolerance += float(np.abs(steps[:-1]).max()) / 127
+        if not (download := Encoding(self.encodings.download)).is_exact:
+            # Near a tie, equal weights round one quantum apart. A smaller weight is invisible.
+            tolerance += float(np.abs(steps[:-1]).max()) / download.max_element
         chunks = [
             self._decode_slots(np.roll(step, -offset).reshape(-1, SLOT_SIZE), tolerance)
             for step, offset in zip(steps, self._get_offsets(block), strict=True)
