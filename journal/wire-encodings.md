@@ -14,7 +14,7 @@ These options were compared on paper; only the last was built.
 |---|---|---|
 | Quantize the new values | 1/3.9 | The error is relative to the weights, not to the much smaller step. Sites would hold something other than the version. |
 | Commit the exact step, and send a quantized one | 1/3.9 | Sites drift from the version, and no digest can be checked. |
-| **Commit the quantized step** | 1/3.88 | Chosen. The version depends on the encoding, so the setting is part of the immutable schema. |
+| **Commit the quantized step** | 1/3.88 | Chosen. The version depends on the encoding, so all sites share the setting. |
 
 - The step names its base **by digest**, not by version number. Held blocks, rollbacks and prefetched
   candidates then need no special case: an entry copied into a later manifest is still true. A site
