@@ -119,7 +119,9 @@ def test_initial_version_must_equal_the_workloads_model(reference):
 
 
 @pytest.mark.parametrize("round_bytes", [0, 10**12], ids=["every_element", "sampled"])
-@pytest.mark.parametrize(("upload", "download"), [("bfloat16", "float32"), ("int8", "int8")])
+@pytest.mark.parametrize(
+    ("upload", "download"), [("bfloat16", "float32"), ("int8", "int8"), ("int4", "int4")]
+)
 def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, download, round_bytes):
     workload = WORKLOAD.replace(encodings=EncodingConfig(upload=upload, download=download))
     layout, table = build_layout(workload), ValueTable(workload)
@@ -131,7 +133,7 @@ def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, downlo
         payloads = [table.generate_payload(site.index, 3, chunk) for site in members]
         total = fold_chunk(payloads, weights)
         config, old_values = layout.blocks[chunk.block].config, generate_initial_chunk(chunk)
-        return advance_chunk(config, chunk, old_values, (), total, sum(weights)).values
+        return advance_chunk(config, chunk, old_values, (), total, sum(weights), download).values
 
     other_sites = [site for site in SITES if site is not LIGHTEST_SITE]
     assert check_chunks(reference, [aggregate_chunk(c, SITES) for c in layout.chunks]) == []

@@ -187,8 +187,9 @@ def test_documented_workload_file_is_valid(start_simulation, tmp_path):
     assert (tmp_path / "model.safetensors").stat().st_size > 4 * 2_500_000
 
 
-def test_int8_moves_a_quarter_of_the_bytes_in_every_round(start_simulation):
-    options = ("--rounds", 4, "--encoding", "int8", "--site-processes", 2)
+@pytest.mark.parametrize(("encoding", "ratio"), [("int8", 3.8), ("int4", 7.45)])
+def test_lossy_encoding_reduces_the_bytes_of_every_round(start_simulation, encoding, ratio):
+    options = ("--rounds", 4, "--encoding", encoding, "--site-processes", 2)
     workload = scale_workload(resize_sites(load_workload("tuvara"), 12), 0.001, None)
     float32_bytes = sum(site.update_bytes for site in build_sites(workload))
 
@@ -196,5 +197,5 @@ def test_int8_moves_a_quarter_of_the_bytes_in_every_round(start_simulation):
 
     assert report["verified_every_element"]
     for figures in report["rounds"]:
-        assert 3.8 < float32_bytes / figures["uploaded_bytes"] < 3.9
-        assert 3.8 < float32_bytes / figures["downloaded_bytes"] < 3.9
+        assert ratio < float32_bytes / figures["uploaded_bytes"] < ratio + 0.1
+        assert ratio < float32_bytes / figures["downloaded_bytes"] < ratio + 0.1

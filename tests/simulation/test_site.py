@@ -16,7 +16,8 @@ def test_site_skips_the_round_that_counted_its_late_update():
     connection, results = mock.Mock(), []
     connection.network.uplink.byte_count = connection.network.downlink.byte_count = 0
     clock = mock.Mock(sleep_until=mock.AsyncMock(), get_time=lambda: 0)
-    site = SimulatedSite(plan, connection, mock.Mock(), None, clock, results.append)
+    table = mock.Mock(encoding="lossless")
+    site = SimulatedSite(plan, connection, mock.Mock(), table, clock, results.append)
     version = VersionId(number=0, digest="0" * 64)
     manifest = mock.Mock(number=0)
     outcome = Outcome(version_number=2, counted_blocks=[], held_blocks=[])

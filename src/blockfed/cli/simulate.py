@@ -8,7 +8,7 @@ import signal
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import typer
 
@@ -131,9 +131,11 @@ def run_simulation(
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
     workload = workload.replace(values=values or workload.values)
     if encoding:
-        download: Literal["int8", "float32"] = "int8" if encoding is Encoding.INT8 else "float32"
+        download = Encoding.FLOAT32 if encoding is Encoding.BFLOAT16 else encoding
         workload = workload.replace(
-            encodings=EncodingConfig(upload=encoding, download=download),
+            encodings=EncodingConfig.model_validate(
+                {"upload": encoding, "download": download.value}
+            ),
             is_compressed=encoding is not Encoding.FLOAT32,
         )
     all_sites = build_sites(workload)

@@ -71,9 +71,6 @@ class EncodingConfig(Record):
     upload: Precision = Encoding.FLOAT32
     download: DownloadPrecision = "float32"
 
-    def select_step_encoding(self, feature_level: int) -> Encoding | None:
-        return Settings().get_encodings(self).select_step_encoding(feature_level)
-
 
 class EncodingSettings(Record):
     """The table `[encodings]`. Each update has one of `upload`, which has the most exact first."""

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.model.codec import GROUP_SIZE
+from blockfed.model.codec import GROUP_SIZE, Encoding
 from blockfed.model.layout import Chunk, Layout
 from blockfed.simulation.population import SitePlan
 from blockfed.simulation.values import Indexes, ValueTable
@@ -40,6 +40,7 @@ class Reference:
         )
         self._workload = workload
         self._layout = layout
+        self._step_encoding = Encoding(workload.encodings.download)
         self._table = ValueTable(workload)
         generator = np.random.default_rng(workload.seed)
         self._indexes = [self._choose_indexes(chunk, generator) for chunk in layout.chunks]
@@ -101,8 +102,10 @@ class Reference:
             absolute_sum += np.abs(term, out=term)
         roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * absolute_sum
         tolerance = FLOAT32_ROUNDOFF * roundoffs
-        if not chunk.step_encoding.is_exact:
-            tolerance += _compute_step_tolerance(expected - parent[chunk.index])
+        if not self._step_encoding.is_exact:
+            tolerance += _compute_step_tolerance(
+                expected - parent[chunk.index], self._step_encoding
+            )
         return expected, tolerance
 
     def _choose_indexes(self, chunk: Chunk, generator: np.random.Generator) -> Indexes:
@@ -110,7 +113,7 @@ class Reference:
         size = chunk.size // 4
         if self.is_exhaustive or size <= SAMPLES_PER_CHUNK:
             return slice(None)
-        if not chunk.step_encoding.is_exact:  # whole groups: the error depends on their maxima
+        if not self._step_encoding.is_exact:  # whole groups: the error depends on their maxima
             last_group = (size - 1) // GROUP_SIZE
             groups = np.unique([0, last_group, *generator.integers(last_group + 1, size=2)])
             indexes = (groups[:, None] * GROUP_SIZE + np.arange(GROUP_SIZE)).ravel()
@@ -119,7 +122,7 @@ class Reference:
         return np.concatenate([[0, size - 1], generator.integers(bounds[:-1], bounds[1:])])
 
 
-def _compute_step_tolerance(step: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return half of each group's int8 scale, plus 0.2% for the scale's own float32 error."""
+def _compute_step_tolerance(step: NDArray[np.float64], encoding: Encoding) -> NDArray[np.float64]:
+    """Return half of each group's scale, plus 0.2% for the scale's own float32 error."""
     largest = np.maximum.reduceat(np.abs(step), np.arange(0, len(step), GROUP_SIZE))
-    return (0.501 * largest / 127).repeat(GROUP_SIZE)[: len(step)]
+    return (0.501 * largest / encoding.max_element).repeat(GROUP_SIZE)[: len(step)]

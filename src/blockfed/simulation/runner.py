@@ -112,9 +112,12 @@ def _check_cluster(workload: Workload, operator: Operator) -> None:
         operator.get_status(OPERATOR_TIMEOUT_SECONDS).settings,
     )
     profile = operator.call(GET_PROFILE, Empty(), OPERATOR_TIMEOUT_SECONDS)
+    schema = Schema.decode(profile.encoded_schema)
     if (actual.rounds, actual.modalities) != (expected.rounds, expected.modalities):
         subject = "[rounds] or [modalities] settings"
-    elif Schema.decode(profile.encoded_schema) != build_layout(workload).schema:
+    elif actual.get_encodings(schema.encodings) != expected.encodings:
+        subject = "encodings"
+    elif schema != build_layout(workload).schema:
         subject = "blocks, tensors or encodings"
     else:
         return

@@ -46,7 +46,10 @@ class GeneratedUpdate:
     def __init__(self, plan: SitePlan, base: VersionId, table: ValueTable) -> None:
         update_id = compute_digest(f"{plan.name}/{base.digest}".encode())[:32]
         self.declaration = Declaration(
-            update_id=update_id, base=base, example_counts=plan.example_counts
+            update_id=update_id,
+            base=base,
+            example_counts=plan.example_counts,
+            encoding=table.encoding,
         )
         self._site_index = plan.index
         self._table = table

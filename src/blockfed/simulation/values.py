@@ -28,7 +28,7 @@ class ValueTable:
     """The initial model and every delta of a workload."""
 
     def __init__(self, workload: Workload) -> None:
-        self._encoding = workload.upload_encoding
+        self.encoding = workload.upload_encoding
         self._chunk_bytes = workload.cluster.chunk_bytes
         generator = np.random.default_rng(workload.seed)
         size = (WINDOW_COUNT + self._chunk_bytes // 4 // PERIOD + 1) * PERIOD
@@ -49,7 +49,7 @@ class ValueTable:
         self, site_index: int, base_version: int, chunk: Chunk, indexes: Indexes
     ) -> NDArray[np.floating]:
         """Return the exact values that `indexes` of an upload denote, without the decoders."""
-        if self._encoding.is_exact:
+        if self.encoding.is_exact:
             offset = self._get_offset(site_index, base_version, chunk)
             return self._deltas[offset : offset + chunk.value_count][indexes]
         return _decode_payload(self.generate_payload(site_index, base_version, chunk), indexes)
@@ -75,7 +75,7 @@ class ValueTable:
         return window_index * PERIOD + phase
 
     def _encode_window(self, offset: int, value_count: int) -> Payload:
-        return encode_values(self._deltas[offset : offset + value_count], self._encoding)
+        return encode_values(self._deltas[offset : offset + value_count], self.encoding)
 
 
 def _generate_weights(generator: np.random.Generator, size: int) -> Values:
@@ -107,6 +107,14 @@ def _decode_payload(payload: Payload, indexes: Indexes) -> NDArray[np.floating]:
         return (np.frombuffer(content, np.uint16)[indexes].astype(np.uint32) << 16).view(np.float32)
     positions = np.arange(value_count) if isinstance(indexes, slice) else indexes
     scales = np.frombuffer(content, np.float32, -(-value_count // GROUP_SIZE))
-    elements = np.frombuffer(content, np.int8, offset=scales.nbytes)[positions]
-    values: NDArray[np.float64] = scales[positions // GROUP_SIZE].astype(np.float64) * elements
+    packed = np.frombuffer(content, np.int8, offset=scales.nbytes)
+    groups, offsets = np.divmod(positions, GROUP_SIZE)
+    if encoding is Encoding.INT4:
+        byte_counts = (np.minimum(value_count - groups * GROUP_SIZE, GROUP_SIZE) + 1) // 2
+        is_high, byte_offsets = np.divmod(offsets, byte_counts)
+        nibbles = packed[groups * (GROUP_SIZE // 2) + byte_offsets] >> 4 * is_high
+        elements = (nibbles + 8) % 16 - 8
+    else:
+        elements = packed[positions]
+    values: NDArray[np.float64] = scales[groups].astype(np.float64) * elements
     return values

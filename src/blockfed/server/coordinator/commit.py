@@ -26,7 +26,7 @@ async def finalize_round(
     placement = assignment.placement
     old_chunks = sealed.round.parent.manifest.index_chunks(context.layout)
     feature_level = context.state_store.state.feature_level
-    step_encoding = context.layout.schema.encodings.select_step_encoding(feature_level)
+    step_encoding = context.state_store.encodings.select_step_encoding(feature_level)
     stamp = context.issue_stamp()
     context.set_activity("the workers to compute the new version")
     replies = await context.send_commands(
