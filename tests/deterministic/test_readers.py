@@ -9,7 +9,13 @@ from blockfed.protocol import operators, replicas, workers
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.leases import SET_LEASE, LeaseRequest
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import SubmitRequest, UpdateState, build_refusal
+from blockfed.protocol.sites import (
+    READ_CHUNKS,
+    ChunkRequest,
+    SubmitRequest,
+    UpdateState,
+    build_refusal,
+)
 from blockfed.protocol.throttle import (
     MAX_DELAY_SECONDS,
     MAX_THROTTLED_SECONDS,
@@ -18,7 +24,7 @@ from blockfed.protocol.throttle import (
 )
 from blockfed.server.coordinator.api.updates import advance_update
 from tests.deterministic.test_operator_commands import delay_commit, run_until_checked
-from tests.deterministic.test_regressions import connect_operator, delay_next_request
+from tests.deterministic.test_regressions import block_links, connect_operator, delay_next_request
 
 
 async def get_context(simulation):
@@ -158,5 +164,26 @@ def test_overdue_round_names_what_it_waits_for(step, expected):
         status = await operator.call(operators.GET_STATUS, Empty())
         assert expected in status.waiting_for
         assert f"overdue: it waits for {status.waiting_for}" in str(status.alerts)
+
+    run_until_checked(scenario)
+
+
+def test_worker_omits_an_unavailable_step_while_a_replica_is_cut_off():
+    async def scenario(simulation):
+        manifest = (await get_context(simulation)).state_store.round.parent.manifest
+        cluster, worker = simulation.cluster, simulation.cluster.workers[0]
+        block_links(
+            simulation, worker, [n for n in cluster.replicas if n is not cluster.find_leader()][:1]
+        )
+        request = ChunkRequest(digests=("0" * 64, manifest.blocks["trunk"].chunks[0].digest))
+
+        async def read_chunks():
+            network = simulation.node.network
+            async with network.download(worker.address, READ_CHUNKS, request, 10) as frames:
+                assert (await frames.read_header()).index == 1
+                assert await frames.read_header() is None
+
+        await read_chunks()  # may ask the absent replica first
+        assert await measure_seconds(read_chunks()) < 1
 
     run_until_checked(scenario)

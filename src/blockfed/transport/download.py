@@ -68,6 +68,18 @@ class ChunkDownloader:
         revisions = [Revision(*item) for item in sources.items()]
         await self.download_revisions(revisions, None, store, use_replicas=use_replicas)
 
+    async def download_from_majority(self, digests: Iterable[Digest], store: StoreChunk) -> None:
+        """Pass to `store` those of `digests` that the first majority of replicas to answer has.
+
+        Unless a disk has lost data, that includes every retained chunk. So a step that no replica
+        has costs neither an error nor a timeout while a minority is absent.
+        """
+        remaining = {digest: Revision(digest, None) for digest in digests}
+        download = _Download(remaining, None, store, (), False, self._timeout)
+        error = await self._read_replicas(download, len(self._replicas) // 2 + 1)
+        if error and remaining:
+            raise error
+
     async def download_revisions(
         self,
         revisions: Iterable[Revision],
@@ -110,12 +122,13 @@ class ChunkDownloader:
         )
         last_error = next(iter(errors.values()), None)
         if use_replicas:
-            last_error = await self._read_replicas(download)
+            last_error = await self._read_replicas(download, len(self._replicas))
         if remaining:
             code = ErrorCode.NOT_FOUND if use_replicas else ErrorCode.UNAVAILABLE
             raise last_error or RequestError(code, f"no source has chunk {next(iter(remaining))}")
 
-    async def _read_replicas(self, download: "_Download") -> RequestError | None:
+    async def _read_replicas(self, download: "_Download", reply_count: int) -> RequestError | None:
+        """Return None once `reply_count` replicas have answered, or else the last error."""
         last_error = None
         for address in sorted(self._replicas, key=self.unresponsive_replicas.__contains__):
             revisions = list(download.remaining.values())
@@ -125,6 +138,9 @@ class ChunkDownloader:
                 last_error = error
                 self._replicas.remove(address)
                 self._replicas.append(address)
+            else:
+                if not (reply_count := reply_count - 1):
+                    return None
         return last_error
 
 

@@ -45,8 +45,13 @@ class ChunkCache:
         """Steps are read only on demand, because no replica needs to have them."""
         return [d for d in dict.fromkeys(self._state_digests) if self._pinned[d] is None]
 
-    async def load_chunks(self, digests: Sequence[Digest]) -> dict[Digest, memoryview]:
-        """Return the chunks of `digests` that this worker or some replica has."""
+    async def load_chunks(
+        self, digests: Sequence[Digest], *, use_majority: bool = False
+    ) -> dict[Digest, memoryview]:
+        """Return the chunks of `digests` that this worker or some replica has.
+
+        With `use_majority`, only a majority of the replicas is asked.
+        """
         payloads: dict[Digest, memoryview] = {}
 
         def find_missing() -> list[Digest]:
@@ -63,7 +68,9 @@ class ChunkCache:
             is_pinned = self._pinned.keys() >= set(missing)
             async with self._pinned_lock if is_pinned else self._unpinned_lock:
                 try:
-                    if missing := find_missing():
+                    if (missing := find_missing()) and use_majority:
+                        await self._downloader.download_from_majority(missing, store_chunk)
+                    elif missing:
                         await self._downloader.download_chunks(dict.fromkeys(missing), store_chunk)
                 except RequestError as error:
                     if error.code is not ErrorCode.NOT_FOUND:
@@ -73,7 +80,8 @@ class ChunkCache:
     async def stream_frames(self, digests: Sequence[Digest]) -> AsyncIterator[Frame]:
         for start in range(0, len(digests), CHUNKS_PER_STREAM_READ):
             group = digests[start : start + CHUNKS_PER_STREAM_READ]
-            payloads = await self.load_chunks(group)
+            # A reader asks every replica itself for a whole chunk that is omitted here.
+            payloads = await self.load_chunks(group, use_majority=True)
             for position, digest in enumerate(group, start):
                 if digest in payloads:
                     yield Frame(position, payloads[digest])
