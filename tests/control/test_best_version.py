@@ -144,3 +144,19 @@ def test_frozen_block_keeps_its_values_and_is_not_sent(cluster, client):
     for values in ({"frozen.encoder": True}, {"frozen.encoder": False}, {"frozen.trunk": 2}):
         with pytest.raises(RequestError, match=r"no shared blocks|boolean"):
             cluster.operator.change_settings(values)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_retry_has_the_same_outcome_after_a_freeze_has_changed(cluster, client, is_frozen):
+    cluster.operator.change_settings({"frozen.encoder.xray": is_frozen})
+    base = client.fetch_version(timeout=60)
+    tensors = {name: values + 1 for name, values in base.tensors.items()}
+    counts = {"trunk": 1, "encoder.xray": 1}
+    submission = client.submit_update(base, tensors, counts, timeout=60)
+    cluster.close_round()
+    outcome = submission.wait(60)
+
+    cluster.operator.change_settings({"frozen.encoder.xray": not is_frozen})
+    client.fetch_version(timeout=60)
+
+    assert client.submit_update(base, tensors, counts, timeout=60).wait(60) == outcome

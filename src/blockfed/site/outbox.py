@@ -10,7 +10,7 @@ import logging
 import os
 import time
 import weakref
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -90,11 +90,13 @@ class Outbox:
         step_count: int | None = None,
         trained_counts: Mapping[str, int] | None = None,
         is_size_fixed: bool = False,
+        omitted_blocks: Collection[str] = (),
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored.
 
         `trained_counts` is None for servers below feature level 2, which refuse the threshold's
         fields. With `is_size_fixed`, the size of no payload depends on its values.
+        `omitted_blocks` enter only the ID, so a retry is one even if they were frozen in between.
         """
         temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
         uncompressed_checksums, encodings = {}, {}
@@ -104,6 +106,8 @@ class Outbox:
         def write_chunk(chunk: Chunk, payload: Payload, schema_payload: Payload) -> None:
             index, content = chunk.index, schema_payload.content
             checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
+            if chunk.block in omitted_blocks:
+                return
             if chunk.kind is TensorKind.PARAMETER and not is_size_fixed:
                 payload = compress_payload(payload, is_legacy=trained_counts is None)
             if payload.content is not content:
@@ -135,10 +139,14 @@ class Outbox:
         declaration = Declaration(
             update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
             base=base,
-            example_counts=encoder.example_counts,
+            example_counts={
+                b: n for b, n in encoder.example_counts.items() if b not in omitted_blocks
+            },
             metrics=dict(metrics),
             step_count=step_count,
-            buffer_only_blocks=encoder.buffer_only_blocks,
+            buffer_only_blocks=tuple(
+                b for b in encoder.buffer_only_blocks if b not in omitted_blocks
+            ),
             encoding=encoder.encoding,
         )
         if trained_counts is not None:

@@ -193,13 +193,12 @@ class Site:
         valid_metrics = validate_metrics(metrics or {})
         step_count = validate_step_count(step_count)
         # An update of only frozen blocks is sent, because its caller waits for an outcome.
-        if example_counts.keys() - (frozen := set(profile.frozen_blocks)):
-            example_counts = {k: v for k, v in example_counts.items() if k not in frozen}
-            buffer_only_blocks = set(buffer_only_blocks) - frozen
+        sent_counts = {k: v for k, v in example_counts.items() if k not in profile.frozen_blocks}
+        omitted_blocks = profile.frozen_blocks if sent_counts else ()
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             check_lookup_tables(
-                self._directory, layout, base, tensors, example_counts, lookup_tables
+                self._directory, layout, base, tensors, sent_counts or example_counts, lookup_tables
             )
             encoder = DeltaEncoder(
                 layout, base, tensors, example_counts, buffer_only_blocks, precision
@@ -211,6 +210,7 @@ class Site:
                 step_count,
                 valid_counts if profile.feature_level >= 2 else None,
                 read_policy(self._directory).fixed_upload_size,
+                omitted_blocks,
             )
 
         async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:

@@ -6,7 +6,7 @@ import contextlib
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
-from blockfed.protocol.sites import GrantClaims, UpdateState, UploadPlan
+from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.inventory import locate_chunks
@@ -47,7 +47,7 @@ async def persist_update(
             _check_update_count(context, update)
             poll_seconds = FIRST_POLL_SECONDS
         transfer = _start_transfer(context, peer, update)
-    elif transfer.update.declaration.encoding != declaration.encoding:
+    elif not _have_same_payloads(transfer.update.declaration, declaration):
         transfer.task.cancel()  # a retry's payloads need their own files
         return PersistStatus()
     elif (
@@ -60,6 +60,10 @@ async def persist_update(
         lambda: transfer.is_sending or transfer.task.done(), poll_seconds
     )
     return _build_status(context, transfer)
+
+
+def _have_same_payloads(first: Declaration, retry: Declaration) -> bool:
+    return (first.encoding, first.example_counts) == (retry.encoding, retry.example_counts)
 
 
 def _check_update_count(context: LeaderContext, update: PersistedUpdate) -> None:
