@@ -6,14 +6,16 @@ import sys
 import time
 import traceback
 from collections import Counter
+from functools import partial
 
+from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.schedule import run_schedule
 
 
-def summarize_schedule(seed):
+def summarize_schedule(run, seed):
     started_at = time.process_time()
     try:
-        result = run_schedule(seed)
+        result = run(seed)
     except Exception:
         return seed, [traceback.format_exc()], {}
     return seed, result.failures, result.counts | {"cpu_seconds": time.process_time() - started_at}
@@ -31,16 +33,18 @@ def main():
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, help="default: one for each core")
     parser.add_argument("--trace", action="store_true", help="print the first seed's messages")
+    parser.add_argument("--combined", action="store_true", help="see combined.py")
     arguments = parser.parse_args()
+    run = run_combined_schedule if arguments.combined else run_schedule
     if arguments.trace:
-        result = run_schedule(arguments.first_seed)
+        result = run(arguments.first_seed)
         print(*result.format_trace(), *result.failures, sep="\n")
         return bool(result.failures)
 
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     totals, failed_seeds = Counter(), []
     with multiprocessing.Pool(arguments.processes) as pool:
-        for seed, failures, counts in pool.imap_unordered(summarize_schedule, seeds):
+        for seed, failures, counts in pool.imap_unordered(partial(summarize_schedule, run), seeds):
             totals.update(counts)
             if failures:
                 failed_seeds.append(seed)

@@ -49,6 +49,8 @@ class Node:
         scheduler, drift = self._cluster.scheduler, self._cluster.max_clock_drift
         scheduler.log_event(self.name, "starts")
         self.is_powered = True
+        if self.peer.role is Role.SITE:
+            self.service = None
         self.loop = ProcessLoop(scheduler, self, scheduler.draw_seconds(1 / drift, drift))
         self.network = SimulatedNetwork(self._cluster.fabric, self)
         self.loop.create_task(self._run_process())

@@ -24,6 +24,7 @@ class Config:
     staging_memory_bytes: int
     staging_disk_bytes: int
     max_clock_drift: float  # the largest ratio between a monotonic clock's rate and the true one
+    first_site_example_count: int = 10
 
 
 def draw_config(random):

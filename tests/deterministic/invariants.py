@@ -38,6 +38,7 @@ class Auditor:
         self._fail = cluster.scheduler.record_failure
         self._candidates = {}  # by digest
         self._persisted_updates = {}  # in the store, by key
+        self._once_frozen_blocks = set()
         self._heads = {}  # of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         cluster.fabric.step_observers.append(self._observe_step)
@@ -103,6 +104,31 @@ class Auditor:
         if committed != requested:
             self._fail("store", f"the rollbacks are {committed}; the operator was told {requested}")
 
+    def list_limited_updates(self):
+        return [u for record in self.versions for u in record.ledger.updates if u.limited_counts]
+
+    def list_effective_events(self):
+        """Return the events, with the ledgers' limited counts and without omitted frozen blocks."""
+        min_count = 10 * self.state.settings.rounds.max_count_ratio  # no site has fewer than 10
+        for limited in self.list_limited_updates():
+            if any(limited.example_counts[block] <= min_count for block in limited.limited_counts):
+                self._fail("store", f"P10: the ordinary count of {limited.site} is limited")
+        entries = {u.update_id: u for record in self.versions for u in record.ledger.updates}
+        counts = {}  # by sequence number
+        for update in (update for site in self._workload.sites for update in site.updates):
+            if update.declaration and (entry := entries.get(update.declaration.update_id)):
+                counts[update.event.sequence] = {
+                    block: entry.limited_counts.get(block, count)
+                    for block, count in update.event.example_counts.items()
+                    if block in entry.example_counts or block not in self._once_frozen_blocks
+                }
+        return [
+            event.replace(example_counts=counts[event.sequence])
+            if isinstance(event, events.Submit) and event.sequence in counts
+            else event
+            for event in self._workload.events
+        ]
+
     def _list_required_digests(self):
         return {record.digest for record in self.versions}.union(
             *(self.versions[number].chunk_digests for number in self.state.retained_versions)
@@ -151,6 +177,7 @@ class Auditor:
                 self._check_persisted_update(update)
         if STATE_KEY in transaction.puts:
             old_state, self.state = self.state, ClusterState.decode(transaction.puts[STATE_KEY])
+            self._once_frozen_blocks.update(self.state.settings.frozen_blocks)
             if old_state is None or old_state.latest != self.state.latest:
                 self._audit_commit(self._candidates[self.state.latest.digest])
             elif BATCH_PREFIX in transaction.deleted_prefixes:
@@ -180,6 +207,14 @@ class Auditor:
             self._fail("store", f"P1: version {number} does not extend {len(self.versions) - 1}")
             return
         self.versions.append(record)
+        for block, is_frozen in self.state.settings.frozen.items():  # as an unreachable threshold
+            self._workload.record(
+                events.Threshold,
+                OPERATOR,
+                block=block,
+                number=number,
+                min_examples=10**12 * is_frozen,
+            )
         holders, contents = [], {}
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import re
 import traceback
 from collections import deque
 from contextlib import aclosing, asynccontextmanager
@@ -160,7 +161,7 @@ class _Connection:
             sent_frames.append(self._decompress_frame(frame, request))
             payload = bytearray(frame.payload)
             self._check_privacy(sent_frames[-1].payload)
-            is_checksummed = "accumulators" not in self._endpoint.path
+            is_checksummed = not re.search("accumulators|partial-sums", self._endpoint.path)
             if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
                 payload[:1] = [payload[0] ^ 1] if payload else [1]
             if not (self._is_reset or self._draw_reset()):

@@ -66,7 +66,7 @@ class Simulation:
         gc.collect(0)  # reports the exceptions that nobody retrieved
         if not self.scheduler.failures:
             self.auditor.check_rollbacks()
-            violations = check_history(self.cluster.probe, self.workload.events)
+            violations = check_history(self.cluster.probe, self.auditor.list_effective_events())
             self.scheduler.failures += map(str, violations)
 
     async def wait_until(self, condition, description, timeout=LIVENESS_TIMEOUT_SECONDS):
@@ -97,6 +97,7 @@ class Simulation:
             "versions": len(self.auditor.versions),
             "updates": sum(len(site.updates) for site in self.workload.sites),
             "voided_rounds": self.auditor.void_count,
+            "limited_updates": len(self.auditor.list_limited_updates()),
         }
 
     async def _wait_until_settled(self):

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from blockfed.model.config import Settings
+from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator import early_vote
 from blockfed.server.coordinator.schedule import Schedule
@@ -12,6 +13,7 @@ from blockfed.server.coordinator.uploads import UploadTable
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.workload import load_workload
 from tests.deterministic.schedule import run_schedule
+from tests.deterministic.test_regressions import run_scenario
 
 
 @pytest.mark.parametrize("first_seed", [0, 15])
@@ -62,3 +64,28 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
 
     assert voter.select_heads(now=100) == {rare: second}
     assert voter.select_heads(now=590) == open_round.heads
+
+
+def test_final_vote_repairs_chunks_that_were_corrupted_after_an_early_vote(monkeypatch):
+    monkeypatch.setattr(early_vote, "REPLICA_BYTES_PER_SECOND", 3000)
+    monkeypatch.setattr(early_vote, "MIN_COPY_SECONDS", 0)
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        versions, corrupted_paths = simulation.auditor.versions, []
+
+        def corrupt_early_chunks(step, is_reply, _caller, node, request):
+            if step == VOTE.path and not is_reply and not request.is_early:
+                digests = request.record.chunk_digests.difference(
+                    *(v.chunk_digests for v in versions)
+                )
+                for digest in sorted(digests & simulation.auditor.read_intact_files(node).keys()):
+                    corrupted_paths.append(f"chunks/{digest}")
+                    node.disk.corrupt_file(corrupted_paths[-1])
+
+        simulation.cluster.fabric.step_observers.append(corrupt_early_chunks)
+        await simulation.wait_for_progress()  # the auditor checks each commit against the disks
+        simulation.cluster.fabric.step_observers.remove(corrupt_early_chunks)
+        assert corrupted_paths
+
+    run_scenario(scenario)

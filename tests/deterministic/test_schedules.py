@@ -10,6 +10,7 @@ import pytest
 
 from blockfed.protocol.replicas import LIST_ANCESTORS
 from blockfed.server.replica import history
+from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.schedule import run_schedule
 
@@ -34,6 +35,14 @@ def test_schedules_keep_every_promise_if_replicas_vote_without_old_records(monke
 
     assert [result.format_report() for result in results if result.failures] == []
     assert any(LIST_ANCESTORS.path in line for r in results for line in r.format_trace())
+
+
+@pytest.mark.parametrize("first_seed", [0, 8])
+def test_combined_schedules_keep_every_promise(first_seed):
+    results = [run_combined_schedule(seed) for seed in range(first_seed, first_seed + 8)]
+
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+    assert [name for name in results[0].counts if not any(r.counts[name] for r in results)] == []
 
 
 @pytest.mark.parametrize("name", MUTATIONS)

@@ -149,7 +149,9 @@ class SiteProgram:
         blocks = self._probe.get_permitted_blocks(self.name)
         if self._draw_anomaly(0.2):
             blocks.remove(self._scheduler.random.choice(blocks))
-        example_count = 10 + 7 * self._probe.site_names.index(self.name) + base.number
+        site_index, config = self._probe.site_names.index(self.name), self._workload.cluster.config
+        example_count = 10 + 7 * site_index if site_index else config.first_site_example_count
+        example_count += base.number
         event = self._workload.record(
             events.Submit,
             self.name,
@@ -219,6 +221,7 @@ class SiteProgram:
             self._record_outcome(update, refusal_reason=error.reason)
 
     def _record_commit(self, update, outcome):
+        outcome = outcome.replace(held_blocks=outcome.held_blocks + outcome.frozen_blocks)
         self._record_outcome(update, **outcome.model_dump(include=set(events.Outcome.model_fields)))
 
     def _record_outcome(self, update, **fields):
