@@ -249,3 +249,13 @@ def test_link_must_leave_time_for_training(rate, expected_start):
     )
 
     assert diagnosis.assess_link(requirements, rate, rate).result.startswith(expected_start)
+
+
+def test_link_finding_gives_the_time_of_each_direction():
+    requirements = RoundRequirements(
+        workers=(), upload_bytes=10**8, download_bytes=10**9, duration_seconds=600
+    )
+
+    result = diagnosis.assess_link(requirements, 1e6, 2e7).result
+
+    assert "update of 100.0 MB takes about 100 s and a version of 1,000.0 MB about 50 s" in result

@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 from blockfed.client.connection import open_network
@@ -37,7 +38,9 @@ MAX_REPEATED_FAILURES = 2
 REPEAT_DELAY_SECONDS = 0.2  # for a firewall to notice that the last connection is closed
 MAX_PARALLEL_HANDSHAKES = 64
 PROBE_STREAM_COUNT = 4
-PROBE_SECONDS = 2  # in each direction
+MIN_PROBE_SECONDS = 2  # in each direction
+MAX_PROBE_SECONDS = 12
+PROBE_ROUND_TRIPS = 60  # the handshake and slow start take about 10
 MAX_TRANSFER_FRACTION = 0.8  # of a round; the rest is for training
 X509_V_FLAG_NO_CHECK_TIME = 0x200000  # from OpenSSL's x509_vfy.h
 INVITATION_REMEDY = "Ask the operator for a new token, and run `blockfed site join` again."
@@ -192,10 +195,11 @@ class Diagnosis:
             self._add_finding("workers", "none is running", "Tell the operator.")
         await self._check_nodes("workers", requirements.workers)
         with self._record_failure("link"):
-            upload_rate = await _measure_rate(lambda end: self._send_probe(replicas[0], end))
+            seconds = select_probe_seconds(self._network.pool.path.scale_handshake_seconds(0.5))
+            upload_rate = await _measure_rate(partial(self._send_probe, replicas[0]), seconds)
             if statistics := self._network.pool.read_statistics():
                 self._add_finding("path", describe_path(statistics))
-            download_rate = await _measure_rate(lambda end: self._read_probe(replicas[0], end))
+            download_rate = await _measure_rate(partial(self._read_probe, replicas[0]), seconds)
             self._findings.append(assess_link(requirements, upload_rate, download_rate))
 
     async def _send_probe(self, address: Address, deadline: float) -> int:
@@ -225,10 +229,14 @@ class Diagnosis:
         return size
 
 
-async def _measure_rate(transfer: Callable[[float], Awaitable[int]]) -> float:
+def select_probe_seconds(round_trip_seconds: float) -> float:
+    return min(max(PROBE_ROUND_TRIPS * round_trip_seconds, MIN_PROBE_SECONDS), MAX_PROBE_SECONDS)
+
+
+async def _measure_rate(transfer: Callable[[float], Awaitable[int]], seconds: float) -> float:
     """Return the bytes per second of parallel `transfer(deadline)` calls."""
     started_at = get_monotonic_time()
-    sizes = await run_all(transfer(started_at + PROBE_SECONDS) for _ in range(PROBE_STREAM_COUNT))
+    sizes = await run_all(transfer(started_at + seconds) for _ in range(PROBE_STREAM_COUNT))
     return sum(sizes) / (get_monotonic_time() - started_at)
 
 
@@ -246,15 +254,16 @@ def assess_link(
     requirements: RoundRequirements, upload_rate: float, download_rate: float
 ) -> Finding:
     """Return whether the rates, in bytes per second, meet `requirements`."""
-    seconds = requirements.upload_bytes / upload_rate + requirements.download_bytes / download_rate
+    upload_seconds = requirements.upload_bytes / upload_rate
+    download_seconds = requirements.download_bytes / download_rate
     result = (
-        f"{upload_rate * 8e-6:,.1f} Mbit/s up and {download_rate * 8e-6:,.1f} Mbit/s down; "
-        f"{requirements.upload_bytes / 1e6:,.1f} MB up and "
-        f"{requirements.download_bytes / 1e6:,.1f} MB down "
-        f"take about {seconds:,.0f} s of each {requirements.duration_seconds:g} s round"
+        f"{upload_rate * 8e-6:,.1f} Mbit/s up and {download_rate * 8e-6:,.1f} Mbit/s down; before "
+        f"compression, an update of {requirements.upload_bytes / 1e6:,.1f} MB takes about "
+        f"{upload_seconds:,.0f} s and a version of {requirements.download_bytes / 1e6:,.1f} MB "
+        f"about {download_seconds:,.0f} s of each {requirements.duration_seconds:g} s round"
     )
     allowed_seconds = MAX_TRANSFER_FRACTION * requirements.duration_seconds
-    if seconds <= allowed_seconds:
+    if upload_seconds + download_seconds <= allowed_seconds:
         return Finding(subject="link", result=f"fast enough: {result}")
     required_rate = (requirements.upload_bytes + requirements.download_bytes) / allowed_seconds
     remedy = (
