@@ -82,3 +82,25 @@ def test_statistics_count_the_delivered_bytes():
     assert statistics.delivered_bytes == 1301  # the SYN counts as one
     assert statistics.sent_bytes - statistics.retransmitted_bytes == 1000
     assert 0 <= statistics.round_trip_seconds < 1
+
+
+@pytest.mark.parametrize(("algorithm", "expected_count"), [(b"reno", 0), (b"bbr", 2)])
+def test_restart_switches_only_bbr_off_and_on(algorithm, expected_count):
+    option, selected = (socket.IPPROTO_TCP, socket.TCP_CONGESTION), []
+
+    class RecordingSocket(socket.socket):
+        def setsockopt(self, level, option, value):
+            super().setsockopt(level, option, value)
+            selected.append(value)
+
+    with RecordingSocket() as connection:
+        try:
+            connection.setsockopt(*option, algorithm)
+        except OSError:
+            pytest.skip(f"the kernel does not permit {algorithm}")
+        selected.clear()
+
+        sockets.restart_bandwidth_probing(connection)
+
+        assert connection.getsockopt(*option, 16).rstrip(b"\0") == algorithm
+        assert len(set(selected)) == expected_count

@@ -130,3 +130,23 @@ def test_one_timeout_ends_every_stream_of_its_worker_only(tmp_path, is_streamed)
 
     assert recorder.run(is_streamed) == {stalled_address: error}
     assert sorted(recorder.items) == list(recorder.groups[other_address])
+
+
+@each_mode
+def test_only_the_tail_of_an_upload_restarts_bandwidth_probing(tmp_path, monkeypatch, is_streamed):
+    recorder, item_counts = Recorder(tmp_path, 64), []
+
+    async def delay_one_worker(address):
+        await asyncio.sleep(0.2 if address.node == "worker-0" else 0)
+
+    recorder.check_stream = delay_one_worker
+    monkeypatch.setattr(
+        recorder.network.pool.path.meter,
+        "restart_bandwidth_probing",
+        lambda: item_counts.append(len(recorder.items)),
+    )
+    recorder.groups = {address: items[:1] for address, items in recorder.groups.items()}
+
+    assert recorder.run(is_streamed) == {}
+    assert bool(item_counts) == is_streamed
+    assert all(count > 64 - stream_count.INITIAL_STREAM_COUNT for count in item_counts)

@@ -31,6 +31,7 @@ MAX_REMEMBERED_HOSTS = 1 << 16
 # From Linux's asm-generic/socket.h, linux/socket.h and linux/tcp.h.
 SO_BUF_LOCK = 72
 SOCK_RCVBUF_LOCK = 2
+TCP_CA_NAME_MAX = 16
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 # tcpi_last_data_sent, last_data_recv, last_ack_recv, rtt, rcv_rtt, bytes_acked, bytes_received,
 # min_rtt, bytes_sent and bytes_retrans, from Linux 4.19.
@@ -66,6 +67,15 @@ def select_congestion_control(connection: socket.socket) -> None:
         with contextlib.suppress(AttributeError, OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
             return
+
+
+def restart_bandwidth_probing(connection: socket.socket) -> None:
+    """Return BBR to its start-up phase. Otherwise it gains only 25% in every 8 round trips."""
+    with contextlib.suppress(AttributeError, OSError):
+        name = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, TCP_CA_NAME_MAX)
+        if name.rstrip(b"\0") == b"bbr":
+            select_congestion_control(connection)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
 class TcpStatistics(NamedTuple):

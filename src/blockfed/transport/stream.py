@@ -27,7 +27,12 @@ from blockfed.transport.session import (
     TlsError,
     TlsSession,
 )
-from blockfed.transport.sockets import TcpStatistics, configure_socket, read_tcp_statistics
+from blockfed.transport.sockets import (
+    TcpStatistics,
+    configure_socket,
+    read_tcp_statistics,
+    restart_bandwidth_probing,
+)
 
 READ_AHEAD_BYTES = 1024
 TURN_BYTES = 1 << 20
@@ -151,6 +156,9 @@ class TlsStream:
 
     def read_statistics(self) -> TcpStatistics | None:
         return read_tcp_statistics(self._socket)
+
+    def restart_bandwidth_probing(self) -> None:
+        restart_bandwidth_probing(self._socket)
 
     def is_stalled(self, seconds: float) -> bool:
         """Return whether a read or a write has waited `seconds` for the peer."""

@@ -39,6 +39,12 @@ class TrafficMeter:
         with self._lock:
             return self._closed_bytes + sum(map(_read_delivered_bytes, self._streams))
 
+    def restart_bandwidth_probing(self) -> None:
+        """Let the open connections take over the share of a stream that has ended."""
+        with self._lock:
+            for stream in self._streams:
+                stream.restart_bandwidth_probing()
+
     def read_queue_seconds(self) -> float:
         """Return the median queueing delay of the active connections."""
         with self._lock:

@@ -126,7 +126,11 @@ async def run_transfers(
         while batches:
             await changed.wait()
             changed.clear()
-            start_streams([finish_stream(task) for task in list(batches) if task.done()])
+            finished_queues = [finish_stream(task) for task in list(batches) if task.done()]
+            is_tail = finished_queues and not any(queue.items for queue in queues)
+            if controller and is_streamed and is_tail and batches:  # only a sender can do this
+                path.meter.restart_bandwidth_probing()
+            start_streams(finished_queues)
     finally:
         await cancel_tasks([*batches, *tasks])
     return errors
