@@ -76,7 +76,8 @@ make it a singular vector of the mean weight. Each load therefore runs 64 power 
 
 Files get the same iterations in NumPy. Metadata from `write_initial_model` would have missed existing federations and
 published checkpoints, so PyTorch's stored names select the vectors, and the shapes must agree. No file records the output
-axis. The mean vectors identify it, because `v` is linear in `u`.
+axis. The mean vectors identify it, because `v` is linear in `u`. No tensor shows a quantizer's integer range, so that
+does come from metadata.
 
 ## The replicas of DDP
 

@@ -6,7 +6,7 @@ import pytest
 import torch
 from safetensors.torch import load_model
 from torch import nn
-from torch.ao.quantization import FakeQuantize
+from torch.ao.quantization import FakeQuantize, PerChannelMinMaxObserver, default_weight_fake_quant
 from torch.testing import assert_close
 
 from blockfed import Client, ConfigurationError
@@ -47,6 +47,19 @@ def test_spectral_norm_is_recomputed_from_the_weight(normalize, mean_length):
     assert_close(copy_state(layer), state, rtol=0, atol=0)
 
 
+def export_mean(directory, initial_model, trained_models):
+    paths = directory / "federation.toml", directory / "model.safetensors"
+    paths[0].write_text(CONFIG)
+    write_initial_model(initial_model, paths[1], paths[0])
+    with LocalCluster(*paths, directory / "cluster", replica_count=1, worker_count=1) as cluster:
+        for index, model in enumerate(trained_models):
+            arrays = {name: value.numpy() for name, value in model.state_dict().items()}
+            with Client(cluster.enroll_site(f"site-{index}")) as client:
+                client.submit_update(client.fetch_version(), arrays, {"all": 1}, timeout=TIMEOUT)
+        cluster.operator.export_version(directory / "export", cluster.close_round(TIMEOUT))
+    return directory / "export"
+
+
 def test_exported_file_has_the_singular_vectors_of_the_mean_weights(tmp_path):
     def create_model():
         """A transposed convolution has the same shapes, but another output axis."""
@@ -64,20 +77,28 @@ def test_exported_file_has_the_singular_vectors_of_the_mean_weights(tmp_path):
             model.train()(inputs)
         return model.eval()
 
-    inputs, paths = torch.randn(4, 6, 8), (tmp_path / "federation.toml", tmp_path / "model")
-    paths[0].write_text(CONFIG)
-    write_initial_model(create_model(), paths[1], paths[0])
-    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
-        for name in ("first", "second"):
-            state = run_power_iterations(create_model()).state_dict()
-            arrays = {key: value.numpy() for key, value in state.items()}
-            with Client(cluster.enroll_site(name)) as client:
-                client.submit_update(client.fetch_version(), arrays, {"all": 1}, timeout=TIMEOUT)
-        cluster.operator.export_version(tmp_path / "export", cluster.close_round(TIMEOUT))
+    inputs, model = torch.randn(4, 6, 8), create_model().eval()
+    trained_models = [run_power_iterations(create_model()) for _ in range(2)]
 
-    load_model(model := create_model().eval(), tmp_path / "export")
+    load_model(model, export_mean(tmp_path, model, trained_models))
 
     assert_close(model(inputs), run_power_iterations(model)(inputs), rtol=0.02, atol=0.002)
+
+
+def test_exported_file_has_the_quantization_grids_of_the_observed_ranges(tmp_path, caplog):
+    def create_model(inputs):
+        options = {"dtype": torch.qint8, "qscheme": torch.per_channel_affine}
+        per_channel = FakeQuantize(PerChannelMinMaxObserver, -128, 127, **options)
+        model = nn.Sequential(FakeQuantize(), per_channel, default_weight_fake_quant())
+        model(inputs)
+        return model
+
+    model, trained_model = create_model(torch.rand(4, 16)), create_model(torch.randn(4, 16))
+
+    load_model(model, export_mean(tmp_path, model, [trained_model]))
+
+    assert_close(model.state_dict(), trained_model.state_dict())
+    assert "cannot be computed" not in caplog.text
 
 
 def test_file_keeps_other_tensors_and_names_the_buffers_that_need_the_module(caplog):
@@ -85,7 +106,7 @@ def test_file_keeps_other_tensors_and_names_the_buffers_that_need_the_module(cap
     state = model.state_dict() | {f"flow_{key}": torch.randn(4) for key in ("u", "v", "orig")}
     arrays = {name: value.numpy() for name, value in state.items()}
 
-    assert all(array is arrays[name] for name, array in recompute_arrays(arrays).items())
+    assert all(array is arrays[name] for name, array in recompute_arrays(arrays, {}).items())
     assert "the buffers of '0' cannot be computed" in caplog.text
 
 

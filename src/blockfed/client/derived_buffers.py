@@ -1,5 +1,6 @@
 """Buffers that are functions of other tensors, found by the names that PyTorch saves them under."""
 
+import json
 import logging
 import re
 from collections.abc import Mapping
@@ -16,16 +17,18 @@ MIN_NORM_TOLERANCE = 1e-4
 BFLOAT16_EPSILON = 2**-7  # ml_dtypes has it too, but is slow to import
 # The name suffixes of the left vector, the right vector and the weight of a spectral normalization.
 SPECTRAL_NORM_SUFFIXES = (("_u", "_v", "_orig"), (".0._u", ".0._v", ".original"))
-# These depend on the module's code: an earlier parametrization, or a range of integers.
-MODULE_DEPENDENT_NAME = re.compile(
-    r"(.*\.)?(parametrizations\.\w+\.[1-9]\d*\._u|fake_quant_enabled)"
-)
+CHAINED_VECTOR_NAME = re.compile(r"(.*\.)?parametrizations\.\w+\.[1-9]\d*\._u")
+# By the name prefix of each `FakeQuantize`: its integer range, or null for a fixed zero point.
+QUANTIZERS_KEY = "blockfed.quantizers"
+QUANTIZER_MARKER = "fake_quant_enabled"
 
 logger = logging.getLogger(__name__)
 
 
-def recompute_arrays(arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
-    """Return `arrays` with the vectors of each spectral normalization fitted to its weight."""
+def recompute_arrays(
+    arrays: Mapping[str, NDArray[Any]], file_metadata: Mapping[str, str]
+) -> dict[str, NDArray[Any]]:
+    """Return `arrays` with the buffers of spectral normalization and `FakeQuantize` recomputed."""
     result = dict(arrays)
     for suffixes in SPECTRAL_NORM_SUFFIXES:
         for left_name in (name for name in arrays if name.endswith(suffixes[0])):
@@ -33,7 +36,14 @@ def recompute_arrays(arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[An
             if all(name in arrays for name in names):
                 vectors = _fit_vectors(*(arrays[name] for name in names))
                 result.update(zip(names, vectors or (), strict=False))
-    if names := list(filter(MODULE_DEPENDENT_NAME.fullmatch, arrays)):
+    names = list(filter(CHAINED_VECTOR_NAME.fullmatch, arrays))  # their matrix is in no file
+    quantizers = json.loads(file_metadata.get(QUANTIZERS_KEY, "{}"))
+    for name in (name for name in arrays if name.endswith(QUANTIZER_MARKER)):
+        if (prefix := name.removesuffix(QUANTIZER_MARKER)) not in quantizers:
+            names.append(name)
+        elif quantizers[prefix]:
+            result |= _compute_quantization_grid(arrays, prefix, *quantizers[prefix])
+    if names:
         logger.warning(
             "the buffers of %s cannot be computed without the module; call "
             "blockfed.torch.recompute_buffers(model) after loading this file",
@@ -75,6 +85,22 @@ def _fit_vectors(
     matrices = (np.moveaxis(weight, axis, 0).reshape(left.size, -1) for axis in axes)
     matrix = max(matrices, key=lambda matrix: float(abs(left @ matrix @ right)))
     return compute_singular_vectors(matrix, left, right, epsilon)
+
+
+def _compute_quantization_grid(
+    arrays: Mapping[str, NDArray[Any]], prefix: str, min_integer: int, max_integer: int
+) -> dict[str, NDArray[Any]]:
+    """As an observer's `calculate_qparams` does for an affine scheme."""
+    minimum, maximum = (
+        np.asarray(arrays.get(f"{prefix}activation_post_process.{key}", 0), np.float32)
+        for key in ("min_val", "max_val")
+    )
+    if not (minimum < maximum).all():
+        return {}
+    minimum, maximum = np.minimum(minimum, 0), np.maximum(maximum, 0)
+    scale = np.maximum((maximum - minimum) / (max_integer - min_integer), np.finfo(np.float32).eps)
+    zero_point = np.clip(min_integer - np.round(minimum / scale), min_integer, max_integer)
+    return {f"{prefix}scale": scale, f"{prefix}zero_point": zero_point}
 
 
 def _compute_norm(vector: Any) -> Any:

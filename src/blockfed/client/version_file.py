@@ -18,4 +18,5 @@ def write_version_file(path: Path, schema: Schema, version: Version) -> None:
     """Write the tensors of `version`, with its number and digest in the file's metadata."""
     headers = {name: schema.tensors[name] for name in version.tensors}
     metadata = schema.file_metadata | build_version_metadata(version)
-    write_safetensors(path, headers, recompute_arrays(version.tensors).__getitem__, metadata)
+    arrays = recompute_arrays(version.tensors, schema.file_metadata)
+    write_safetensors(path, headers, arrays.__getitem__, metadata)

@@ -1,6 +1,7 @@
 """Buffers that are functions of other tensors, so that the mean of the sites' values is invalid."""
 
-from collections.abc import Iterator
+import json
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
@@ -9,7 +10,14 @@ from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.nn.utils.parametrize import ParametrizationList
 from torch.nn.utils.spectral_norm import SpectralNorm
 
-from blockfed.client.derived_buffers import compute_singular_vectors
+from blockfed.client.derived_buffers import (
+    QUANTIZER_MARKER,
+    QUANTIZERS_KEY,
+    compute_singular_vectors,
+)
+
+AFFINE_SCHEMES = (torch.per_tensor_affine, torch.per_channel_affine)
+SYMMETRIC_SCHEMES = (torch.per_tensor_symmetric, torch.per_channel_symmetric)
 
 
 @torch.no_grad()
@@ -24,8 +32,28 @@ def recompute_buffers(model: nn.Module) -> None:
             if vectors := compute_singular_vectors(*values, torch.finfo(left.dtype).eps):
                 left.copy_(vectors[0])
                 right.copy_(vectors[1])
-        if hasattr(module, "activation_post_process") and hasattr(module, "fake_quant_enabled"):
+        if _is_quantizer(module):
             _recompute_quantization_grid(module)
+
+
+def build_quantizer_metadata(model: nn.Module, tensors: Mapping[str, Tensor]) -> dict[str, str]:
+    """Return the file metadata with which an export recomputes each `FakeQuantize`."""
+    names = {id(tensor): name for name, tensor in tensors.items()}
+    ranges: dict[str, tuple[int, int] | None] = {}
+    quantizers: list[Any] = list(filter(_is_quantizer, model.modules()))
+    for module in quantizers:
+        if name := names.get(id(module.fake_quant_enabled)):
+            prefix, observer = name.removesuffix(QUANTIZER_MARKER), module.activation_post_process
+            is_derived = hasattr(observer, "min_val") and not isinstance(module.scale, nn.Parameter)
+            if not is_derived or observer.qscheme in SYMMETRIC_SCHEMES:
+                ranges[prefix] = None
+            elif observer.qscheme in AFFINE_SCHEMES and not hasattr(observer, "histogram"):
+                ranges[prefix] = observer.quant_min, observer.quant_max
+    return {QUANTIZERS_KEY: json.dumps(ranges)} if ranges else {}
+
+
+def _is_quantizer(module: nn.Module) -> bool:
+    return hasattr(module, "activation_post_process") and hasattr(module, QUANTIZER_MARKER)
 
 
 def _find_spectral_norms(module: Any) -> Iterator[tuple[Tensor, Tensor, Tensor]]:
