@@ -83,12 +83,12 @@ class VersionCache:
         return self._missing.values()
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        buffer = self._buffer  # the write may block while a retry selects another version
+        buffer = self._buffer  # `close_files` may run while the write blocks
         self._write_chunk(chunk, payload)
         if chunk.index not in buffer.checksums:
             buffer.load_payload(chunk, payload)
         self._step_bases.pop(chunk.index, None)
-        del self._missing[chunk.index]
+        self._missing.pop(chunk.index, None)  # a cancelled stream may have stored it too
 
     def has_base(self, chunk: Chunk, digest: Digest) -> bool:
         return digest in self._step_bases.get(chunk.index, ())
