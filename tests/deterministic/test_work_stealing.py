@@ -1,14 +1,20 @@
 """Faults while sites move chunks, and workers compact uploads, far more eagerly than by default."""
 
+import asyncio
 from dataclasses import replace
 
 import pytest
 
+from blockfed.protocol import control, membership
+from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
+from blockfed.protocol.workers import FOLD
 from blockfed.server.coordinator import uploads
 from blockfed.server.worker.shard import Shard
 from blockfed.transport import work_queue
 from tests.deterministic import config
 from tests.deterministic import schedule as schedule_module
+from tests.deterministic.test_operator_commands import run_until_checked
+from tests.deterministic.test_regressions import connect_operator
 
 
 @pytest.mark.parametrize("first_seed", [0, 8, 16])
@@ -59,3 +65,36 @@ def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeyp
 
     assert len(commands) > 20
     assert any(member.delegates for command in commands for member in command.members)
+
+
+def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        context = simulation.cluster.find_leader().service.coordinator.context
+        operator, state_store = connect_operator(simulation), context.state_store
+        await operator.call(control.SET_PAUSED, control.PauseRequest(is_paused=True))
+        await simulation.wait_until(lambda: len(state_store.round.updates) == 4, "all are accepted")
+        with monkeypatch.context() as patches:
+            patches.setattr(uploads, "MIN_GROUP_SIZE", 4)
+            patches.setattr(uploads.UploadTable, "has_waiting_uploads", True)
+            patches.setattr(uploads.UploadTable, "is_batch_due", lambda *_: False)
+            await operator.call(CLOSE_ROUND, VersionNumber(number=state_store.round.number))
+            await simulation.wait_until(context.uploads.list_groups, "the uploads are compacted")
+            await asyncio.sleep(2)
+            assert not any(node.service.staging.uploads for node in simulation.cluster.workers)
+            revoked_site, *other_sites = simulation.workload.sites
+            revoked_site.node.crash()
+            await operator.call(membership.REVOKE_SITE, membership.SiteName(name=revoked_site.name))
+        members = []
+
+        def observe_step(name, is_reply, _caller, _callee, message):
+            if name == FOLD.path and not is_reply:
+                members.extend(message.members)
+
+        simulation.cluster.fabric.step_observers.append(observe_step)
+        await simulation.wait_until(lambda: len(state_store.round.updates) == 3, "the others count")
+
+        assert state_store.round.updates.keys() == {site.name for site in other_sites}
+        assert {member.sum_id for member in members} == {None}
+
+    run_until_checked(scenario)

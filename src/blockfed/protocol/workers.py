@@ -124,7 +124,7 @@ class FoldMember(Record):
 
 
 class Compact(ShardCommand):
-    """Replaces the members' staged chunks with their weighted sums. The stamp is the sums' ID."""
+    """Stages the weighted sums that are to replace the members. The stamp is the sums' ID."""
 
     members: tuple[FoldMember, ...]
 

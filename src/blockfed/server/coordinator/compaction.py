@@ -36,7 +36,6 @@ async def run_compactions(context: LeaderContext) -> NoReturn:
             await backoff.sleep()
         else:
             backoff = Backoff()
-        context.admission_signal.notify()
         context.driver_signal.notify()
 
 
@@ -73,6 +72,8 @@ async def _compact_uploads(
             bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
         )
     except RequestError:
-        context.dissolve_groups([group])
+        for upload in members:
+            upload.group = None
         raise
     group.is_summed = True
+    context.publish_changes([])  # the next reconcile lists the sums in place of the uploads

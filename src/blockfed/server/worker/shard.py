@@ -88,10 +88,10 @@ class Shard:
     async def compact_uploads(self, command: Compact, staging: Staging) -> None:
         delegated_indexes = {index for member in command.members for index in member.delegates}
         for index in sorted(delegated_indexes.union(self.chunks)):
-            chunk, is_foreign = self._layout.chunks[index], index not in self.chunks
-            delegate_id = command.worker_id if is_foreign else None
+            chunk = self._layout.chunks[index]
+            delegate_id = None if index in self.chunks else command.worker_id
             if members := _select_members(chunk, command.members, delegate_id):
-                await staging.compact_chunk(command.stamp, chunk, members, is_foreign=is_foreign)
+                await staging.add_sum(command.stamp, chunk, members)
                 await asyncio.sleep(0)
 
     async def compute_partial_sums(

@@ -57,7 +57,6 @@ class StagedSum:
 
     weights: dict[SequenceId, float]  # by upload ID
     payload: Payload
-    is_foreign: bool
 
 
 class StagedUpload:
@@ -201,22 +200,18 @@ class Staging:
             terms.append((staged.payload, 1))
         return terms
 
-    async def compact_chunk(
-        self, sum_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember], *, is_foreign: bool
+    async def add_sum(
+        self, sum_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember]
     ) -> None:
+        """The leader reserves a sum's memory, so the budgets here do not count it."""
         weights = {member.upload_id: member.weights[chunk.block] for member in members}
         terms = [(await self.read_payload(i, chunk), weight) for i, weight in weights.items()]
-        staged = StagedSum(weights, encode_values(fold_payloads(None, terms)), is_foreign)
-        if self._sums.setdefault(sum_id, {}).setdefault(chunk.index, staged) is staged:
-            self._add_memory_bytes(len(staged.payload.content), is_foreign)
-        for upload in filter(None, map(self.uploads.get, weights)):
-            if replaced := upload.chunks.pop(chunk.index, None):
-                self._update_usage(replaced, -1)
+        payload = encode_values(fold_payloads(None, terms))
+        self._sums.setdefault(sum_id, {})[chunk.index] = StagedSum(weights, payload)
 
     def remove_uploads(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
         for sum_id in list(filter(is_obsolete, self._sums)):
-            for staged in self._sums.pop(sum_id).values():
-                self._add_memory_bytes(-len(staged.payload.content), staged.is_foreign)
+            del self._sums[sum_id]
         for upload_id in list(filter(is_obsolete, self.uploads)):
             self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
 
@@ -238,11 +233,8 @@ class Staging:
         if staged.content is None:
             self.disk_bytes += sign * staged.size
         else:
-            self._add_memory_bytes(sign * staged.size, staged.is_foreign)
-
-    def _add_memory_bytes(self, size: int, is_foreign: bool) -> None:
-        self.memory_bytes += size
-        self._foreign_bytes += size * is_foreign
+            self.memory_bytes += sign * staged.size
+            self._foreign_bytes += sign * staged.size * staged.is_foreign
 
     async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
         if self.disk_bytes + len(payload) > self._disk_budget:
