@@ -32,7 +32,7 @@ async def run_compactions(context: LeaderContext) -> NoReturn:
             with claim_uploads(uploads):
                 await _compact_uploads(context, context.assignment, uploads)
         except RequestError as error:
-            logger.warning("cannot compact %d uploads: %s", len(uploads), error)
+            logger.info("cannot compact %d uploads: %s", len(uploads), error)
             await backoff.sleep()
         else:
             backoff = Backoff()

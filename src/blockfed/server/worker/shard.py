@@ -34,6 +34,8 @@ from blockfed.server.worker.staging import Staging
 # during which its staging memory admits nobody. See journal/batch-latency.md.
 MAX_BACKUP_STREAMS = 12
 MIN_BACKUP_STREAM_BYTES = 3 << 20
+CONGESTED_BYTES_PER_SECOND = 3e6
+MAX_CONGESTION_SECONDS = 12
 
 
 class Shard:
@@ -53,7 +55,10 @@ class Shard:
         self._assignment = assignment
         self._layout = layout
         self._network = network
-        self._peer_timeout = peer_timeout
+        # The uploads of a large shard can stall one connection to a healthy peer for seconds, and
+        # its suspension costs far more. The leader still finds a lost worker in `peer_timeout`.
+        congestion_seconds = sum(c.size for c in self.chunks.values()) / CONGESTED_BYTES_PER_SECOND
+        self._peer_timeout = peer_timeout + min(congestion_seconds, MAX_CONGESTION_SECONDS)
         self._accumulators = accumulators
 
     async def restore_accumulators(self) -> None:
