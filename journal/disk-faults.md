@@ -25,4 +25,19 @@ repetition, so a disk that passes the probe but fails under load costs one reass
 Setting the disk budgets to zero was not enough. The rule that always admits one update charged it to the disk, so three
 updates were admitted into the memory for two.
 
-The thresholds of 5 MB/s and 5 s are not tuned. Slow disks were tested with a simulated clock only.
+The thresholds of 5 MB/s and 5 s are not tuned. A worker's slow disk was tested with a simulated clock only.
+
+## A replica's slow disk
+
+`python -m benchmarks.fault_slow_disk --delays 0.5 2 8` delays every sync of one replica and its etcd member for 40 s.
+One run each, at a load average of 150 on 32 cores, where a healthy round took about 1 s. Every update was counted.
+
+| Replica | Delay, s | Slowest round, s | Reported |
+|---|---|---|---|
+| Leader | 0.5 | 14.0 | Nothing |
+| Leader | 2 and 8 | 4.4 and 4.3 | A slow disk, and no quorum |
+| Follower | 0.5 | 6.0 | Nothing |
+| Follower | 2 | 1.3 | No quorum |
+
+The mildest fault was the worst: the member stays in the quorum, and a round has dozens of consecutive syncs. Six
+probes in a row above 0.4 s now raise an alert. Moving both leaderships away from such a replica was not built.

@@ -54,3 +54,31 @@ led again within 60 s, so the client still relayed. Wrong guesses: a leak in the
 that stalled the event loop (possible, and also fixed). 66 repeats, 18 of them beside heavy disk writes, did not
 reproduce it; a scripted schedule does every time. The relaying replica now follows its own view of the leader,
 and any direct reply ends a client's relaying.
+
+## Sites that wait at a silent leader
+
+A paused leader is replaced after 3 s, but a site noticed only when its call timed out: after 8 s, or 32 s with 4,000
+sites. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Shorter polls and timeouts | More calls, and each timeout of an overloaded leader costs it another handshake |
+| Send a late call to every replica | A poll is always late, so it triples the load |
+| Heartbeats inside a reply | A stalled leader would lose all connections although it keeps its term, and the site still has to find the successor |
+| **One long poll at a follower, which answers when the leader changes** | One more connection while a call waits, and one call a minute |
+
+`python -m benchmarks.leader_discovery` gives the seconds from the election to the slowest of ten sites' replies, here
+at a load average of 100 on 32 cores. The two versions ran one after the other.
+
+| Fault | Round trip | Before, 3 runs | With the poll, 8 runs |
+|---|---|---|---|
+| Kill | 0 | 0.88-0.95 | 0.16-0.67 |
+| Kill | 300 ms | 0.64-1.82 | 0.52-1.54 |
+| Pause | 0 | 5.09-5.27 | 0.12-0.47 |
+| Pause | 300 ms | 6.29-7.14 | 0.58-1.42 |
+
+In the first version, a follower without a quorum held the poll, and one pause in three still took 4.9 and 6.0 s. The
+likely cause is that one follower's etcd reads stay blocked for seconds after the other has taken over. Such a follower
+now answers `no_quorum`, and the site asks the next one.
+
+A site ignores the report of a leader that it cannot reach, because it would otherwise abandon every relayed call.

@@ -72,9 +72,12 @@ def test_access_that_never_returns_is_a_fault(tmp_path, clock):
     assert "is slow: 0.0 MB/s" in asyncio.run(block_access())
 
 
-def test_probe_reports_a_full_and_a_slow_disk_until_they_recover(tmp_path, clock, monkeypatch):
+@pytest.mark.parametrize("sync_seconds", [0.5, 2 * disk_monitor.SLOW_PROBE_SECONDS])
+def test_probe_reports_a_full_and_a_slow_disk_until_they_recover(
+    tmp_path, clock, monkeypatch, sync_seconds
+):
     def sync_slowly(_):
-        clock.now += 2 * disk_monitor.SLOW_PROBE_SECONDS
+        clock.now += sync_seconds
 
     async def run_probes():
         monitor = DiskMonitor(tmp_path)

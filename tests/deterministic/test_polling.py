@@ -7,7 +7,7 @@ import pytest
 from blockfed.protocol.control import SET_PAUSED, PauseRequest
 from blockfed.protocol.operators import GET_LATEST
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import SUBMIT_UPDATE
+from blockfed.protocol.sites import READ_CHUNKS, SUBMIT_UPDATE
 from blockfed.server.coordinator.api import versions
 from tests.deterministic.config import BASE_PROBE
 from tests.deterministic.test_regressions import connect_operator, run_scenario
@@ -34,6 +34,27 @@ def test_sites_of_a_large_federation_poll_less_often(monkeypatch):
         await simulation.wait_for_progress()
 
     run_scenario(scenario)
+
+
+def test_sites_of_a_large_federation_wait_longer_for_a_busy_worker(monkeypatch):
+    monkeypatch.setattr(versions, "POLLING_SITES_PER_SECOND", len(BASE_PROBE.site_names) / 20)
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        node = simulation.workload.sites[0].node
+
+        def delay_reads(name, is_reply, caller, *_):
+            return 25 if name == READ_CHUNKS.path and caller is node and not is_reply else None
+
+        simulation.cluster.fabric.step_observers.append(delay_reads)
+        number = simulation.auditor.state.latest.number
+        fetch = node.loop.create_task(node.service.fetch_version(after=number + 1))
+
+        await simulation.wait_until(fetch.done, "the fetch ends", timeout=90)
+        assert fetch.result().number > number
+        simulation.cluster.fabric.step_observers.remove(delay_reads)
+
+    run_scenario(scenario, recent_versions=30)
 
 
 @pytest.mark.parametrize("call_delay_seconds", [0, 2, 5])

@@ -2,6 +2,8 @@ import errno
 import sys
 from unittest import mock
 
+import pytest
+
 from blockfed.model.record import compute_digest
 from blockfed.server.replica.chunk_store import ChunkStore
 
@@ -43,3 +45,16 @@ def test_verification_reads_the_disk_instead_of_the_page_cache(tmp_path):
         assert advise.call_count == 0
         assert store.read_chunk(digest, bypass_cache=True) == payload
         assert advise.call_count == 2  # before the read, and after it
+
+
+def test_failed_batch_of_small_chunks_leaves_no_file_and_can_be_repeated(tmp_path):
+    store = ChunkStore(tmp_path)
+    payloads = {compute_digest(content): memoryview(content) for content in (b"a", b"bb", b"ccc")}
+    error = OSError(errno.ENOSPC, "no space")
+
+    with mock.patch("os.fsync", side_effect=[None, error]), pytest.raises(OSError, match="space"):
+        store.write_small_chunks(payloads)
+    assert list(tmp_path.iterdir()) == []
+    store.write_small_chunks(payloads)
+
+    assert {digest: store.read_chunk(digest) for digest in store.list_digests()} == payloads

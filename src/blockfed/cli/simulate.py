@@ -216,7 +216,7 @@ def _start_cluster(
             replica_count,
             worker_count,
             staging_memory_bytes=staging_memory_bytes
-            or choose_staging_memory_bytes(round_bytes, worker_count),
+            or choose_staging_memory_bytes(round_bytes, workload.site_count, worker_count),
             staging_disk_bytes=staging_disk_bytes,
             server_cores=cores,
             partitionable=False,

@@ -22,7 +22,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, choose_stream_count
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
@@ -239,6 +239,8 @@ class VersionFetcher:
         request = request.replace(poll_seconds=leader.poll_seconds)
         reply = await leader.call(GET_VERSION, request)
         leader.poll_seconds = reply.poll_seconds
+        self._downloader.timeout = TRANSFER_TIMEOUT_SECONDS * leader.load_factor
+        self._downloader.stream_count = choose_stream_count(leader.load_factor)
         if reply.attestation and reply.attestation.supersedes(leader.attestation):
             leader.attestation = reply.attestation
         return reply

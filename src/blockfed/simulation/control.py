@@ -53,6 +53,7 @@ class SiteResult(Record):
     fetch: Fetch | None = None  # it finishes when the site holds the version, verified
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
+    stream_timeout_count: int = 0
     is_done: bool = False
 
     @property

@@ -148,6 +148,7 @@ class Driver:
             counted_site_count=len(counted),
             stale_site_count=sum(result.base_version < number - 1 for result in counted),
             refused_site_count=sum(result.refusal_reason is not None for result in results),
+            stream_timeout_count=sum(result.stream_timeout_count for result in results),
             missed_sites=tuple(
                 site.name for site in self._on_time_sites if site.index not in counted_indexes
             ),

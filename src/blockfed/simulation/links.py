@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.errors import RequestTimeoutError
 from blockfed.protocol.rpc import (
     Address,
     Call,
@@ -54,6 +55,7 @@ class LinkNetwork:
     def __init__(self, network: Network, link: Link | None, frame_bytes: int) -> None:
         self.uplink = Direction(link)
         self.downlink = Direction(link)
+        self.stream_timeout_count = 0
         self._network = network
         self._round_trip_seconds = link.round_trip_seconds if link else 0
         self._idle_connections: Counter[Address] = Counter()
@@ -85,7 +87,7 @@ class LinkNetwork:
                 await self.uplink.transmit_bytes(frame.payload.nbytes)
                 yield frame
 
-        async with self._acquire_connection(address):
+        async with self._open_stream(address):
             await self._wait_round_trips(1.5)  # the transport waits for `100 Continue`
             async with self._streams:
                 reply = await self._network.upload(
@@ -98,13 +100,22 @@ class LinkNetwork:
     async def download(
         self, address: Address, endpoint: Download[Request], request: Request, timeout: float
     ) -> AsyncIterator[FrameReader]:
-        async with self._acquire_connection(address):
+        async with self._open_stream(address):
             await self._wait_round_trips(1)
             async with (
                 self._streams,
                 self._network.download(address, endpoint, request, timeout) as reader,
             ):
                 yield _PacedReader(reader, self.downlink)
+
+    @asynccontextmanager
+    async def _open_stream(self, address: Address) -> AsyncIterator[None]:
+        try:
+            async with self._acquire_connection(address):
+                yield
+        except RequestTimeoutError:
+            self.stream_timeout_count += 1
+            raise
 
     @asynccontextmanager
     async def _acquire_connection(self, address: Address) -> AsyncIterator[None]:

@@ -33,6 +33,7 @@ class RoundReport(RoundFigures):
     counted_site_count: int
     stale_site_count: int
     refused_site_count: int
+    stream_timeout_count: int = 0  # of uploads and downloads, which the sites then repeat
     missed_sites: tuple[str, ...]  # on time, but not counted
 
 

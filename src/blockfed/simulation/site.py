@@ -109,6 +109,7 @@ class SimulatedSite:
     async def _run_round(self, number: int) -> None:
         network = self._connection.network
         uploaded_bytes, downloaded_bytes = network.uplink.byte_count, network.downlink.byte_count
+        network.stream_timeout_count = 0
         self._result = SiteResult(
             site_index=self._plan.index,
             round_number=number,
@@ -128,6 +129,7 @@ class SimulatedSite:
         self._update_result(
             uploaded_bytes=network.uplink.byte_count - uploaded_bytes,
             downloaded_bytes=network.downlink.byte_count - downloaded_bytes,
+            stream_timeout_count=network.stream_timeout_count,
             is_done=True,
         )
         self._report_result(self._result)

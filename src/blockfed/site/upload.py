@@ -182,10 +182,10 @@ class UpdateSender:
         )
         while True:
             sent_bytes = self._progress.completed_bytes
-            await asyncio.sleep(STALL_CHECK_SECONDS)
+            await asyncio.sleep(STALL_CHECK_SECONDS * self._leader.load_factor)
             if self._progress.completed_bytes == sent_bytes:
                 status = await self._leader.call(
-                    SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS
+                    SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS * self._leader.load_factor
                 )
                 new_plan = status.plan or plan
                 if (new_plan.grant, new_plan.routing) != (plan.grant, plan.routing):
@@ -199,11 +199,10 @@ class UpdateSender:
         chunks: Iterable[Chunk],
         network: Network,
     ) -> None:
+        timeout = TRANSFER_TIMEOUT_SECONDS * self._leader.load_factor
         staged_indexes: set[int] = set()
         if plan.is_resumed:
-            reply = await network.call(
-                address, LIST_STAGED_CHUNKS, plan.grant, TRANSFER_TIMEOUT_SECONDS
-            )
+            reply = await network.call(address, LIST_STAGED_CHUNKS, plan.grant, timeout)
             staged_indexes.update(reply.chunk_indexes)
 
         async def generate_frames() -> AsyncIterator[Frame]:
@@ -216,9 +215,7 @@ class UpdateSender:
                     counted_indexes.add(chunk.index)
                     self._progress.add_bytes(chunk.max_upload_bytes)
 
-        await network.upload(
-            address, STAGE_CHUNKS, plan.grant, generate_frames(), TRANSFER_TIMEOUT_SECONDS
-        )
+        await network.upload(address, STAGE_CHUNKS, plan.grant, generate_frames(), timeout)
 
     async def _read_payload(self, chunk: Chunk) -> Payload:
         payload = await self._source.read_payload(chunk)

@@ -14,6 +14,9 @@ from blockfed.concurrency import get_monotonic_time
 PROBE_INTERVAL_SECONDS = 5
 PROBE_BYTES = 64 << 10
 SLOW_PROBE_SECONDS = 5
+# A round needs dozens of consecutive syncs, so a lower latency matters too if it persists.
+HIGH_LATENCY_SECONDS = 0.4
+HIGH_LATENCY_PROBE_COUNT = 6  # in a row; a vote delays fewer
 # Throughput is measured while an access is pending. Latency would grow with a healthy disk's queue.
 MEASUREMENT_SECONDS = 3
 MIN_BYTES_PER_SECOND = 5e6
@@ -33,6 +36,7 @@ class DiskMonitor:
         self._probe_error: str | None = None
         self._probe_started_at = math.inf  # of the pending probe
         self._was_probe_slow = False
+        self._high_latency_count = 0
         self._fault = ""
         self._fault_seconds = 0.0
         self._fault_expires_at = -math.inf
@@ -68,6 +72,8 @@ class DiskMonitor:
             else:
                 self._probe_error = None
             self._was_probe_slow = self._is_probe_overdue()
+            is_high = get_monotonic_time() - self._probe_started_at > HIGH_LATENCY_SECONDS
+            self._high_latency_count = self._high_latency_count + 1 if is_high else 0
             self._probe_started_at = math.inf
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
@@ -83,6 +89,8 @@ class DiskMonitor:
             return fault
         if self._was_probe_slow or self._is_probe_overdue():
             return f"the disk of {self.directory} is slow: a sync took over {SLOW_PROBE_SECONDS} s"
+        if self._high_latency_count >= HIGH_LATENCY_PROBE_COUNT:
+            return f"the disk of {self.directory} is slow: syncs take over {HIGH_LATENCY_SECONDS} s"
         return None
 
     def _is_probe_overdue(self) -> bool:

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 TEMPORARY_SUFFIX = ".tmp"
@@ -52,8 +52,34 @@ def replace_file(
                 drop_cached_pages(descriptor)
         os.replace(temporary_path, path)
     except BaseException:
-        Path(temporary_path).unlink(missing_ok=True)
+        _remove_file(temporary_path)
         raise
+
+
+def replace_small_files(contents: Mapping[str, bytes | memoryview]) -> None:
+    """Like `replace_file` for each path. All writes start first, so the syncs share their wait."""
+    with contextlib.ExitStack() as removals, contextlib.ExitStack() as descriptors:
+        files = []
+        for path, content in contents.items():
+            descriptor, temporary_path = tempfile.mkstemp(
+                TEMPORARY_SUFFIX, dir=os.path.dirname(path)
+            )
+            descriptors.callback(os.close, descriptor)
+            removals.callback(_remove_file, temporary_path)
+            remainder = memoryview(content)
+            while remainder:
+                remainder = remainder[os.write(descriptor, remainder) :]
+            drop_cached_pages(descriptor)  # starts the write-back
+            files.append((descriptor, temporary_path, path))
+        for descriptor, _, _ in files:
+            os.fsync(descriptor)
+        for _, temporary_path, path in files:
+            os.replace(temporary_path, path)
+        removals.pop_all()
+
+
+def _remove_file(path: str) -> None:
+    Path(path).unlink(missing_ok=True)
 
 
 def write_file_durably(path: Path, content: bytes | memoryview) -> None:

@@ -23,6 +23,7 @@ from blockfed.protocol.rpc import (
     Role,
     Upload,
 )
+from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, VersionRequest
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, Head, read_head
 from blockfed.transport.connection_limit import Priority
@@ -90,6 +91,8 @@ class HttpNetwork:
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
         """An evicted poll pauses, and then reserves its connection for as long, so it advances."""
+        if isinstance(request, SubmitRequest | VersionRequest):
+            self.pool.idle_timeout_factor = request.poll_seconds / POLL_SECONDS
         delay_seconds = 0.0
         while True:
             with suppress(PollEvictedError):

@@ -52,8 +52,8 @@ class ChunkDownloader:
     ) -> None:
         """`timeout` is the time without progress after which a source counts as failed."""
         self._network = network
-        self._timeout = timeout
-        self._stream_count = stream_count
+        self.timeout = timeout
+        self.stream_count = stream_count
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
         self.unresponsive_replicas: set[Address] = set()  # not answering other calls; tried last
 
@@ -75,7 +75,7 @@ class ChunkDownloader:
         has costs neither an error nor a timeout while a minority is absent.
         """
         remaining = {digest: Revision(digest, None) for digest in digests}
-        download = _Download(remaining, None, store, (), False, self._timeout)
+        download = _Download(remaining, None, store, (), False, self.timeout)
         error = await self._read_replicas(download, len(self._replicas) // 2 + 1)
         if error and remaining:
             raise error
@@ -102,7 +102,7 @@ class ChunkDownloader:
         last error. With a `ThreadedNetwork`, several threads call `store` at once.
         """
         remaining = {revision.digest: revision for revision in revisions}
-        download = _Download(remaining, bases, store, kept_steps, use_threads, self._timeout)
+        download = _Download(remaining, bases, store, kept_steps, use_threads, self.timeout)
         groups: dict[Address, list[Revision]] = defaultdict(list)
         for revision in remaining.values():
             if revision.source:
@@ -117,7 +117,7 @@ class ChunkDownloader:
             self._network,
             groups,
             download.read_batch,
-            stream_count=self._stream_count,
+            stream_count=self.stream_count,
             list_alternates=list_alternates if routing else None,
         )
         last_error = next(iter(errors.values()), None)

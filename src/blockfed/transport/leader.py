@@ -19,6 +19,7 @@ from blockfed.transport.outage import OutageLog
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
 CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
+MAX_TIMEOUT_LOAD_FACTOR = 2  # each timeout costs an overloaded leader further handshakes
 REPORT_TIMEOUT_SECONDS = 1
 RELAY_SECONDS = 60  # until the next direct attempt, which can cost one timeout
 RELAYED_ROLES = frozenset({Role.SITE, Role.OPERATOR})  # a worker needs a direct link anyway
@@ -53,6 +54,11 @@ class LeaderClient:
     def presumed_leader(self) -> Address:
         return self._candidates[0]
 
+    @property
+    def load_factor(self) -> float:
+        """How much longer the servers' queues can be than with 1,000 sites. At least 1."""
+        return max(self.poll_seconds / POLL_SECONDS, 1)
+
     async def call(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
     ) -> Reply:
@@ -62,7 +68,9 @@ class LeaderClient:
         """
         if isinstance(request, WitnessReport):
             request = request.replace(attestation=self.attestation)
-        timeout = timeout or self.poll_seconds * CALL_TIMEOUT_FACTOR
+        self._watch.load_factor = self.load_factor
+        factor = CALL_TIMEOUT_FACTOR * min(self.load_factor, MAX_TIMEOUT_LOAD_FACTOR)
+        timeout = timeout or self.poll_seconds * factor
         if RELAYED_ROLES.isdisjoint(endpoint.roles):
             return await self._call_replicas(endpoint, request, timeout)
         while True:

@@ -29,6 +29,7 @@ class LeaderWatch:
     ) -> None:
         """`select_leader` receives each reported leader, and returns whether to interrupt."""
         self.is_supported = True  # until a reply shows that the servers are too old
+        self.load_factor = 1.0  # as in `LeaderClient`
         self._network = network
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
         self._has_followers = len({address.node for address in replicas}) > 1
@@ -54,7 +55,8 @@ class LeaderWatch:
         finally:
             start_timer.cancel()
             self._scopes.remove(scope)
-            if self._task and not (self._scopes or self._task.done()):
+            # A cancellation closes the connection. With thousands of sites, the poll expires.
+            if self._task and not (self._scopes or self._task.done() or self.load_factor > 1):
                 self._idle_timer = loop.call_later(IDLE_TIMEOUT_SECONDS, self._task.cancel)
 
     def deprioritize_replica(self, name: str) -> None:
@@ -80,7 +82,7 @@ class LeaderWatch:
             except RequestError as error:
                 self.is_supported &= not error.is_permanent
                 self.deprioritize_replica(follower.node)
-                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS * self.load_factor)
                 continue
             if reply.node != leader:
                 self.deprioritize_replica(leader)

@@ -42,6 +42,7 @@ class ConnectionPool:
         self.limiter = ConnectionLimiter()
         self.path = PathEstimate()
         self.close_count = 0
+        self.idle_timeout_factor = 1.0  # with thousands of sites, each phase of a round is longer
         self._open_stream = open_stream
         self._discovers_limit = discovers_limit
         self._slots: dict[TlsStream, Slot] = {}
@@ -239,7 +240,7 @@ class ConnectionPool:
 
     def _start_idle_timer(self, stream: TlsStream, close: Callable[[], None]) -> None:
         loop = self._slots[stream].loop
-        deadline = loop.time() + IDLE_TIMEOUT_SECONDS
+        deadline = loop.time() + IDLE_TIMEOUT_SECONDS * self.idle_timeout_factor
 
         def close_if_limited() -> None:
             if self.limiter.has_known_limit:

@@ -6,6 +6,8 @@ import mmap
 import resource
 import threading
 
+from blockfed.transport.garbage_collection import defer_full_collections
+
 # Parameter numbers from glibc's malloc.h.
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
@@ -24,6 +26,7 @@ def tune_process(payload_bytes: int = 0, resident_bytes: int = 0) -> None:
     A thread faults in the first `resident_bytes`, which the first round would otherwise wait for.
     A library never calls this in its user's process.
     """
+    defer_full_collections()
     libc = ctypes.CDLL(None)
     if hasattr(libc, "mallopt") and hasattr(mmap, "MADV_HUGEPAGE"):
         _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes, resident_bytes)

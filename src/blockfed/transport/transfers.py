@@ -18,10 +18,18 @@ from blockfed.transport.work_queue import Batch, Item, ListAlternates, WorkerQue
 
 TRANSFER_TIMEOUT_SECONDS = 10  # without progress
 MAX_PARALLEL_STREAMS = 8  # on a short path, where one stream saturates a worker process
+STREAMS_PER_LOADED_SITE = 4  # just above 1,000 sites; see journal/many-sites.md
 MAX_LIMITED_BATCH_ITEMS = 16  # under a connection limit, other requests wait for a batch's end
 STRAGGLER_CHECK_SECONDS = 0.1
 
 Transfer = Callable[[Address, Batch[Item], Network], Coroutine[Any, Any, None]]
+
+
+def choose_stream_count(load_factor: float) -> int:
+    """Bound the streams of all sites together, each of which fills 2 MB of socket buffers."""
+    if load_factor <= 1:
+        return MAX_PARALLEL_STREAMS
+    return max(int(STREAMS_PER_LOADED_SITE / load_factor), 1)
 
 
 async def run_transfers(

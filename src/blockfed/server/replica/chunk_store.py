@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import os
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +15,7 @@ from blockfed.storage.files import (
     create_directory,
     drop_cached_pages,
     replace_file,
+    replace_small_files,
     sync_directory,
 )
 
@@ -35,6 +36,11 @@ class ChunkStore:
         # The next write reuses these pages. In a virtual machine, new ones cost up to 4 s per GB.
         replace_file(self._get_path(digest), payload, keep_cached=False)
         self._unreadable_digests.discard(digest)
+
+    def write_small_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
+        """Like `write_chunk` for each of `payloads`."""
+        replace_small_files({self._get_path(d): payload for d, payload in payloads.items()})
+        self._unreadable_digests.difference_update(payloads)
 
     def sync_chunks(self) -> None:
         sync_directory(self.directory)

@@ -26,6 +26,10 @@ from blockfed.transport.download import ChunkDownloader, Revision, StoreChunk
 
 MAX_PARALLEL_WRITES = 16  # concurrent syncs share one journal commit
 MAX_PARALLEL_READS = 4
+# Below this size, a switch of threads and a sync cost more than the chunk's bytes.
+SMALL_CHUNK_BYTES = 64 << 10
+SMALL_CHUNKS_PER_WRITE = 128
+MAX_PARALLEL_SMALL_WRITES = 3  # more threads only contend for the GIL
 
 logger = logging.getLogger(__name__)
 
@@ -181,15 +185,17 @@ class VersionStore:
         """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
         missing_digests = set(await asyncio.to_thread(self._chunks.list_missing_digests, digests))
         bases = _StoredBases(self._chunks, set(await asyncio.to_thread(self._chunks.list_digests)))
-        revisions = []
+        revisions, has_many_chunks = [], len(missing_digests) > SMALL_CHUNKS_PER_WRITE
         for index, stored in record.manifest.index_chunks(self._layout).items():
             chunk = self._layout.chunks[index]
             source, steps = (
                 routing.get_address(index) if routing else None,
                 stored.list_steps(chunk),
             )
-            if source is None and any(step.encoding.is_exact for step in steps):
-                steps = ()  # the peer would read two chunks to recompute each step
+            # A peer would read two chunks to recompute a step. Small bases take long to read.
+            prefers_whole = source is None or (has_many_chunks and chunk.size < SMALL_CHUNK_BYTES)
+            if prefers_whole and any(step.encoding.is_exact for step in steps):
+                steps = ()
             revisions.append(Revision(stored.digest, source, chunk, steps))
             revisions += (Revision(digest, source) for digest in stored.optimizer_digests)
         async with self._write_chunks() as store_chunk:
@@ -218,9 +224,24 @@ class VersionStore:
     async def _write_chunks(self) -> AsyncIterator[StoreChunk]:
         """Yield a function that starts a write. The chunks are durable once the block has ended."""
         writes: set[asyncio.Task[None]] = set()
-        turn_lock = asyncio.Lock()
+        small_payloads: dict[Digest, memoryview] = {}
+        turn_lock, small_write_slots = asyncio.Lock(), asyncio.Semaphore(MAX_PARALLEL_SMALL_WRITES)
+
+        async def write_small_chunks(payloads: Mapping[Digest, memoryview]) -> None:
+            async with small_write_slots:
+                await asyncio.to_thread(self._chunks.write_small_chunks, payloads)
+
+        def flush_small_chunks() -> None:
+            if small_payloads:
+                writes.add(asyncio.create_task(write_small_chunks(small_payloads.copy())))
+                small_payloads.clear()
 
         async def store_chunk(digest: Digest, payload: memoryview) -> None:
+            is_small = len(payload) < SMALL_CHUNK_BYTES
+            if is_small:
+                small_payloads[digest] = payload
+                if len(small_payloads) < SMALL_CHUNKS_PER_WRITE:
+                    return
             # A loop iteration admits only a few sites' calls, so it must not serve every stream.
             async with turn_lock:
                 await asyncio.sleep(0)
@@ -228,13 +249,16 @@ class VersionStore:
                 finished, _ = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
                 writes.difference_update(finished)
                 await asyncio.gather(*finished)
-            writes.add(
-                asyncio.create_task(asyncio.to_thread(self._chunks.write_chunk, digest, payload))
-            )
+            if is_small:
+                flush_small_chunks()
+            else:
+                write = asyncio.to_thread(self._chunks.write_chunk, digest, payload)
+                writes.add(asyncio.create_task(write))
 
         try:
             yield store_chunk
         finally:
+            flush_small_chunks()
             await asyncio.gather(*writes, return_exceptions=True)  # must not mask a cancellation
         await asyncio.gather(*writes)
         await asyncio.to_thread(self._chunks.sync_chunks)

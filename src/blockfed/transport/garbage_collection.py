@@ -1,0 +1,62 @@
+"""Keeps full garbage collections out of a busy process. See journal/many-sites.md.
+
+One takes over a second with 8,000 connections, and a burst of requests triggers one after another.
+"""
+
+import gc
+import threading
+import time
+from functools import cache
+from pathlib import Path
+
+OLDEST_GENERATION = 2
+SAMPLE_SECONDS = 1
+MAX_IDLE_CPU_FRACTION = 0.3
+MIN_INTERVAL_SECONDS = 10
+INTERVAL_FACTOR = 100  # on the CPU time of the last full collection
+MAX_DELAY_SECONDS = 300  # for a process that is never idle
+
+
+@cache
+def defer_full_collections() -> None:
+    """Freeze the survivors of each automatic collection, and examine them again when idle."""
+    has_frozen_objects = False
+
+    def freeze_survivors(phase: str, info: dict[str, int]) -> None:
+        nonlocal has_frozen_objects
+        if phase == "stop" and info["generation"] == OLDEST_GENERATION:
+            gc.freeze()
+            has_frozen_objects = True
+
+    def collect_frozen_objects() -> None:
+        nonlocal has_frozen_objects
+        cpu_seconds = 0.0
+        while True:
+            time.sleep(max(MIN_INTERVAL_SECONDS, INTERVAL_FACTOR * cpu_seconds))
+            if has_frozen_objects:
+                _wait_until_idle()
+                started_at = time.thread_time()
+                gc.unfreeze()
+                gc.collect()
+                has_frozen_objects, cpu_seconds = False, time.thread_time() - started_at
+
+    gc.callbacks.append(freeze_survivors)
+    threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
+
+
+def _wait_until_idle() -> None:
+    deadline = time.monotonic() + MAX_DELAY_SECONDS
+    while time.monotonic() < deadline:
+        started_at = _read_busy_seconds()
+        time.sleep(SAMPLE_SECONDS)
+        if _read_busy_seconds() - started_at < MAX_IDLE_CPU_FRACTION * SAMPLE_SECONDS:
+            return
+
+
+def _read_busy_seconds() -> float:
+    """Include the wait for a core where Linux reports it: a starved process is not idle."""
+    try:
+        waited_nanoseconds = int(Path("/proc/self/schedstat").read_text().split()[1])
+    except OSError:
+        waited_nanoseconds = 0
+    return time.process_time() + waited_nanoseconds / 1e9
