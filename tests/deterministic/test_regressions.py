@@ -17,6 +17,7 @@ from blockfed.model.config import (
 from blockfed.protocol import operators, replicas, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
+from blockfed.server.coordinator.admission import find_expired_uploads
 from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.deterministic.config import BASE_PROBE, Config
@@ -85,6 +86,25 @@ def test_fetch_avoids_a_worker_that_only_this_site_cannot_reach():
         simulation.cluster.fabric.blocked_until.clear()
 
     run_scenario(scenario)
+
+
+def test_sites_report_an_unreachable_worker_although_their_grants_expire_first():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        worker = simulation.cluster.workers[0]
+
+        def drop_upload(step, _is_reply, _caller, callee, _message):
+            return math.inf if step == sites.STAGE_CHUNKS.path and callee is worker else None
+
+        simulation.cluster.fabric.step_observers.append(drop_upload)
+        await simulation.wait_for_progress()
+        simulation.cluster.fabric.step_observers.remove(drop_upload)
+
+    def expire_early(uploads, now, *_):  # as if others waited, with upload_stall_seconds = 3
+        return find_expired_uploads(uploads, now, stall_seconds=3, expiry_seconds=0)
+
+    with mock.patch("blockfed.server.coordinator.driver.find_expired_uploads", expire_early):
+        run_scenario(scenario)
 
 
 def test_leader_that_no_site_can_reach_counts_their_updates_through_another_replica():

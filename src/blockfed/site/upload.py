@@ -5,7 +5,6 @@ import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
-from functools import partial
 from typing import Protocol
 
 from blockfed.client.progress import Progress, ProgressCallback
@@ -131,10 +130,11 @@ class UpdateSender:
                 self._outcome = status.outcome
                 return
             if status.plan:
+                open_streams: list[Address] = []
                 with short_switch_interval:
                     completion = await run_until_first(
-                        self._upload_chunks(status.plan, unreachable_workers),
-                        self._wait_until_obsolete(status.plan),
+                        self._upload_chunks(status.plan, open_streams, unreachable_workers),
+                        self._wait_until_obsolete(status.plan, open_streams, unreachable_workers),
                     )
                 if completion is None:
                     await backoff.sleep()
@@ -142,7 +142,7 @@ class UpdateSender:
                     await self._before_completion()
 
     async def _upload_chunks(
-        self, plan: UploadPlan, unreachable: list[Address]
+        self, plan: UploadPlan, open_streams: list[Address], unreachable: list[Address]
     ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
         self._progress.completed_bytes, started_at = 0, get_monotonic_time()
@@ -150,10 +150,18 @@ class UpdateSender:
         def list_alternates(chunk: Chunk) -> list[Address]:
             return plan.routing.list_alternates(chunk.index)
 
+        async def send_chunks(address: Address, chunks: Iterable[Chunk], network: Network) -> None:
+            open_streams.append(address)
+            try:
+                await self._send_chunks(plan, counted_indexes, address, chunks, network)
+            finally:
+                open_streams.remove(address)
+
+        counted_indexes: set[int] = set()
         errors = await run_transfers(
             self._leader.network,
             group_by_owner(plan, self._chunks),
-            partial(self._send_chunks, plan, set()),
+            send_chunks,
             is_streamed=True,
             streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,
             list_alternates=list_alternates if plan.feature_level >= 2 else None,
@@ -172,7 +180,9 @@ class UpdateSender:
         checksum = add_checksums(self._checksums.values())
         return Completion(upload_id=plan.grant.upload_id, checksum=checksum)
 
-    async def _wait_until_obsolete(self, plan: UploadPlan) -> None:
+    async def _wait_until_obsolete(
+        self, plan: UploadPlan, open_streams: list[Address], unreachable: list[Address]
+    ) -> None:
         """Ask the leader while no chunk moves, and return once it has another plan.
 
         A machine may fail with both a worker and the leader. This overlaps their timeouts.
@@ -188,7 +198,10 @@ class UpdateSender:
                     SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS * self._leader.load_factor
                 )
                 new_plan = status.plan or plan
-                if (new_plan.grant, new_plan.routing) != (plan.grant, plan.routing):
+                if new_plan.routing != plan.routing:
+                    return
+                if new_plan.grant != plan.grant:  # every grant may expire before a stream's timeout
+                    unreachable.extend(dict.fromkeys(open_streams.copy()))
                     return
 
     async def _send_chunks(
