@@ -83,9 +83,43 @@ cores, so differences below about 20% are noise, and the rows were not timed alt
 - **Loopback** keeps one CUBIC stream for each worker. For 240 MB, alternated three times with two sites each, a fetch
   ran at 2.6-8.4 Gbit/s before and 2.2-7.6 after, and a submit at 1.4-5.2 before and 1.9-5.2 after.
 
+## The start and the end of a transfer
+
+A 10 kB update took 5.0 round trips of 300 ms. Four are the declaration, `100 Continue`, the body and the completion. Sending
+the first frames with the head leaves three, and the update took 3.4 and 3.5 in two runs. Sending the whole body without
+waiting would need copies without a bound, to repeat it after a dead pooled connection.
+
+A timeline of delivered bytes on an idle machine showed that the tail costs most. At 150 Mbit/s the last tenth of 100 MB
+should take 0.6 s. Fetches took 0.7 s at best, 1.8 s with 32 workers, and 3.9 s at 300 ms and 1% loss. A BBR stream gains
+only 25% in every 8 round trips, so it leaves the bandwidth of finished streams unused. Selecting another algorithm and
+then BBR again restarts its start-up phase.
+
+Seconds to upload about 34 MB, alternately, at a load average of 120-200. The bare sockets are `alternatives/link_tail.py`.
+
+| Mbit/s, ms, loss | Sender | 8 streams | **With the restart** | 2 streams |
+|---|---|---|---|---|
+| 50, 60, 0.1% | Bare | 6.1-6.5 | 5.8-5.9 | 5.9-6.0 |
+| 150, 150, 0.5% | Bare | 3.0-3.6 | 2.9-3.3 | 3.5-4.2 |
+| 50, 300, 1% | Bare | 7.7-8.9 | 7.9-8.4 | 8.6-9.4 |
+| 50, 60, 0.1% | `Client` | 7.7-9.0 | 5.9-6.1 | |
+| 50, 20, 1% | `Client` | 6.4-7.1 | 5.9-6.3 | |
+| 150, 100, 0 | `Client` | 2.1-2.5 | 2.1-2.2 | |
+| 100, 200, 0.1% | `Client` | 3.7-5.0 | 3.8-5.1 | |
+
+The restart helps where a chunk takes many round trips, and is within the noise elsewhere. Only a sender can do it, and a
+worker does not know when a site's download nears its end. Restarting for every request would keep the link in start-up,
+at the cost of the hospital's other traffic. That was not built.
+
+**A wrong guess for downloads:** that a slow stream holds several chunks of its batch. Giving those to idle streams
+(`alternatives/link_batch_release.patch`) changed nothing. 100 MB at 150 Mbit/s took 6.7-7.1 s before and 6.5-7.3 s after
+through a gateway, 6.8-10.1 and 7.0-9.5 through a proxy, and 8.7-10.0 and 8.2-9.9 at 200 ms. So the tail is probably one chunk.
+
+`site check` probed for 2 s, which at 200 ms is mostly slow start: it reported 35 and 28 Mbit/s where a client reached 72
+and 73. With 60 round trips it reported 68 and 77.
+
 ## What remains
 
-- A submit encodes everything before it sends, and a 10 kB update took 5.0 round trips of 300 ms.
+- A submit encodes everything before it sends, and the fold follows the last chunk. Together they take about 0.7 s per GB with 12 workers.
 - With 32 workers, most chunks of a 100 MB model need a new connection. No connection is opened ahead of a transfer, and
   no slow stream's last chunk is sent again on another.
 - A worker process accepts 8 streams from a site, so a federation with one process cannot reach 16.

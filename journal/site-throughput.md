@@ -145,6 +145,50 @@ a tenth. They stay, because elsewhere they gain a factor of eight.
 
 The first three large transfers on a new machine took 2.7-6.2 s with either size. They were not profiled.
 
+## With lossless compression
+
+CPU seconds per GB of float32 for one chunk in the cache, on family 26, loaded:
+
+| Instructions | Encode | Norm of a payload | Decode and add | BLAKE3 | XXH3 |
+|---|---|---|---|---|---|
+| AVX-512 | 0.33 | 0.12 | 0.17 | 0.17 | 0.02 |
+| AVX2, which family 25 is limited to | 0.44 | 0.22 | 0.29 | | |
+
+**The guess that the codec dominates a site was wrong.** With 32 sites on tmpfs, it had 2% of their samples. The kernel had
+75%, and 30% was one step: reading the finished cache file into new small pages. That step also followed the download, with the
+link idle. Each chunk now goes into its tensors on arrival, which was not timed alone.
+
+A first write costs 0.8 s per GB on small pages and 0.16 s on huge ones, or 2.2 s if the hypervisor has taken those back. Only
+tensors of 1 MiB ask for huge pages, so that blocks that are not fetched stay out of memory. The table has three rounds each of
+`benchmarks/peers`, in this order, on family 25 with an oversubscribed host (`alternatives/site_memory_variants.patch`):
+
+| Sites' files | Tensors | Site CPU s/GB | Seconds per round |
+|---|---|---|---|
+| tmpfs | Small pages | 10.4, 5.3, 4.9 | 11.8, 8.6, 8.6 |
+| tmpfs | **Huge pages** | 3.9, 3.9, 4.1 | 8.3, 8.4, 8.7 |
+| Disk | Huge pages of the last released version, after `MADV_FREE` | 3.2, 3.0, 3.2 | 8.9, 8.7, 8.8 |
+| Disk | **Huge pages** | 3.4, 3.6, 3.5 | 8.7, 9.1, 8.9 |
+
+The reuse saves a tenth of the CPU time and no round time, and keeps a second copy of the model resident. It lost.
+
+The phases of one site, in seconds per GB: 0.31 GB, 12 workers, idle family 25, medians of three rounds.
+
+| Busy thread | Variant | Encode | Send | Sync, fold and backup | Fetch |
+|---|---|---|---|---|---|
+| No | 2 encoding threads, run first and last | 0.51, 0.53 | 0.46, 0.48 | 0.53, 0.44 | 1.37, 0.93 |
+| No | **4 encoding threads** | 0.35 | 0.43 | 0.38 | 0.86 |
+| No | Also writes of almost 2 MiB, without `fallocate` | 0.36 | 0.41 | 0.37 | 0.75 |
+| No | Also 8 threads for encoding and for transfers | 0.39 | 0.43 | 0.36 | 0.85 |
+| Yes | **4 encoding threads** | 1.21 | 0.78 | 0.51 | 2.86 |
+| Yes | Also the large writes | 0.99 | 0.76 | 0.47 | 2.54 |
+| Yes | Also a switch interval of 10 µs | 0.87 | 0.80 | 0.54 | 2.50 |
+| Yes | Also no timer slack | 0.86 | 0.84 | 0.52 | 2.29 |
+| Yes | Also 8 threads | 0.89 | 0.83 | 0.55 | 2.59 |
+
+1.5 GB/s allows 0.67 s in all. Hiding the encoding behind the upload would leave 0.81 s, so the fold would have to overlap it too.
+More threads gain nothing, probably because the interpreter has 17% of a submission's samples. Beside a busy thread, all the
+tuning together gains a tenth, and was not adopted. That case needs a whole chunk's path in one native call, or in another process.
+
 ## What did not help
 
 `alternatives/site_frame_handover.patch` has the first row, and `site_file_variants.patch` the next three.
