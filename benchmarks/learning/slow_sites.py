@@ -1,6 +1,6 @@
 """The reference task with slow pathology sites, which all run `join_continuously` on a cluster.
 
-    python -m benchmarks.learning.slow_sites [SEED] [ROUND_COUNT]
+    python -m benchmarks.learning.slow_sites [SEED] [ROUND_COUNT] [MAX_LOCAL_EPOCHS]
 
 K is 5, and rounds of 3 s close at their deadlines. The 14 pathology sites take 4 to 7 steps in a
 round, and 50 others take at most 20. The result is the mean AUC of the last three versions.
@@ -52,7 +52,7 @@ def run_site(federation, site, directory, round_count):
             compute_loss(model, {}, inputs, labels).backward()
             optimizer.step()
             time.sleep(max(ends_at - time.monotonic(), 0))
-            member.finish_step()
+            member.finish_step(example_count=BATCH_SIZE)
     return last_version
 
 
@@ -66,12 +66,13 @@ def run_sites(federation, directories, round_count):
         return min(future.result() for future in futures)
 
 
-def main(seed=0, round_count=60):
+def main(seed=0, round_count=60, max_local_epochs=1):
     federation = create_reference_federation(int(seed), FULL_SITE_COUNT, Schedule(1))
     sites = sorted(federation.sites, key=lambda site: RARE_MODALITY not in site.modalities)
     sites = sites[: sum(RARE_MODALITY in site.modalities for site in sites) + COMMON_SITE_COUNT]
     rounds = {"duration_seconds": ROUND_SECONDS, "min_contributors": 5, "min_table_examples": 0}
-    federation = replace(federation, sites=sites, config_tables={"rounds": rounds})
+    tables = {"rounds": rounds, "training": {"max_local_epochs": float(max_local_epochs)}}
+    federation = replace(federation, sites=sites, config_tables=tables)
     with (
         tempfile.TemporaryDirectory() as directory,
         start_cluster(federation, Path(directory)) as cluster,

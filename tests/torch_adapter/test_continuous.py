@@ -34,7 +34,7 @@ from tests.torch_adapter.test_federation import fetch_state
 
 def join_site(model, site_directory, counts=COUNTS, **options):
     return join_continuously(
-        model, site_directory, counts, steps_per_round=2, timeout=TIMEOUT, **options
+        model, site_directory, counts, timeout=TIMEOUT, **{"steps_per_round": 2} | options
     )
 
 
@@ -179,17 +179,17 @@ def test_restart_trains_while_the_outbox_is_resolved(federation, is_committed_fi
 
 def test_steps_do_not_wait_during_an_outage(federation):
     model, (replica,) = StepModel(), federation.cluster.replicas
-    with join_site(model, federation.enroll_site()) as site:
+    with join_site(model, federation.enroll_site(), steps_per_round=50) as site:
         replica.pause()
         try:
-            train_steps(site, model, range(3))
+            train_steps(site, model, range(51))
             time.sleep(0.5)
-            train_steps(site, model, range(3, 100))
+            train_steps(site, model, range(51, 148))
         finally:
             replica.resume()
         wait_for_merge(site, federation.commit_updates())
 
-    assert model.common[:101].tolist() == [1, 1] + [0.5] * 98 + [0]
+    assert model.common[:149].tolist() == [1] * 50 + [0.5] * 98 + [0]
 
 
 def test_exit_during_an_outage_leaves_the_update_in_the_outbox(federation, caplog):

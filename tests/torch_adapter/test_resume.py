@@ -1,6 +1,7 @@
 """A site's next job continues the training that its last job could not submit."""
 
 import contextlib
+import functools
 import random
 import resource
 import time
@@ -27,10 +28,10 @@ from tests.torch_adapter.test_continuous import join_site
 from tests.torch_adapter.test_federation import fetch_state, select_floats
 
 
-def run_job(site_directory, indexes=()):
+def run_job(site_directory, indexes=(), **options):
     """The first two steps of a round form its update."""
     model = StepModel()
-    with join_site(model, site_directory) as site:
+    with join_site(model, site_directory, **options) as site:
         train_steps(site, model, indexes)
     return model
 
@@ -104,8 +105,11 @@ def test_model_with_buffers_resumes_exactly(cluster, enroll_site, dtype):
 
 def test_random_sequence_of_jobs_counts_each_step_once(federation):
     generator, site_directory, step_count = random.Random(0), federation.enroll_site(), 0
+    run_unlimited = functools.partial(run_job, steps_per_round=None)
     for _ in range(6):
-        for run in [generator.choice([run_job, run_round])] + [run_job] * generator.randrange(3):
+        for run in [generator.choice([run_job, run_round])] + [run_unlimited] * generator.randrange(
+            3
+        ):
             start, step_count = step_count, step_count + generator.randint(1, 4)
             run(site_directory, range(start, step_count))
         federation.commit_updates()

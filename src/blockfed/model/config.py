@@ -1,5 +1,6 @@
 """The content of `federation.toml`."""
 
+import math
 import tomllib
 from collections import Counter
 from collections.abc import Iterable
@@ -33,6 +34,7 @@ MAX_BLOCK_COUNT = 4096
 MAX_CHUNK_BYTES = 16 << 20
 
 Fraction = Annotated[float, Field(ge=0, lt=1)]
+EpochLimit = Annotated[Annotated[float, Field(gt=0)] | None, OMIT_IF_NONE]
 # A federation sets only the precision. Each sender decides whether to compress float32.
 Precision = Annotated[Encoding, AfterValidator(lambda encoding: encoding.precision)]
 DownloadPrecision = Annotated[
@@ -53,7 +55,14 @@ class RoundConfig(Record):
     min_mixed_examples: Annotated[Count | None, OMIT_IF_NONE] = None
 
 
+class TrainingConfig(Record):
+    # None: no limit, as running federations expect. The draft configuration sets one, which keeps
+    # small sites from fitting their label noise. See journal/overtraining.md.
+    max_local_epochs: EpochLimit = None
+
+
 class ModalityConfig(Record):
+    max_local_epochs: EpochLimit = None  # None: training.max_local_epochs
     min_contributors: PositiveCount | None = None
     has_tokens: Annotated[bool | None, OMIT_IF_NONE] = None  # None: whether it has a token table
 
@@ -105,6 +114,9 @@ class Settings(Record):
     """The part of the configuration that an operator can change while the cluster runs."""
 
     rounds: RoundConfig = RoundConfig()
+    training: Annotated[TrainingConfig, Field(exclude_if=lambda table: not table.model_dump())] = (
+        TrainingConfig()
+    )
     modalities: dict[Name, ModalityConfig] = {}
     retention: RetentionConfig = RetentionConfig()
     min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
@@ -123,6 +135,12 @@ class Settings(Record):
         default = self.rounds.min_contributors
         configs = (self.modalities.get(name, ModalityConfig()) for name in block.modalities)
         return max((config.min_contributors or default for config in configs), default=default)
+
+    def get_max_local_epochs(self, block: "BlockConfig") -> float:
+        """Return the smallest limit of the modalities of `block`, which may be infinite."""
+        default = self.training.max_local_epochs or math.inf
+        configs = (self.modalities.get(name, ModalityConfig()) for name in block.modalities)
+        return min((config.max_local_epochs or default for config in configs), default=default)
 
 
 class BlockConfig(Record):
@@ -156,6 +174,8 @@ class ModelConfig(Record):
 
     buffers: tuple[str, ...] = ()  # in addition to *.running_mean and *.running_var
     constants: tuple[str, ...] = ()
+    # The shared running means and variances among these tensors are constants.
+    frozen_statistics: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     # Lookup tables, in addition to the detected ones. They are constants unless listed as trained.
     lookup_tables: tuple[str, ...] = ()
     position_tables: tuple[str, ...] = ()  # their indexes do not depend on patient data

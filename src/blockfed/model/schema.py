@@ -94,8 +94,12 @@ def build_schema(
         _match_patterns(config.model.constants, sorted(headers), "model.constants")
     )
     buffer_names = set(_match_patterns(config.model.buffers, sorted(headers), "model.buffers"))
+    patterns = config.model.frozen_statistics
+    frozen_names = _match_patterns(patterns, sorted(headers), "model.frozen_statistics")
+    frozen_names = [name for name in frozen_names if not blocks_by_tensor[name].private]
     for pattern in DEFAULT_BUFFER_PATTERNS:
         buffer_names.update(fnmatch.filter(headers, pattern))
+        constant_names.update(fnmatch.filter(frozen_names, pattern))
     tables, trained_tables = _resolve_tables(config, headers, metadata)
     if names := trained_tables & constant_names:
         raise ConfigurationError(

@@ -21,6 +21,7 @@ class RoundStatus(Record):
     close_when_complete: bool
     max_staleness: Count
     min_base_version: Count  # the last rollback's version
+    max_local_epochs: dict[str, PositiveNumber] = {}  # by block, if it has a limit
 
 
 GET_ROUND = Call("/v1/round", {Role.SITE, Role.OPERATOR}, RoundRequest, RoundStatus)

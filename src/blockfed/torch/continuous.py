@@ -19,6 +19,7 @@ from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SiteSession
+from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.termination import termination
 from blockfed.torch.weight_copies import TensorWriter
 
@@ -31,6 +32,7 @@ class _Action(IntEnum):
     SNAPSHOT = 1
     MERGE = 2
     EXIT = 3
+    LIMIT = 4
 
 
 @contextlib.contextmanager
@@ -46,8 +48,8 @@ def join_continuously(
     """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
 
     An update starts in time for the round's deadline, or after `steps_per_round` steps if that is
-    sooner. `on_version(site)` is called with each new version loaded whole, without the site's own
-    progress. Every rank of a process group must enter the block and call `finish_step`.
+    sooner, and carries at most as many again. `on_version(site)` is called with each new version
+    loaded whole. Every rank of a process group must enter the block and call `finish_step`.
 
     Leaving the block normally, by `sys.exit(0)` or after SIGTERM submits the remaining progress, or
     saves it for the site's next job if an update is pending. `timeout` limits each wait on entry,
@@ -91,6 +93,7 @@ class ContinuousSite:
         self.base_version = 0  # the last version that was merged
         self.frozen_blocks: frozenset[str] = frozenset()  # as of that version; updates omit them
         self.paused_seconds = 0.0  # the total time in `finish_step`
+        self.limited_blocks: frozenset[str] = frozenset()  # further steps are left out of these
         self._model = model
         self._steps_per_round = steps_per_round
         self._on_version = on_version
@@ -116,8 +119,8 @@ class ContinuousSite:
         """Call this after each optimizer step. It may take a snapshot, or merge a new version.
 
         It never waits for the network. The next update reports the last value of each metric.
-        `example_count` gives this step's examples on all ranks, for the example threshold: one
-        number for every modality, or a mapping by modality or block. It is not the update's weight.
+        `example_count` gives this step's examples on all ranks, for the example threshold and
+        `max_local_epochs`: one number for every modality, or a mapping by modality or block.
         After `AmbiguousTrainingError`, training can continue with other `example_counts`.
         After a SIGTERM that the program does not handle, it raises `SystemExit` on every rank.
         """
@@ -131,11 +134,15 @@ class ContinuousSite:
         self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
+        if action == _Action.LIMIT:
+            self._ranks.gather_state()
+            self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
+            action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
         if action == _Action.EXIT:
             self._is_exit_shared = True
             termination.raise_exit()
         if action is not None:
-            self._ranks.gather_state()
+            self._gather_counted_state()
         if action == _Action.SNAPSHOT:
             try:
                 self._ranks.run_on_owner(self._start_update)
@@ -166,6 +173,8 @@ class ContinuousSite:
             self._merger.start_report(metrics, example_count)
 
     def _start(self, site_directory: str | Path) -> None:
+        frozen_paths: list[str] = []
+
         def connect_to_cluster() -> None:
             client = Client(site_directory)
             self._resources.callback(self._close_client, client)
@@ -173,6 +182,7 @@ class ContinuousSite:
             session = SiteSession(self._ranks.module, client, selector, self._timeout)
             self._resources.enter_context(session.progress_store.track_job())
             self._resources.callback(session.revert_check.close)
+            frozen_paths.extend(find_frozen_layers(session.binding))
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
             self._resources.callback(session.save_after_interruption)
@@ -180,6 +190,8 @@ class ContinuousSite:
         self._resources.callback(setattr, self, "_is_ready", False)
         self._resources.callback(setattr, self, "_holds_whole_version", False)
         self._ranks.wait_on_owner(connect_to_cluster)
+        paths = self._ranks.run_on_owner(lambda: frozen_paths)
+        self._resources.enter_context(freeze_layers(self._model, paths))
         self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
         self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
         self._step_started_at, self._is_ready = time.monotonic(), True
@@ -193,7 +205,7 @@ class ContinuousSite:
         self._is_ready, timeout = False, self._compute_exit_timeout()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
-        self._ranks.gather_state()
+        self._gather_counted_state()
         if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
             self._merge_version()
         self._ranks.run_on_owner(self._submit_progress)
@@ -229,6 +241,7 @@ class ContinuousSite:
     def _submit_and_close(self) -> None:
         if self._holds_whole_version:
             self._merger.load_base(with_progress=True)
+        self._merger.limiter.restore_blocks()
         self._submit_progress()
         self._save_and_close()
 
@@ -250,19 +263,35 @@ class ContinuousSite:
         return None if self._timeout is None else max(0, self._timeout - elapsed_seconds)
 
     def _select_action(self, step_seconds: float, step_counts: dict[str, int]) -> _Action | None:
-        self._merger.count_step(step_counts)
+        self._merger.count_step(self.example_counts, step_counts)
         if termination.is_exit_due:
             return _Action.EXIT
+        if self._merger.find_due_blocks(self._steps_per_round):
+            return _Action.LIMIT
+        return self._select_transfer(step_seconds)
+
+    def _select_transfer(self, step_seconds: float) -> _Action | None:
         if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
             return _Action.SNAPSHOT
         return _Action.MERGE if self._merger.is_merge_due else None
+
+    def _limit_blocks(self) -> frozenset[str]:
+        self._merger.limiter.limit_blocks(self._merger.find_due_blocks(self._steps_per_round))
+        return frozenset(self._merger.limiter.limited_blocks)
+
+    def _gather_counted_state(self) -> None:
+        """Update the owner's module, and undo the training beyond a limit on every rank."""
+        self._ranks.gather_state()
+        if self.limited_blocks:
+            self._ranks.run_on_owner(lambda: self._merger.limiter.restore_blocks())
+            self._ranks.broadcast_state()
 
     def _start_update(self) -> None:
         self._merger.start_update(self.example_counts, self._metrics)
         self._metrics = {}
 
     def _merge_version(self) -> None:
-        self._is_merging = True
+        self._is_merging, self.limited_blocks = True, frozenset()
         number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
         if number is not None:
             self._load_version(number)

@@ -35,7 +35,8 @@ class ExampleCounter:
 
     def __init__(self, binding: ModelBinding) -> None:
         self.counts: dict[str, Counts] = {}  # by block, of the progress that the last merge left
-        self.snapshot_counts: dict[str, Counts] = {}  # by block
+        self.snapshot_counts: dict[str, Counts] = {}  # by block, until the merge
+        self._stopped_blocks: set[str] = set()  # `counts` has all of their examples
         self.step_counts: Counts = {}  # since the last snapshot or merge
         self._schema = schema = binding.schema
         self._is_warning_due = any(
@@ -55,7 +56,17 @@ class ExampleCounter:
 
     def get_block_counts(self, block: str) -> Counts:
         """Return the examples in the progress of `block` that is in no snapshot."""
-        return _add_counts(self.counts.get(block, {}), self.step_counts)
+        step_counts = {} if block in self._stopped_blocks else self.step_counts
+        return _add_counts(self.counts.get(block, {}), step_counts)
+
+    def get_total_counts(self, block: str) -> Counts:
+        """Return the examples in the progress of `block` that is in no version."""
+        return _add_counts(self.get_block_counts(block), self.snapshot_counts.get(block, {}))
+
+    def stop_counting(self, blocks: Collection[str]) -> None:
+        """Until the next merge, further steps add nothing to `blocks`."""
+        self.counts |= {block: self.get_block_counts(block) for block in blocks}
+        self._stopped_blocks.update(blocks)
 
     def compute_trained_counts(
         self, example_counts: Mapping[str, int], blocks: Mapping[str, int]
@@ -83,8 +94,9 @@ class ExampleCounter:
             if block.name in counts or not modalities:
                 count = counts.get(block.name, min(counts.values(), default=0))
                 own_counts.append(min(count, blocks[block.name]))
-            if own_counts:
-                trained_counts.setdefault(block.name, min(own_counts))
+            # A block may have the name of a modality, whose count only a limit then lowers.
+            if own_counts and block.name not in trained_counts.keys() - self._stopped_blocks:
+                trained_counts[block.name] = min(own_counts)
         return trained_counts
 
     def record_snapshot(self) -> None:
@@ -92,10 +104,9 @@ class ExampleCounter:
         self.counts, self.step_counts = {}, {}
 
     def record_merge(self, kept_blocks: Collection[str], carried_blocks: Collection[str]) -> None:
-        counts = {block: self.get_block_counts(block) for block in (*kept_blocks, *carried_blocks)}
-        for block in kept_blocks:
-            counts[block] = _add_counts(counts[block], self.snapshot_counts.get(block, {}))
-        self.counts, self.step_counts = counts, {}
+        counts = {block: self.get_block_counts(block) for block in carried_blocks}
+        self.counts = counts | {block: self.get_total_counts(block) for block in kept_blocks}
+        self.step_counts, self.snapshot_counts, self._stopped_blocks = {}, {}, set()
 
 
 class BatchCounter:

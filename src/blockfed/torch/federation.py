@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from collections.abc import Generator, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import SupportsFloat
 
@@ -25,8 +26,10 @@ from blockfed.site.rounds import UploadTimer
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_reason
+from blockfed.torch.limits import TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.progress import ProgressRecord, SavedProgress
 from blockfed.torch.ranks import find_process_group
@@ -41,6 +44,7 @@ from blockfed.torch.session import (
 )
 from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.steps import StepCounter, observe_steps
 from blockfed.torch.termination import termination
 from blockfed.torch.unsubmitted import find_changed_blocks, save_unsubmitted_training
@@ -92,6 +96,7 @@ def _run_rounds(
         session = SiteSession(model, client, selector, timeout)
         resources.callback(session.revert_check.close)
         resources.enter_context(session.progress_store.track_job())
+        resources.enter_context(freeze_layers(model, find_frozen_layers(session.binding)))
         training_round: TrainingRound | None = None
         resources.callback(lambda: training_round and training_round._save_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):
@@ -133,6 +138,8 @@ class TrainingRound:
         self._upload: Submission | None = None  # from its encoding until its outcome is recorded
         self._submission: Submission | None = None  # once accepted
         self._has_offered_training = self._has_completed_submit = False
+        self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
+        self._limiter.max_epochs = self._info.status.max_local_epochs
         saved_values = {}
         if resumption:
             blocks = session.binding.permitted_blocks - session.frozen_blocks
@@ -148,6 +155,8 @@ class TrainingRound:
                 self._kept_blocks.step_count,
             )
         session.save_private_blocks(is_submitted=False)
+        self._limiter.start_round()
+        self._limiter.examples.record_merge(blocks, ())
         self._progress = DeferredProgress(session, blocks, base.tensors, saved_values)
         session.load_version(base)
         self._step_counter = StepCounter(session.binding.model)
@@ -158,6 +167,22 @@ class TrainingRound:
     def seconds_left(self) -> float:
         """The time until `submit` must be called to meet the deadline. Does not use the network."""
         return self._timer.compute_seconds_left(self._info, self.base_version)
+
+    @property
+    def limited_blocks(self) -> frozenset[str]:
+        """The blocks that have reached `max_local_epochs`, whose further steps are left out."""
+        return frozenset(self._limiter.limited_blocks)
+
+    def finish_step(
+        self, example_counts: Mapping[str, int], *, example_count: StepExamples
+    ) -> None:
+        """Call this after each optimizer step, so that `max_local_epochs` can limit the update.
+
+        `example_counts` is as in `submit`. `example_count` gives this step's examples: one number
+        for every modality, or a mapping by modality or block.
+        """
+        if due_blocks := self._count_step(example_counts, example_count):
+            self._limiter.limit_blocks(due_blocks)
 
     def submit(
         self,
@@ -179,13 +204,19 @@ class TrainingRound:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         step_count = self._step_counter.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
+        self._limiter.restore_blocks()
         self._progress.restore_progress(skip_changed_blocks=step_count > 0)
         step_count += self._earlier_step_count
         kept_blocks = self._kept_blocks.blocks
         update = session.prepare_update(
             base, example_counts, metrics or {}, step_count, kept_blocks
         )
-        self.declared_counts = update.selection.example_counts
+        self.declared_counts, examples = update.selection.example_counts, self._limiter.examples
+        if self.limited_blocks:
+            trained_counts = examples.compute_trained_counts(example_counts, self.declared_counts)
+            update = replace(update, trained_counts=trained_counts)
+        elif not examples.step_counts:
+            self._limiter.warn_without_examples()
         if not self.declared_counts:
             self._has_offered_training = self._has_completed_submit = True
             return None
@@ -211,6 +242,14 @@ class TrainingRound:
     ) -> None:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
         self._session.report_evaluation(self._get_base(), convert_metrics(metrics), example_count)
+
+    def _count_step(
+        self, example_counts: Mapping[str, int], example_count: StepExamples
+    ) -> dict[str, str]:
+        self._get_base()  # raises after the round
+        step_counts = convert_step_examples(example_count, example_counts)
+        self._limiter.count_step(example_counts, step_counts)
+        return self._limiter.find_due_blocks()
 
     def _end_round(self) -> None:
         session, base, self._base = self._session, self._get_base(), None
@@ -253,6 +292,7 @@ class TrainingRound:
             if self._upload:  # a block of the update may be held
                 self._save_progress(self._base_id)
             elif base and termination.is_requested and not self._has_offered_training:
+                self._limiter.restore_blocks()
                 self._progress.restore_progress(skip_changed_blocks=True)
                 self._save_progress(self._base_id, trained_base=base)
             elif base and self._progress.values and not find_changed_blocks(session.binding, base):

@@ -2,6 +2,7 @@
 
 import fnmatch
 import glob
+import itertools
 import json
 import re
 from collections.abc import Iterable, Mapping
@@ -30,6 +31,7 @@ from blockfed.torch.arrays import get_dtype_name
 from blockfed.torch.buffers import build_quantizer_metadata
 from blockfed.torch.lookup_tables import classify_tables
 from blockfed.torch.naming import find_ties, get_unwrapped_tensors
+from blockfed.torch.statistics import find_pretrained_variances
 from blockfed.torch.storage import save_tensors
 
 DRAFT_HEADER = """\
@@ -37,6 +39,16 @@ DRAFT_HEADER = """\
 #   modalities = ["xray"]  only sites with all of these modalities train the block
 #   private = true         each site keeps its own copy, which it never uploads
 name = "federation"
+"""
+TRAINING_SECTION = """\
+[training]
+# An update holds at most this many passes over a site's examples. More would fit its label noise.
+# Raise it if learning is slow. modalities.NAME.max_local_epochs replaces it; inf is no limit.
+max_local_epochs = 1
+"""
+STATISTICS_COMMENT = """\
+# These batch-norm layers have pretrained statistics, which sites also use in training. Remove a
+# pattern to normalize by each batch instead, which costs accuracy if the sites' data differ.
 """
 TABLE_COMMENT = """\
 # Lookup tables are constants, because the rows that training changes reveal the tokens in the data.
@@ -96,14 +108,35 @@ def _draft_config(
         elif not any(fnmatch.fnmatchcase(name, pattern) for pattern in DEFAULT_BUFFER_PATTERNS):
             buffers.append(glob.escape(name))
 
-    sections = [DRAFT_HEADER]
-    if buffers or constants or tables:
+    blocks = _draft_blocks(model, tensors, aliases)
+    stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
+    frozen_patterns = _draft_frozen_statistics(model, stored_tensors, blocks)
+    sections = [DRAFT_HEADER, TRAINING_SECTION]
+    if buffers or constants or tables or frozen_patterns:
         section = f"[model]\nbuffers = {_format_array(buffers)}\n"
         section += f"constants = {_format_array(constants)}\n"
+        if frozen_patterns:
+            section += f"{STATISTICS_COMMENT}frozen_statistics = {_format_array(frozen_patterns)}\n"
         sections.append(section + (_draft_tables(tables) if tables else ""))
-    for name, patterns in _draft_blocks(model, tensors, aliases).items():
+    for name, patterns in blocks.items():
         sections.append(f'[[blocks]]\nname = "{name}"\ntensors = {_format_array(patterns)}\n')
     return "\n".join(sections)
+
+
+def _draft_frozen_statistics(
+    model: nn.Module, tensors: Mapping[str, torch.Tensor], blocks: Mapping[str, list[str]]
+) -> list[str]:
+    """Return a block's own pattern if all of its statistics are pretrained, or else the layers'."""
+    pretrained_ids, patterns = find_pretrained_variances(model), []
+    variance_names = fnmatch.filter(tensors, "*.running_var")
+    for pattern in itertools.chain.from_iterable(blocks.values()):
+        names = fnmatch.filter(variance_names, pattern)
+        pretrained_names = [name for name in names if id(tensors[name]) in pretrained_ids]
+        if names and pretrained_names == names:
+            patterns.append(pattern)
+        else:
+            patterns += [glob.escape(name.removesuffix("var")) + "*" for name in pretrained_names]
+    return patterns
 
 
 def _draft_tables(tables: LookupTables) -> str:

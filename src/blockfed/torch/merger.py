@@ -3,6 +3,8 @@
 B is the base, L the live module, Z the snapshot and G the next version. An update is Z - B. After
 its final outcome, a kept block stays L, and any other becomes G + (L - Z) / 2. No part of Z - B
 remains in a block that may have counted. See journal/continuous-training.md.
+
+The caller restores the limiter's blocks before each snapshot, merge and save.
 """
 
 import logging
@@ -20,8 +22,8 @@ from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import Arrays
 from blockfed.torch.declaration import AmbiguousTrainingError
-from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.held_blocks import CARRY_FACTOR, KeptBlocks, find_drop_reason
+from blockfed.torch.limits import TrainingLimiter
 from blockfed.torch.progress import ProgressRecord, SavedProgress
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession, convert_metrics
@@ -51,7 +53,9 @@ class Merger:
         self._poll = session.client.start_round_poll(self._info.status.latest_version)
         self._session = session
         self._example_counts = dict(example_counts)  # as of the last snapshot
-        self._example_counter = ExampleCounter(session.binding)
+        self.limiter = TrainingLimiter(session)
+        self.limiter.max_epochs = self._info.status.max_local_epochs
+        self._example_counter = self.limiter.examples
         self._snapshot = Snapshot()
         self._snapshot_counts: dict[str, int] = {}  # by block in the snapshot
         self._transfer: BackgroundTransfer | None = None
@@ -77,20 +81,28 @@ class Merger:
     def is_merge_due(self) -> bool:
         return self._transfer is not None and self._transfer.result.done()
 
-    def count_step(self, step_counts: dict[str, int]) -> None:
-        self._example_counter.count_step(step_counts)
+    def count_step(self, example_counts: Mapping[str, int], step_counts: dict[str, int]) -> None:
+        self.limiter.count_step(example_counts, step_counts)
         self._session.revert_check.finish_step()
         self._session.record_private_step()
-        self._step_count += 1
+        self._step_count += not self.limiter.is_complete
         if self._poll.done():
             self._record_info(self._poll.result())
             self._poll = self._session.client.start_round_poll(self._info.status.latest_version)
         while self._reports and self._reports[0].done():
             self._reports.pop(0).result()
 
+    def find_due_blocks(self, steps_per_round: int | None) -> dict[str, str]:
+        """`steps_per_round` also limits the steps after a snapshot, which the merge carries."""
+        carried_step_count = CARRY_FACTOR * self._step_count if self._transfer else 0
+        is_reached = steps_per_round and carried_step_count >= steps_per_round
+        return self.limiter.find_due_blocks(steps_per_round if is_reached else None)
+
     def is_snapshot_due(self, step_seconds: float, steps_per_round: int | None) -> bool:
         if self._transfer:
             return False
+        if self.limiter.is_complete:
+            return True
         if steps_per_round is None and self._info.status.close_when_complete:
             steps_per_round = STEPS_WHEN_CLOSING_EARLY
         if steps_per_round is not None and self._step_count >= steps_per_round:
@@ -135,11 +147,13 @@ class Merger:
         transfer, result = self._transfer, self._transfer.result.result()
         base_number, self.base, self._transfer = transfer.base.number, result.version, None
         self._record_info(result.info)
+        self.limiter.start_round()
         if transfer.upload_seconds is not None:
             self._timer.record_upload(
                 transfer.upload_seconds, result.info, transfer.size_ratios, max_fraction=1
             )
         if self.base.number == base_number:  # the base already contained the resumed update
+            self._example_counter.record_merge((), self._snapshot_counts)
             return None
         self._session.save_private_blocks(is_submitted=False)
         self._session.revert_check.verify(self._session.binding)
@@ -260,18 +274,11 @@ class Merger:
         self._example_counter.counts = dict(record.trained_examples)
 
     def _compute_counts(self) -> dict[str, int]:
-        """Return the example count of each block that may train."""
-        binding = self._session.binding
-        return {
-            block: count
-            for block, count in compute_block_counts(binding.schema, self._example_counts).items()
-            if count
-            and block in binding.permitted_blocks
-            and block not in self._session.frozen_blocks
-        }
+        return self._session.compute_block_counts(self._example_counts)
 
     def _record_info(self, info: RoundInfo) -> None:
         self._info = max(self._info, info, key=lambda i: (i.status.latest_version, i.received_at))
+        self.limiter.max_epochs = self._info.status.max_local_epochs
 
     def _take_snapshot(self) -> None:
         """Copy every block that may train, and release B, whose memory G will need."""

@@ -86,6 +86,15 @@ class RevertCheck:
         masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
         self._masters, self._stepped_master_ids = masters, set()
 
+    @contextlib.contextmanager
+    def record_restore(self, binding: ModelBinding, blocks: set[str]) -> Iterator[None]:
+        """The body returns `blocks` to values that they had since the last load."""
+        self.verify(binding)
+        yield
+        for block in blocks.intersection(self._samplers):
+            sampler = self._samplers[block]
+            sampler.trajectory.record_restore(sampler.read_sample(binding.tensors).cpu())
+
     def record_step_start(self, optimizer: Optimizer) -> None:
         self.record_step(optimizer, is_finished=False)
 

@@ -121,6 +121,14 @@ class SiteSession:
         with self.revert_check.record_load(self.binding, version):
             self.binding.load_version({**version.tensors, **(progress or {})})
 
+    def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
+        """Return the example count of each block that may train."""
+        return {
+            block: count
+            for block, count in compute_block_counts(self.binding.schema, example_counts).items()
+            if count and block in self.binding.permitted_blocks and block not in self.frozen_blocks
+        }
+
     def prepare_update(
         self,
         base: Version,

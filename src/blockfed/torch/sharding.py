@@ -12,8 +12,10 @@ from torch import nn
 from torch.optim import Optimizer
 
 from blockfed.site.client import Submission
+from blockfed.torch.examples import StepExamples
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.ranks import RankGroup
+from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.steps import StepCounter, list_parameters, observe_steps
 from blockfed.torch.termination import termination
 
@@ -24,12 +26,15 @@ def run_sharded_rounds(
     """Yield a `ShardedRound` on every rank for each round that `run_rounds` yields on rank 0."""
     ranks = RankGroup(model, has_long_waits=True)
     progress_broadcast = _ProgressBroadcast(ranks, model)
-    owner_round = None
+    owner_round: Any = None
 
     def start_round() -> int | None:
         nonlocal owner_round
         owner_round = next(rounds, None)
         return owner_round.base_version if owner_round else None
+
+    def find_frozen_paths() -> list[str]:
+        return find_frozen_layers(owner_round._session.binding)
 
     # Rank 0's own loop saves its state, but every rank must survive SIGTERM until it is gathered.
     with (
@@ -38,7 +43,8 @@ def run_sharded_rounds(
     ):
         while (base_version := _run_and_scatter(ranks, start_round)) is not None:
             try:
-                with progress_broadcast.watch_round(owner_round):
+                paths = ranks.run_on_owner(find_frozen_paths)
+                with progress_broadcast.watch_round(owner_round), freeze_layers(model, paths):
                     yield ShardedRound(ranks, owner_round, base_version, StepCounter(model))
             except GeneratorExit:
                 ranks.gather_after_interruption()
@@ -54,6 +60,8 @@ class ShardedRound:
     ) -> None:
         self.base_version = base_version
         self.declared_counts: dict[str, int] = {}
+        self.limited_blocks: frozenset[str] = frozenset()
+        self.frozen_blocks: frozenset[str] = ranks.run_on_owner(lambda: owner_round.frozen_blocks)
         self._ranks = ranks
         self._round = owner_round  # None on the other ranks
         self._step_counter = step_counter
@@ -62,6 +70,16 @@ class ShardedRound:
     def seconds_left(self) -> float:
         """The value of rank 0, so that all ranks stop training at the same step."""
         return self._ranks.run_on_owner(lambda: float(self._round.seconds_left))
+
+    def finish_step(
+        self, example_counts: Mapping[str, int], *, example_count: StepExamples
+    ) -> None:
+        ranks = self._ranks
+        due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
+        if due:
+            ranks.gather_state()
+            ranks.run_on_owner(lambda: self._round._limiter.limit_blocks(due))
+            self.limited_blocks = self.limited_blocks.union(due)
 
     def submit(
         self,
@@ -81,6 +99,8 @@ class ShardedRound:
             return self._round.declared_counts
 
         self._ranks.gather_state()
+        if self.limited_blocks:  # first, because the check for stale weights reads the shards
+            _run_and_scatter(self._ranks, lambda: self._round._limiter.restore_blocks())
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
         return submission
 

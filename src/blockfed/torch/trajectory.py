@@ -67,6 +67,7 @@ class Trajectory:
         self._last_interval = Interval.UNKNOWN  # of the last change
         self._version: Tensor | None = None
         self._states: deque[Tensor] = deque(maxlen=HISTORY_LENGTH)  # that lack a later version
+        self._discarded_states: list[Tensor] = []
         self._is_first_version = True
         self._change_count = 0
         self._last_norms: deque[float] = deque(maxlen=ADJACENT_CHANGE_COUNT)
@@ -78,10 +79,16 @@ class Trajectory:
         if self._version is None:
             self._states.append(before)
         elif not torch.equal(version, self._version):
-            self._states += [self._loaded, before]
+            self._states += [self._loaded, before, *self._discarded_states]
             self._is_first_version = False
         self._version, self._loaded, self._current = version, after, after
         self._first_changes, self._jumps, self._range = [], [], (after, after)
+        self._discarded_states = []
+
+    def record_restore(self, sample: Tensor) -> None:
+        """The site has left training out, which a stale copy would still hold."""
+        if not torch.equal(sample, self._current):
+            self._discarded_states, self._current = [self._current], sample
 
     def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
         """`gradient` is the last one of the first elements of `sample`, on any device."""

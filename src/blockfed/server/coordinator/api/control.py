@@ -83,9 +83,14 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         level_2_values = [
             new.rounds.min_mixed_examples,
             *(m.has_tokens for m in new.modalities.values()),
+            new.training.max_local_epochs,
+            *(m.max_local_epochs for m in new.modalities.values()),
         ]
         if state.feature_level < 2 and any(value is not None for value in level_2_values):
-            detail = "min_mixed_examples and has_tokens need feature level 2; upgrade every server"
+            detail = (
+                "min_mixed_examples, has_tokens and max_local_epochs need feature level 2; "
+                "upgrade every server"
+            )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         if state.feature_level < 2 and new.frozen:
             detail = "frozen.BLOCK needs feature level 2; upgrade every server"
@@ -120,7 +125,7 @@ def apply_change(layout: Layout, state: ClusterState, change: SettingsChange) ->
 
 
 def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
-    document: dict[str, Any] = {"frozen": {}} | settings.model_dump()
+    document: dict[str, Any] = {"frozen": {}, "training": {}} | settings.model_dump()
     for key, value in change.values.items():
         # Only the name of a modality or a block can contain a dot.
         section, _, remainder = key.partition(".")
@@ -130,7 +135,8 @@ def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
         if section not in document or not name or bool(modality) != (section == "modalities"):
             detail = (
                 f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
-                "encodings.KEY, frozen.BLOCK, min_examples.BLOCK or modalities.NAME.KEY"
+                "training.KEY, encodings.KEY, frozen.BLOCK, min_examples.BLOCK "
+                "or modalities.NAME.KEY"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         table = document[section].setdefault(modality, {}) if modality else document[section]

@@ -1,5 +1,7 @@
 """The handler that tells a site when the open round closes."""
 
+import math
+
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.rounds import RoundRequest, RoundStatus
 from blockfed.protocol.rpc import Peer, Role
@@ -17,6 +19,7 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
         )
     state = context.state_store.state
     rounds = state.settings.rounds
+    limits = {b.name: state.settings.get_max_local_epochs(b) for b in context.layout.schema.blocks}
     return RoundStatus(
         latest_version=state.latest.number,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
@@ -25,4 +28,5 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
         close_when_complete=rounds.close_when_complete,
         max_staleness=rounds.max_staleness,
         min_base_version=state.min_base_version,
+        max_local_epochs={name: limit for name, limit in limits.items() if limit < math.inf},
     )

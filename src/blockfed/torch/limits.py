@@ -1,0 +1,158 @@
+"""Leaves the training beyond a limit out of a site's updates. See journal/overtraining.md.
+
+A block's values are copied to a file when it reaches its limit. The module trains on, and returns
+to that copy before an update, a merge or an exit reads it.
+"""
+
+import logging
+import math
+import tempfile
+import weakref
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
+
+import torch
+from torch import Tensor
+
+from blockfed.model.config import BlockConfig
+from blockfed.model.schema import TensorKind, format_names
+from blockfed.site.counts import add_modality_counts, list_explicit_blocks
+from blockfed.torch.examples import Counts, ExampleCounter
+from blockfed.torch.session import SiteSession
+from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.weight_copies import copy_tensors
+
+logger = logging.getLogger(__name__)
+
+
+class TrainingLimiter:
+    """Counts the steps and examples that an update may hold, in the process with the client."""
+
+    def __init__(self, session: SiteSession) -> None:
+        self.examples = ExampleCounter(session.binding)
+        self.max_epochs: Mapping[str, float] = {}  # by block, from the round's status
+        self.limited_blocks: dict[str, str] = {}  # with the setting that limits each
+        self.is_complete = False  # every block that may train is limited
+        self._session = session
+        self._example_counts: Counts = {}
+        self._block_counts: Counts = {}
+        self._copies: _TensorFile | None = None
+        self._exceeded_blocks: set[str] = set()  # a step followed their limit
+        self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
+        self._has_warned_without_examples = False
+
+    def count_step(self, example_counts: Mapping[str, int], step_counts: Counts) -> None:
+        self.examples.count_step(step_counts)
+        self._exceeded_blocks.update(self.limited_blocks)
+        self._example_counts = dict(example_counts)
+        if not step_counts:
+            self.warn_without_examples()
+
+    def warn_without_examples(self) -> None:
+        if self.max_epochs and not self._has_warned_without_examples:
+            self._has_warned_without_examples = True
+            logger.warning(
+                "the federation sets max_local_epochs, which limits only the steps that this site "
+                "reports with finish_step(example_count=...)"
+            )
+
+    def find_due_blocks(self, reached_step_limit: int | None = None) -> dict[str, str]:
+        """Return the blocks that the last step brought to a limit, with that limit's setting."""
+        if not (self.max_epochs or reached_step_limit):
+            return {}
+        self._block_counts = self._session.compute_block_counts(self._example_counts)
+        due_blocks = {}
+        for block in self._session.binding.schema.blocks:
+            if block.name in self._block_counts and block.name not in self.limited_blocks:
+                max_epochs = self.max_epochs.get(block.name, math.inf)
+                if reached_step_limit:
+                    due_blocks[block.name] = f"steps_per_round={reached_step_limit}"
+                elif self._compute_epochs(block) >= max_epochs:
+                    due_blocks[block.name] = f"max_local_epochs={max_epochs:g}"
+        return due_blocks
+
+    def limit_blocks(self, due_blocks: Mapping[str, str]) -> None:
+        if self._copies is None:
+            self._copies = _TensorFile(self._session.client.directory)
+        self._copies.write_tensors(self._select_tensors(due_blocks))
+        self.examples.stop_counting(due_blocks)
+        self.limited_blocks.update(due_blocks)
+        self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
+
+    def restore_blocks(self) -> None:
+        """Return the limited blocks of the module to their values at the limit."""
+        session, blocks = self._session, set(self.limited_blocks)
+        if self._copies is None:
+            return
+        with session.revert_check.record_restore(session.binding, blocks):
+            copy_tensors(self._copies, self._select_tensors(blocks), session.binding.model)
+        for setting in sorted({self.limited_blocks[block] for block in self._exceeded_blocks}):
+            names = [name for name in self._exceeded_blocks if self.limited_blocks[name] == setting]
+            messages = {(name, setting) for name in names}
+            logger.log(
+                logging.INFO if messages <= self._logged_messages else logging.WARNING,
+                "blocks %s reached %s, so their further training in this round is left out; "
+                "a loop can skip the blocks in limited_blocks",
+                format_names(names),
+                setting,
+            )
+            self._logged_messages |= messages
+        self._exceeded_blocks = set()
+
+    def start_round(self) -> None:
+        """Call it when the module holds no training beyond a limit."""
+        self.limited_blocks, self._exceeded_blocks, self._copies = {}, set(), None
+        self.is_complete = False
+
+    def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
+        kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)
+        return select_tensors(self._session.binding, blocks, *kinds)
+
+    def _compute_epochs(self, block: BlockConfig) -> float:
+        """An epoch is a pass over the modality that gives `block` its weight."""
+        schema, seen = self._session.binding.schema, self.examples.get_total_counts(block.name)
+        if block.name in seen and block.name in list_explicit_blocks(schema, seen):
+            return seen[block.name] / self._block_counts[block.name]
+        sizes = add_modality_counts(schema, self._example_counts)
+        if block.modalities:
+            key = min(block.modalities, key=sizes.__getitem__)
+        else:
+            key = max(sizes, key=sizes.__getitem__, default="")
+        return seen.get(key, 0) / (sizes.get(key) or math.inf)
+
+
+class _TensorFile(Mapping[str, Tensor]):
+    """An unnamed file, so that the copies take no host memory and never outlive the process."""
+
+    def __init__(self, directory: Path) -> None:
+        self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
+        weakref.finalize(self, self._file.close).atexit = False
+        self._entries: dict[str, tuple[int, torch.dtype, torch.Size]] = {}
+        self._size = 0
+
+    def write_tensors(self, tensors: Mapping[str, Tensor]) -> None:
+        for device in {tensor.device for tensor in tensors.values() if tensor.is_cuda}:
+            torch.cuda.synchronize(device)  # a step on another stream may still be writing
+        self._file.seek(self._size)
+        for name, tensor in tensors.items():
+            self._entries[name] = self._size, tensor.dtype, tensor.shape
+            values = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
+            self._size += self._file.write(_view_bytes(values.copy_(tensor.detach())))
+        self._file.flush()
+
+    def __getitem__(self, name: str) -> Tensor:
+        offset, dtype, shape = self._entries[name]
+        values = torch.empty(shape, dtype=dtype, device="cpu")
+        self._file.seek(offset)
+        self._file.readinto(_view_bytes(values))
+        return values
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._entries)
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+
+def _view_bytes(values: Tensor) -> memoryview:
+    return values.view(-1).view(torch.uint8).numpy().data

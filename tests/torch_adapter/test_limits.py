@@ -1,0 +1,160 @@
+"""`max_local_epochs` and `steps_per_round`, judged by the committed values."""
+
+import contextlib
+import sys
+
+import pytest
+import torch
+
+from blockfed import BlockfedError
+from blockfed.model.config import BlockConfig, Settings
+from blockfed.torch import StaleWeightsError, join_continuously, join_federation
+from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
+
+COUNTS = {"rare": 8}
+BATCH_SIZE = 4  # two steps are an epoch
+KEYS = ("training.max_local_epochs", "modalities.rare.max_local_epochs")
+
+
+@pytest.fixture
+def set_limits(federation):
+    def change_settings(common, rare, min_contributors=1):
+        values = dict(zip(KEYS, (common, rare), strict=True))
+        values["modalities.rare.min_contributors"] = min_contributors
+        federation.operator.change_settings(values, TIMEOUT)
+
+    yield change_settings
+    change_settings(None, None, min_contributors=2)
+
+
+def join(federation, model, directory=None, **options):
+    directory = directory or federation.enroll_site()
+    return join_continuously(model, directory, COUNTS, timeout=TIMEOUT, **options)
+
+
+def train_steps(site, model, indexes):
+    for index in indexes:
+        train_step(model, index)
+        site.finish_step(example_count=BATCH_SIZE)
+
+
+def get_update(federation, number):
+    (update,) = federation.operator.get_record(number, TIMEOUT).ledger.updates
+    return update
+
+
+def test_block_has_the_smallest_limit_of_its_modalities():
+    limits = {"xray": {"max_local_epochs": "inf"}, "slide": {"max_local_epochs": 1}}
+    settings = Settings(training={"max_local_epochs": 2}, modalities=limits)
+    expected = {(): 2, ("xray",): float("inf"), ("xray", "report"): 2, ("xray", "slide"): 1}
+
+    for modalities, limit in expected.items():
+        block = BlockConfig(name="block", tensors=["*"], modalities=modalities)
+        assert Settings.decode(settings.encode()).get_max_local_epochs(block) == limit
+    assert b"training" not in Settings().encode()  # release 0.2.0 refuses the key
+
+
+@pytest.mark.parametrize("value", [0, -1, "nan", "many"])
+def test_invalid_limit_is_refused(federation, value):
+    with pytest.raises(BlockfedError, match="max_local_epochs"):
+        federation.operator.change_settings({KEYS[0]: value}, TIMEOUT)
+
+
+def test_each_block_stops_at_its_limit_which_can_change(federation, set_limits, caplog):
+    set_limits(common=2, rare=1)
+    with join(federation, model := StepModel()) as site:
+        train_steps(site, model, range(3))
+        assert site.limited_blocks == {"rare"}
+        train_steps(site, model, range(3, 6))  # the last limit starts the update
+        set_limits(common=0.5, rare=1.5)
+        wait_for_merge(site, first_number := federation.commit_updates())
+        assert not site.limited_blocks
+        train_steps(site, model, range(6, 10))
+        second_number = federation.commit_updates()
+
+    assert federation.fetch_values("common", 10) == [1, 1, 1, 1, 0, 0, 1, 0, 0, 0]
+    assert federation.fetch_values("rare", 10) == [1, 1, 0, 0, 0, 0, 1, 1, 1, 0]
+    assert model.local[:10].tolist() == [1] * 10
+    assert get_update(federation, first_number).step_count == 4
+    assert get_update(federation, second_number).example_counts == {"common": 8, "rare": 8}
+    assert get_update(federation, second_number).trained_counts == {"common": 4, "rare": 8}
+    assert "blocks 'rare' reached max_local_epochs=1," in caplog.text
+
+
+def test_held_block_does_not_get_a_new_limit_in_each_round(federation, set_limits):
+    set_limits(common=2, rare=2, min_contributors=2)
+    with join(federation, model := StepModel()) as site:
+        train_steps(site, model, range(5))
+        wait_for_merge(site, federation.commit_updates())
+        set_limits(common=2, rare=2)
+        train_steps(site, model, range(5, 10))
+        federation.commit_updates()
+
+    assert federation.fetch_values("rare", 10) == [1, 1, 1, 1, 0, 1, 0, 0, 0, 0]
+
+
+@pytest.mark.parametrize("is_early_exit", [False, True])
+def test_limit_lasts_across_jobs(federation, set_limits, is_early_exit):
+    set_limits(common=2, rare=2)
+    directory = federation.enroll_site()
+    with (
+        contextlib.suppress(SystemExit),
+        join(federation, model := StepModel(), directory, steps_per_round=2) as site,
+    ):
+        train_steps(site, model, range(6))
+        if is_early_exit:
+            sys.exit(0)
+    federation.commit_updates()
+    with join(federation, model := StepModel(), directory) as site:
+        train_steps(site, model, range(6, 10))
+        federation.commit_updates()
+
+    assert federation.fetch_values("common", 10) == [1, 1, 0.5, 0.5, 0, 0, 1, 1, 0, 0]
+
+
+def test_steps_per_round_limits_the_carried_steps(federation, set_limits, caplog):
+    set_limits(common=None, rare=None)
+    with join(federation, model := StepModel(), steps_per_round=2) as site:
+        train_steps(site, model, range(9))
+        wait_for_merge(site, federation.commit_updates())
+        train_steps(site, model, range(9, 11))
+        number = federation.commit_updates()
+
+    assert federation.fetch_values("common", 11) == [1, 1, *[0.5] * 4, 0, 0, 0, 1, 1]
+    assert get_update(federation, number).step_count == 4
+    assert "reached steps_per_round=2" in caplog.text
+
+
+def test_limit_does_not_hide_a_stale_copy(federation, set_limits):
+    set_limits(common=1, rare=1)
+    with join(federation, model := StepModel()) as site:
+        for index in range(20):
+            train_step(model, 0)
+            with torch.no_grad():
+                model.common[index * 100 : (index + 1) * 100] += 1
+            site.finish_step(example_count=BATCH_SIZE)
+        stale_values = model.common.detach().clone()
+        wait_for_merge(site, federation.commit_updates())
+        model.common.data.copy_(stale_values)
+        with pytest.raises(StaleWeightsError, match="'common' jumped"):
+            train_steps(site, model, range(2))
+
+
+def test_loop_of_rounds_limits_reported_steps(federation, set_limits, caplog):
+    set_limits(common=1.5, rare=0.5)
+    model, directory = StepModel(), federation.enroll_site()
+    rounds = join_federation(model, directory, round_count=2, timeout=TIMEOUT)
+    for start, training_round in zip((0, 4), rounds, strict=True):
+        assert "limits only the steps" not in caplog.text
+        for index in range(start, start + 4):
+            train_step(model, index)
+            if start == 0:
+                training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        assert training_round.limited_blocks == (set() if start else {"common", "rare"})
+        training_round.submit(COUNTS)
+        number = federation.commit_updates()
+
+    assert federation.fetch_values("common", 8) == [1, 1, 1, 0, 1, 1, 1, 1]
+    assert federation.fetch_values("rare", 8) == [1, 0, 0, 0, 1, 1, 1, 1]
+    assert get_update(federation, number - 1).trained_counts["rare"] == 4
+    assert "limits only the steps" in caplog.text
