@@ -111,6 +111,25 @@ def test_deadline_run_verifies_stale_refused_resumed_and_held_updates(start_simu
     assert [figures["refused_site_count"] for figures in report["rounds"]] == [0, 0, 1]
     assert 0.65 < report["downloaded_bytes"] / (6 * 80_000) < 0.75  # the held block is not fetched
     assert 0 < report["deadline_to_commit_seconds"] < 6
+    assert report["min_duty_cycle"] <= report["median_duty_cycle"] < 0.4
+
+
+def test_continuous_run_uploads_before_the_deadline(start_simulation, tmp_path):
+    # An upload takes 0.6 s of 12 s, and a pause 0.16 s for each block.
+    workload = DEADLINE_WORKLOAD.replace("per_second = 10", "per_second = 0.75")
+    workload = workload.replace("duration_seconds = 6", "duration_seconds = 12")
+    (path := tmp_path / "workload.toml").write_text(workload + "pause_seconds_per_gigabyte = 2000")
+
+    report = read_report(
+        start_simulation(path, "--continuous", "--rounds", 2, "--workers", 2, "--replicas", 1)
+    )
+
+    assert report["verified"]
+    assert report["on_time_site_count"] == 6
+    assert report["all_on_time_sites_counted"]
+    for figures in report["rounds"]:
+        assert figures["deadline_margin_seconds"] + 0.5 < figures["upload_lead_seconds"] < 6
+        assert 0.94 < figures["min_duty_cycle"] < figures["median_duty_cycle"] < 0.99
 
 
 def test_run_survives_the_loss_of_the_leader_and_a_worker(start_simulation, cluster):

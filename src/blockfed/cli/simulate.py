@@ -92,6 +92,14 @@ def run_simulation(
     values: Annotated[
         ValueKind | None, _create_option(WORKLOAD_PANEL, "Of the deltas. Default: realistic.")
     ] = None,
+    is_continuous: Annotated[
+        bool,
+        _create_option(
+            WORKLOAD_PANEL,
+            "Upload just before the deadline, as join_continuously does.",
+            "--continuous",
+        ),
+    ] = False,
     as_json: JsonOption = False,
     site_processes: Annotated[
         int | None, _create_option(SITE_PANEL, "Process count.", min=1)
@@ -130,6 +138,9 @@ def run_simulation(
     """Run rounds with synthetic sites, time them, and verify every committed version."""
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
     workload = workload.replace(values=values or workload.values)
+    if is_continuous:
+        round_spec = workload.rounds.replace(close="deadline")
+        workload = workload.replace(is_continuous=True, rounds=round_spec)
     if encoding:
         download = Encoding.FLOAT32 if encoding is Encoding.BFLOAT16 else encoding
         workload = workload.replace(

@@ -46,6 +46,7 @@ class SiteResult(Record):
     round_number: int
     base_version: int
     submitted_at: float
+    training_started_at: float = 0  # when the site held its base version
     accepted_at: float | None = None
     outcome: Outcome | None = None
     refusal_reason: RefusalReason | None = None

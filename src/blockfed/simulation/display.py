@@ -60,7 +60,7 @@ class ProgressDisplay:
 
     def end_round(self, report: RoundReport, error_count: int) -> None:
         figures = ", ".join(
-            f"{_format_label(name)} {_format_figure(value)}"
+            f"{_format_label(name)} {_format_figure(name, value)}"
             for name in RoundFigures.model_fields
             if (value := getattr(report, name)) is not None
         )
@@ -92,7 +92,7 @@ def print_report(report: Report) -> None:
     for name in RoundFigures.model_fields:
         if getattr(report, name) is not None:
             values = (getattr(figures, name) for figures in (*shown_rounds, report))
-            table.add_row(_format_label(name), *map(_format_figure, values))
+            table.add_row(_format_label(name), *(_format_figure(name, value) for value in values))
     console = Console(highlight=False, markup=False)
     console.print(table)
     missed_count = len({name for shown in report.rounds for name in shown.missed_sites})
@@ -115,10 +115,13 @@ def print_report(report: Report) -> None:
 
 
 def _format_label(field_name: str) -> str:
-    return field_name.rpartition("_")[0].replace("_", " ").replace("cpu", "CPU")
+    label = field_name.removesuffix("_seconds").removesuffix("_bytes")
+    return label.replace("_", " ").replace("cpu", "CPU")
 
 
-def _format_figure(value: int | float | None) -> str:
+def _format_figure(field_name: str, value: float | None) -> str:
     if value is None:
         return "-"
-    return decimal(value) if isinstance(value, int) else f"{value:.2f} s"
+    if field_name.endswith("_bytes"):
+        return decimal(int(value))
+    return f"{value:.2f} s" if field_name.endswith("_seconds") else f"{value:.1%}"

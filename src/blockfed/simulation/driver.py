@@ -24,7 +24,13 @@ from blockfed.simulation.history import HistoryChecker
 from blockfed.simulation.monitor import ServerMonitor
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference, Samples
-from blockfed.simulation.report import Report, RoundReport, compute_medians, compute_timings
+from blockfed.simulation.report import (
+    Report,
+    RoundReport,
+    compute_deadline_figures,
+    compute_medians,
+    compute_timings,
+)
 from blockfed.simulation.versions import fetch_manifest, fetch_samples
 from blockfed.simulation.workload import Workload
 from blockfed.transport.leader import LeaderClient
@@ -158,6 +164,7 @@ class Driver:
             and committed.committed_at - committed.deadline_at,
             server_cpu_seconds=after.server_cpu_seconds - before.server_cpu_seconds,
             site_cpu_seconds=after.site_cpu_seconds - before.site_cpu_seconds,
+            **compute_deadline_figures(self._sites, on_time_results, committed.deadline_at),
             **compute_timings(
                 self._sites, on_time_results, committed.start.start_at, committed.committed_at
             ),

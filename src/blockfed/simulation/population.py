@@ -9,6 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.simulation.links import Link
 from blockfed.simulation.workload import CrashFault, Fault, LinkSpec, SlowFault, ValueKind, Workload
+from blockfed.site.rounds import UploadTimer
 
 SITE_NAME_PREFIX = "simulated-"
 MEDIAN_EXAMPLE_COUNT = 1000
@@ -31,6 +32,8 @@ class SitePlan:
     offline_rounds: int = 0  # between two updates
     is_on_time: bool = True
     wire_fraction: float = 1  # of both byte counts, that compression is expected to leave
+    is_continuous: bool = False  # `arrival_seconds` is then 0, and the deadline starts the upload
+    pause_seconds: float = 0  # of a continuous site, in each round
 
     @property
     def name(self) -> str:
@@ -103,6 +106,8 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
     is_compressible = (
         workload.upload_encoding is Encoding.LOSSLESS and workload.values is ValueKind.REALISTIC
     )
+    arrival = (0, 0) if workload.is_continuous else workload.rounds.arrival
+    gigabytes = Encoding.FLOAT32.get_payload_size(parameter_count) / 1e9
     return SitePlan(
         index=index,
         modalities=tuple(modalities),
@@ -112,10 +117,11 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
         },
         update_bytes=workload.encodings.upload.get_payload_size(parameter_count),
         download_bytes=Encoding(workload.encodings.download).get_payload_size(parameter_count),
-        arrival_seconds=generator.uniform(*workload.rounds.arrival)
-        * workload.rounds.duration_seconds,
+        arrival_seconds=generator.uniform(*arrival) * workload.rounds.duration_seconds,
         link=_draw_link(workload.links, generator) if workload.links else None,
         wire_fraction=LOSSLESS_FRACTION if is_compressible else 1,
+        is_continuous=workload.is_continuous,
+        pause_seconds=gigabytes * workload.pause_seconds_per_gigabyte,
     )
 
 
@@ -148,7 +154,10 @@ def _is_on_time(workload: Workload, site: SitePlan) -> bool:
     """Decide from the plan alone, so that a slow server cannot make a site count as late."""
     if not workload.has_deadline:
         return True
-    upload_start = max(site.arrival_seconds, site.download_seconds)
-    upload_end = upload_start + site.restart_seconds + site.transfer_seconds
-    is_fast_enough = upload_end <= ON_TIME_FRACTION * workload.rounds.duration_seconds
-    return is_fast_enough and not site.offline_rounds
+    duration = workload.rounds.duration_seconds
+    upload_seconds = site.restart_seconds + site.transfer_seconds
+    first_lead_seconds = UploadTimer(site.download_seconds).compute_lead_seconds(duration)
+    if site.is_continuous and upload_seconds > first_lead_seconds:
+        return False
+    upload_end = max(site.arrival_seconds, site.download_seconds) + upload_seconds
+    return upload_end <= ON_TIME_FRACTION * duration and not site.offline_rounds

@@ -23,7 +23,12 @@ class RoundFigures(Record):
     slowest_link_seconds: float | None = None
     mean_upload_delay_seconds: float | None = None
     mean_download_delay_seconds: float | None = None
+    upload_lead_seconds: float | None = None
+    deadline_margin_seconds: float | None = None
     deadline_to_commit_seconds: float | None = None
+    median_duty_cycle: float | None = None
+    min_duty_cycle: float | None = None
+    exchange_fraction: float | None = None
     server_cpu_seconds: float | None = None
     site_cpu_seconds: float | None = None
 
@@ -70,6 +75,8 @@ def compute_timings(
         return {}
     plans = [sites[result.site_index] for result in results]
     trained_at = start_at + max(plan.arrival_seconds for plan in plans)
+    if any(plan.is_continuous for plan in plans):
+        trained_at = max(result.submitted_at for result in results)
     committed_at = min([committed_at, *learned])
     accepted_at = min(max(accepted), committed_at)
     timings = {
@@ -92,6 +99,31 @@ def compute_timings(
             if result.fetch
         )
     return timings
+
+
+def compute_deadline_figures(
+    sites: Sequence[SitePlan], results: Sequence[SiteResult], deadline_at: float | None
+) -> dict[str, float]:
+    """Return the duty cycles and upload times from the on-time sites' `results` of one round."""
+    duty_cycles, exchange_fractions = [], []
+    for result in results:
+        if result.fetch:
+            plan = sites[result.site_index]
+            cycle_seconds = result.fetch.finished_at - result.training_started_at
+            exchange_seconds = result.fetch.finished_at - result.submitted_at
+            idle_seconds = plan.pause_seconds if plan.is_continuous else exchange_seconds
+            duty_cycles.append(max(0.0, 1 - idle_seconds / cycle_seconds))
+            exchange_fractions.append(exchange_seconds / cycle_seconds)
+    accepted = [result.accepted_at for result in results if result.accepted_at is not None]
+    if deadline_at is None or not (accepted and duty_cycles):
+        return {}
+    return {
+        "upload_lead_seconds": deadline_at - statistics.median(r.submitted_at for r in results),
+        "deadline_margin_seconds": deadline_at - max(accepted),
+        "median_duty_cycle": statistics.median(duty_cycles),
+        "min_duty_cycle": min(duty_cycles),
+        "exchange_fraction": statistics.median(exchange_fractions),
+    }
 
 
 def compute_medians(rounds: Sequence[RoundReport]) -> dict[str, Any]:

@@ -19,6 +19,7 @@ from blockfed.simulation.history import observe_blocks
 from blockfed.simulation.links import LinkNetwork
 from blockfed.simulation.population import SitePlan
 from blockfed.simulation.sinks import DigestSink, StepBases
+from blockfed.simulation.snapshots import SnapshotScheduler
 from blockfed.simulation.values import ValueTable
 from blockfed.site.upload import UpdateSender
 from blockfed.testing.history.events import Fetch
@@ -83,6 +84,8 @@ class SimulatedSite:
         self._report_result = report_result
         self._rounds: asyncio.Queue[RoundStart] = asyncio.Queue()
         self._bytes_per_second = plan.link.bytes_per_second if plan.link else None
+        self._training_started_at: float | None = None
+        self._scheduler = SnapshotScheduler(connection.leader, plan.download_seconds)
 
     def set_initial_version(
         self, version: VersionId, manifest: Manifest, bases: StepBases | None
@@ -96,6 +99,10 @@ class SimulatedSite:
         self._rounds.put_nowait(start)
 
     async def run(self) -> None:
+        polls = [self._scheduler.poll_rounds()] if self._plan.is_continuous else []
+        await run_all([self._run_rounds(), *polls])
+
+    async def _run_rounds(self) -> None:
         finished_number = 0
         while True:
             start = await self._rounds.get()
@@ -103,11 +110,13 @@ class SimulatedSite:
             is_open = self._rounds.empty() and start.number > finished_number
             if is_open and staleness >= self._plan.offline_rounds:
                 await self._clock.sleep_until(start.start_at + self._plan.arrival_seconds)
-                await self._run_round(start.number)
+                if self._plan.is_continuous:
+                    await self._scheduler.wait_until_due(self._version.number)
+                await self._run_round(start)
                 finished_number = self._result.last_round_number
 
-    async def _run_round(self, number: int) -> None:
-        network = self._connection.network
+    async def _run_round(self, start: RoundStart) -> None:
+        number, network = start.number, self._connection.network
         uploaded_bytes, downloaded_bytes = network.uplink.byte_count, network.downlink.byte_count
         network.stream_timeout_count = 0
         self._result = SiteResult(
@@ -115,6 +124,7 @@ class SimulatedSite:
             round_number=number,
             base_version=self._version.number,
             submitted_at=self._clock.get_time(),
+            training_started_at=self._training_started_at or start.start_at,
         )
         update = GeneratedUpdate(self._plan, self._version, self._table)
         try:
@@ -124,7 +134,10 @@ class SimulatedSite:
             self._report_result(self._result)
             await self._fetch_version(number)
         else:
-            self._update_result(accepted_at=self._clock.get_time())
+            accepted_at = self._clock.get_time()
+            self._update_result(accepted_at=accepted_at)
+            if self._plan.is_continuous:
+                self._scheduler.record_upload(accepted_at - self._result.submitted_at)
             await run_all([self._follow_update(sender), self._fetch_version(number)])
         self._update_result(
             uploaded_bytes=network.uplink.byte_count - uploaded_bytes,
@@ -182,6 +195,7 @@ class SimulatedSite:
             site_blocks_only=True,
         )
         self._update_result(fetch=fetch)
+        self._training_started_at = fetch.finished_at
 
     def _update_result(self, **changes: Any) -> None:
         self._result = self._result.replace(**changes)

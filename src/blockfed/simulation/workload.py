@@ -112,6 +112,8 @@ class Workload(Record):
     encodings: EncodingConfig = EncodingConfig()
     is_compressed: bool = True  # False: float32 travels as from a site without the C extension
     values: ValueKind = ValueKind.REALISTIC
+    is_continuous: bool = False  # True: uploads start by the deadline, not at `rounds.arrival`
+    pause_seconds_per_gigabyte: NonNegativeNumber = 2  # for a continuous site's snapshot and merge
     cluster: ClusterConfig = ClusterConfig()
     seed: Count = 0
 
@@ -145,6 +147,8 @@ class Workload(Record):
         for fault in self.faults:
             if fault.kind != "crash" and not self.has_deadline:
                 raise ValueError(f'a fault of kind "{fault.kind}" needs rounds.close = "deadline"')
+        if self.is_continuous and not self.has_deadline:
+            raise ValueError('is_continuous = true needs rounds.close = "deadline"')
         return self
 
 
@@ -205,7 +209,7 @@ def resize_sites(workload: Workload, site_count: int) -> Workload:
 def scale_workload(workload: Workload, scale: float, round_seconds: float | None) -> Workload:
     """Multiply the parameter counts by `scale`, and set the round's duration.
 
-    Link rates change so that every transfer takes the same fraction of a round as before.
+    Every transfer and every pause takes the same fraction of a round as before.
     """
     duration = workload.rounds.duration_seconds
     if round_seconds is None:
@@ -214,8 +218,10 @@ def scale_workload(workload: Workload, scale: float, round_seconds: float | None
         block.replace(parameter_count=max(1, round(block.parameter_count * scale)))
         for block in workload.blocks
     )
+    rate_factor = scale * duration / round_seconds
     return workload.replace(
         blocks=blocks,
         rounds=workload.rounds.replace(duration_seconds=float(round_seconds)),
-        links=workload.links and workload.links.scale_rates(scale * duration / round_seconds),
+        links=workload.links and workload.links.scale_rates(rate_factor),
+        pause_seconds_per_gigabyte=workload.pause_seconds_per_gigabyte / rate_factor,
     )

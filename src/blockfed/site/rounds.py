@@ -60,9 +60,12 @@ class UploadTimer:
         """Return the time until an update from `base_version` must start to meet its deadline."""
         if info.status.latest_version > base_version:
             return 0
-        margin_seconds = MARGIN_FRACTION * info.status.duration_seconds
+        lead_seconds = self.compute_lead_seconds(info.status.duration_seconds)
+        return max(info.seconds_to_deadline - lead_seconds, 0)
+
+    def compute_lead_seconds(self, duration_seconds: float) -> float:
+        """Return how long before the deadline of a round of `duration_seconds` an update starts."""
+        margin_seconds = MARGIN_FRACTION * duration_seconds
         # A version from the site's cache says little about its link.
         upload_seconds = self._upload_seconds or max(self._download_seconds, margin_seconds)
-        lead_seconds = UPLOAD_SAFETY_FACTOR * upload_seconds
-        lead_seconds += min(margin_seconds, MAX_MARGIN_SECONDS)
-        return max(info.seconds_to_deadline - lead_seconds, 0)
+        return UPLOAD_SAFETY_FACTOR * upload_seconds + min(margin_seconds, MAX_MARGIN_SECONDS)
