@@ -100,6 +100,9 @@ def test_sites_report_an_unreachable_worker_although_their_grants_expire_first()
         await simulation.wait_for_progress()
         simulation.cluster.fabric.step_observers.remove(drop_upload)
 
+        outcomes = [event for event in simulation.workload.events if event.kind == "outcome"]
+        assert "stale_base_version" not in {outcome.refusal_reason for outcome in outcomes}
+
     def expire_early(uploads, now, *_):  # as if others waited, with upload_stall_seconds = 3
         return find_expired_uploads(uploads, now, stall_seconds=3, expiry_seconds=0)
 
