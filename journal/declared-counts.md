@@ -85,3 +85,8 @@ breaks, checkpointing and ways to compile, and an already compiled model did not
 
 On an accelerator each compared tensor is now copied to the host, instead of its reference to the device. That was not
 measured.
+
+## The demo
+
+Pathology AUC on a cluster with 400 sites after 40 rounds, one run each for seeds 0, 1 and 2: release 0.2.0 reached
+0.9103, 0.8981 and 0.9129, and commit 067406d reached 0.9103, 0.8981 and 0.9127.
