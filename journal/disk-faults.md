@@ -38,6 +38,7 @@ One run each, at a load average of 150 on 32 cores, where a healthy round took a
 | Leader | 2 and 8 | 4.4 and 4.3 | A slow disk, and no quorum |
 | Follower | 0.5 | 6.0 | Nothing |
 | Follower | 2 | 1.3 | No quorum |
+| Follower | 8 | 1.1 | A slow disk, and no quorum |
 
 The mildest fault was the worst: the member stays in the quorum, and a round has dozens of consecutive syncs. Six
 probes in a row above 0.4 s now raise an alert. Moving both leaderships away from such a replica was not built.

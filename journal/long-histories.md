@@ -32,3 +32,19 @@ A restore from a surviving replica had relied on complete records, and now takes
 Twenty random schedules run with a window of one record, because their histories are too short for 64.
 
 The tensors of all retained versions are still copied before the first vote. Retention bounds them, not the history.
+
+## Measurements
+
+Every run of `python -m benchmarks.long_history`, in seconds, at load averages of 100-180 on 32 cores:
+
+| Code | Versions | Takeover | First vote | All records | Audit |
+|---|---|---|---|---|---|
+| Before | 100 | 3.9 | 5.5 | 5.5 | 3.9 |
+| Before | 5,256 | 5.9 | 15.2 | 15.2 | 35 |
+| After | 100 | 3.4, 5.5, 3.4 | 2.6, 13.4, 7.2 | 2.6, 13.4, 7.2 | 2.8, 5.3, 8.1 |
+| After | 300 | 6.1 | 5.9 | 6.0 | 4.3 |
+| After | 5,256 | 5.4, 3.6 | 13.5, 8.2 | 44, 22 | 22, 42 |
+| After | 52,560 | 3.3, 5.9 | 3.7, 10.8 | 126, 111 | 442, 441 |
+
+The spread within one length exceeds the differences between lengths. The slow runs are probably those in which the
+killed replica also led etcd. The earlier code was not run with 52,560 versions.

@@ -1,4 +1,4 @@
-"""Keeps full garbage collections out of a busy process. See journal/many-sites.md.
+"""Limits a busy process to one full garbage collection in 30 s. See journal/many-sites.md.
 
 One takes over a second with 8,000 connections, and a burst of requests triggers one after another.
 """
@@ -13,8 +13,7 @@ OLDEST_GENERATION = 2
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
 MIN_INTERVAL_SECONDS = 10
-INTERVAL_FACTOR = 100  # on the CPU time of the last full collection
-MAX_DELAY_SECONDS = 300  # for a process that is never idle
+MAX_DELAY_SECONDS = 20  # if the process is never idle; more garbage would lengthen the pause
 
 
 @cache
@@ -30,15 +29,13 @@ def defer_full_collections() -> None:
 
     def collect_frozen_objects() -> None:
         nonlocal has_frozen_objects
-        cpu_seconds = 0.0
         while True:
-            time.sleep(max(MIN_INTERVAL_SECONDS, INTERVAL_FACTOR * cpu_seconds))
+            time.sleep(MIN_INTERVAL_SECONDS)
             if has_frozen_objects:
                 _wait_until_idle()
-                started_at = time.thread_time()
                 gc.unfreeze()
                 gc.collect()
-                has_frozen_objects, cpu_seconds = False, time.thread_time() - started_at
+                has_frozen_objects = False
 
     gc.callbacks.append(freeze_survivors)
     threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
