@@ -1,7 +1,8 @@
-"""Time `tuvara` on this machine against the transfer floor, and against another installation.
+"""Time variants of `tuvara` on this machine against the transfer floor and another installation.
 
-Each repeat runs the floor, the other installation and this one in turn. A short trial first finds
-the fastest bare engine and process count for the floor. Other options go to `blockfed simulate`.
+Each repeat runs the floor, the other installation and each variant in turn. A short trial first
+finds the fastest bare engine and process count for the floor, which always moves the float32 bytes.
+Other options go to `blockfed simulate`.
 
     turnaround.py --repeats 3 --baseline ../baseline/.venv/bin/python --rounds 2
 """
@@ -12,6 +13,7 @@ import os
 import statistics
 import subprocess
 import sys
+from collections import defaultdict
 from pathlib import Path
 
 from blockfed.simulation.population import build_sites
@@ -22,6 +24,17 @@ FLOOR_FIELDS = ("wall", "upload_wall", "download_wall", "server_cpu", "site_cpu"
 ROUND_FIELDS = (
     *("turnaround_p99", "turnaround_max", "upload", "commit", "download"),
     *("server_cpu", "site_cpu"),
+)
+VARIANT_OPTIONS = {
+    "default": (),
+    "float32": ("--encoding", "float32"),
+    "incompressible": ("--values", "incompressible"),
+}
+COMPARISONS = (
+    ("default", "floor"),
+    ("default", "baseline"),
+    ("default", "float32"),
+    ("incompressible", "float32"),
 )
 
 
@@ -39,20 +52,34 @@ def measure_floor(gigabytes, process_count, *options):
     )
     for variant in result["results"]:
         label = f"floor, {gigabytes:.0f} GB, {variant['engine']}, {process_count} processes"
-        print_seconds(label, variant, FLOOR_FIELDS)
+        print_seconds(label, [variant], FLOOR_FIELDS)
     return result | {"process_count": process_count}
 
 
 def measure_rounds(label, python, options):
     report = run_json_command(python, "-m", "blockfed", "simulate", "tuvara", *options)
-    for number, result in enumerate(report["rounds"], 1):
-        print_seconds(f"{label}, round {number}", result, ROUND_FIELDS)
+    label += f", {report['counted_site_count']} sites, {report['uploaded_bytes'] / 1e9:.1f} GB up"
+    label += f", {report['downloaded_bytes'] / 1e9:.1f} GB down"
+    print_seconds(label, report["rounds"], ROUND_FIELDS)
     return report
 
 
-def print_seconds(label, result, fields):
-    values = ", ".join(f"{field} {result[f'{field}_seconds']:.1f}" for field in fields)
-    print(f"{label}: {values}", flush=True)
+def print_seconds(label, results, fields):
+    columns = (
+        f"{field} " + "/".join(f"{result[f'{field}_seconds']:.1f}" for result in results)
+        for field in fields
+    )
+    print(f"{label}: {', '.join(columns)}", flush=True)
+
+
+def print_ratios(reports, variant, reference):
+    """Compare the runs of each repeat by their medians over the rounds."""
+    for field in ("turnaround_p99", "server_cpu"):
+        pairs = zip(reports[variant], reports[reference], strict=True)
+        ratios = [left[f"{field}_seconds"] / right[f"{field}_seconds"] for left, right in pairs]
+        listing = ", ".join(f"{ratio:.2f}" for ratio in ratios)
+        median = statistics.median(ratios)
+        print(f"{variant} / {reference}, {field}: median {median:.2f} of {listing}")
 
 
 def main():
@@ -62,6 +89,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--baseline", help="the Python interpreter of another installation")
+    parser.add_argument("--variants", nargs="+", choices=VARIANT_OPTIONS, default=VARIANT_OPTIONS)
     options, simulate_options = parser.parse_known_args()
     simulate_options += ["--scale", options.scale]
     sites = build_sites(load_workload("tuvara"))
@@ -71,15 +99,19 @@ def main():
     process_counts = sorted({max(1, core_count // 2), core_count})
     trials = [measure_floor(gigabytes * TRIAL_FRACTION, count) for count in process_counts]
     best = min(trials, key=lambda trial: trial["wall_seconds"])
-    ratios = []
+    reports = defaultdict(list)
     for _ in range(options.repeats):
         floor = measure_floor(gigabytes, best["process_count"], "--engines", best["engine"])
+        reports["floor"].append(floor | {"turnaround_p99_seconds": floor["wall_seconds"]})
         if options.baseline:
-            measure_rounds("baseline", options.baseline, simulate_options)
-        report = measure_rounds("current", sys.executable, simulate_options)
-        ratios.append(report["turnaround_p99_seconds"] / floor["wall_seconds"])
-    listing = ", ".join(f"{ratio:.2f}" for ratio in ratios)
-    print(f"turnaround over the floor: median {statistics.median(ratios):.2f} of {listing}")
+            report = measure_rounds("baseline", options.baseline, simulate_options)
+            reports["baseline"].append(report)
+        for variant in options.variants:
+            variant_options = [*simulate_options, *VARIANT_OPTIONS[variant]]
+            reports[variant].append(measure_rounds(variant, sys.executable, variant_options))
+    for variant, reference in COMPARISONS:
+        if variant in reports and reference in reports:
+            print_ratios(reports, variant, reference)
 
 
 if __name__ == "__main__":
