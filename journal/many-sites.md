@@ -24,7 +24,9 @@ rows do not isolate the changes.
 |---|---|---|---|---|
 | Before | 93 | 102 | 172 | 1.55; the leader lost its term in round 2 |
 | Changed, with collections deferred for up to 300 s | 90-160 | 653 | 966 | 6.9; two terms lost |
+| **Changed, with 30 s** | 65-70 | 111 | 209 | 1.68; no outage |
 
+The pauses are rarer, but no shorter, and this round is not cheaper than before.
 Deferring for 300 s was a wrong guess. Closed connections leave reference cycles, and 670,000 objects had accumulated.
 Removing those cycles remains open, and so does the feedback: a leader without enough CPU time makes calls time out, and
 their sites then reconnect to all three replicas.
