@@ -51,7 +51,9 @@ def run_clients(run, site_filesystem=None):
         model_path,
         run.directory / "cluster",
         worker_count=worker_count,
-        staging_memory_bytes=choose_staging_memory_bytes(upload_bytes, worker_count),
+        staging_memory_bytes=choose_staging_memory_bytes(
+            upload_bytes, run.settings.site_count, worker_count
+        ),
         server_cores=run.server_cores,
         partitionable=False,
     )
