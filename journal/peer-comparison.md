@@ -91,6 +91,17 @@ Flower ran once and had been much faster on that machine.
 On a busy machine (family 26, 4 and 8 cores), FLARE took 69.4 s (60.5-72.4, 4 rounds) and 8.26 server CPU s/GB,
 against 44.2 s and 4.56 in one round of Flower.
 
+## Realistic values
+
+A constant delta would compress far better than a real one. Weights now have a scale of 0.04 and deltas one of 3e-4, so
+the tolerance fell to 5e-6. Both peers pass it with 2 sites, and have not run at full size with these values.
+
+An estimate for family 25, in server CPU seconds per GB uploaded: 1.1 for TLS and TCP in both directions at 0.69 of the bytes,
+0.8 to decode each upload twice with AVX2, for its norm and for the fold, and 0.45 for backups and the commit. That is 1.2 per GB
+moved, against the 0.86 that the target allows. So on loopback, compression costs these servers more than it saves, and no change
+at a site can meet the target. The measured 1.65 was on an oversubscribed host.
+[site-throughput.md](site-throughput.md#with-lossless-compression) has the runs.
+
 ## Wrong guesses
 
 - One warm-up round was assumed to be enough. Flower's rounds at 16 sites took 29.4 then 23.0 s, 34.0
