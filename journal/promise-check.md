@@ -1,6 +1,79 @@
 # The independent promise check
 
-The check ran four times, each time by a model that had written none of the code. The newest is first.
+The check ran five times, each time by a model that had written none of the code. The newest is first.
+
+## The fifth check
+
+This covers the servers and `Client` of 0.3.0. **It found seven faults in the product and one in the simulation; all
+are fixed.** No real fault run showed any of them. The checker wrote all fixes but the first, and each has a test that
+fails without it. Every run was on one 32-core virtual machine, at load averages of 90-170 from other work.
+
+### Promises and their checks
+
+The ordinary schedules reach little of the new code: their model is tiny, their counts are even, and their settings
+never change. `python -m tests.deterministic --combined` forces those paths, all at once.
+
+| Promise | Check |
+|---|---|
+| P1-P10 | The history checker, on every run below. P10 needs `--mixed`. |
+| They hold with delegated chunks, compaction and early votes | Combined schedules, and one real run with those thresholds and that of the transfer threads at zero |
+| A persisted update counts after any void | Combined: a site exits, and stays offline until a version has its update |
+| A change of encodings loses no update; steps give every site the same values | Combined: four upload encodings, and lossless or int8 steps, change during the faults |
+| A frozen block is held, and the update counts in its others | Combined, decoded from the values |
+| A limited site has the ledger's weight, and no ordinary count is limited | Combined, with one count of 9,000 among counts of about 20 |
+| A replica may vote without old records | Combined, with one recent record instead of 64 |
+| Readers stop no round | `--mixed`, and fetches by number in the combined schedules |
+| A batch fits one etcd transaction | Read. `test_largest_batch_fits_one_transaction` has the longest mask and 256 trained counts. A block can take 346 bytes where `limit_batch` assumes 275, which gives 1.3 of 1.5 MiB. |
+| Revocations outlast a restore; thresholds by modality | Read, and the test suite. Real runs revoke sites and set a block's threshold. |
+
+Not covered: int4 steps, separate machines, a model at the real thresholds, and a 0.2.0 server under faults.
+
+### Findings
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seed 7,200,032 and six others, before the code was merged | **P1.** The final vote trusted an early vote's chunks for 60 s. A chunk that was corrupted in between left a committed version intact on one disk. | Early votes read nothing back, and the final vote reads all that it reuses. |
+| Seed 7,300,236 | **A confirmed update was lost.** A chunk that changed before the worker wrote it had a valid checksum of its own, so `close` confirmed it and every replay failed. | The leader compares all copies with the site's checksum, from feature level 2 on. |
+| Reading, then a scripted schedule | **P2.** A cancelled stream's thread may store one more chunk. If the retry had selected a later version by then, the fetch returned a mix. The code of 0.2.0 has the same race. | A failed download drops late chunks, and waits for running writes. |
+| Reading, then a real cluster | **P7.** A freeze changed an update's ID, so the retry of a committed update was refused as a duplicate. | Frozen blocks enter the ID, but are not sent. A caller that declares them still pays for their encoding. |
+| Seed 7,300,242 | A delayed reply restored a removed encoding, and the next update was refused. | The newest offer decides. |
+| Seed 7,200,094 | With one replica absent, a step that no replica had cost a timeout and failed the download. One site never finished a fetch. | A worker omits what a majority lacks, and the site takes the whole chunk. |
+| Seed 7,400,052 | With `upload_stall_seconds` below 10, grants expired before a stream's timeout. No site reported the worker that it could not reach, and no update was accepted. | A site reports its stalled streams when its grant changes. |
+| Seven of seeds 7,100,000-7,100,399 | The simulation's own: `blend_uploads` read every payload as float32, and raised. | It uses the frame's encoding. |
+
+The first test of the expiring grants passed without the fix, because a refusal as stale also ends the retries. It now
+requires that none occurs.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 19adc34: during a fault, a continuous site needs a committed update instead of a counted step | The old check was wrong, but the new one was **less strict**: a zero delta or a wrongly held block passed. Both now fail. |
+| The guard's inflated count rose from 1,000,000 to 2,000,000 | It follows the intended limit, but left the old value untested. Tests now have 1,000,000, which is limited, and 1,024,001, which is refused. |
+| Other refusals of counts became limits | As strict: they assert the limit or its bound, and the cluster test also the values. |
+| Evaluations are no longer refused for other sites' reports | As strict: they assert the means and counts. An acknowledged report can now be absent from a mean. |
+| Persistence | No assertion was removed. The setup now waits until each site knows of its acceptance. |
+| A complete disk needs only the lossy steps that some replica has | Weaker by design: no vote depends on a step. |
+
+### Runs
+
+All real runs had `--mixed --extended`. Nested faults are not counted.
+
+| Seed | Commit | Variant | Faults | Updates | Exits | Fetches | Violations |
+|---|---|---|---|---|---|---|---|
+| 7101 | 47c1788 | | 49 | 2,650 | 346 | 5,934 | 0 |
+| 7302 | A draft of the delegation, compaction and early votes, with the first and sixth fix | Thresholds at zero | 40 | 2,575 | 332 | 5,511 | 0 |
+| 7503 | 123ec21 | 5 replicas, int8 | 24 | 1,332 | 167 | 3,164 | 0 |
+
+| Deterministic seeds | Commit | Variant | Node faults | Updates | Failed |
+|---|---|---|---|---|---|
+| 7,100,000-7,100,399 | 47c1788 | | 2,543 | 7,245 | 7: the simulation's fault |
+| 7,200,000-7,200,299 | That draft, unfixed | Delegation and early votes | 1,922 | 5,122 | 4 for P1, 1 for the missing step |
+| 7,300,000-7,300,339 | The same, with compaction | Combined | 2,185 | 7,268 | 3 for P1, the lost update, the removed encoding |
+| 7,400,000-7,400,599 | 18b8495 | Combined | 3,727 | 12,721 | 1: the expiring grants |
+
+`benchmarks/simultaneous_exit.py --cores 6`, once, on the source of e5dcfe1: all 4,000 sites were persisted without a
+warning, the last after 79 s, and the replay counted all of them.
 
 ## The fourth check
 
