@@ -26,13 +26,13 @@ from blockfed.torch.optimizers import (
     is_builtin_optimizer,
     match_master_weights,
 )
+from blockfed.torch.sampling import ElementSampler
 from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
 from blockfed.torch.trajectory import Interval, Trajectory
 from blockfed.torch.weight_copies import has_load_hook
 
 SAMPLED_TENSOR_COUNT = 24  # of all blocks together, but at least one of each
-SAMPLED_ELEMENT_COUNT = 4096  # of each tensor
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 MASTER_TOLERANCE = 2**-6  # two units in the last place of bfloat16
 
@@ -145,13 +145,12 @@ class _BlockSampler:
     def __init__(self, tensors: Mapping[str, Tensor], tensor_count: int) -> None:
         names = [name for name, tensor in tensors.items() if tensor.requires_grad] or list(tensors)
         generator = np.random.default_rng(0)
-        self._indexes: dict[str, Tensor] = {}
+        self._samplers: dict[str, ElementSampler] = {}
         # Matrices first: a scale near 1 hardly changes in 16 bits.
         shuffled_names = [names[index] for index in generator.permutation(len(names))]
         for name in sorted(shuffled_names, key=lambda name: tensors[name].dim() < 2)[:tensor_count]:
-            size = get_local_values(get_trained_tensor(tensors[name])).numel()
-            indexes = generator.choice(size, min(size, SAMPLED_ELEMENT_COUNT), replace=False)
-            self._indexes[name] = torch.from_numpy(np.sort(indexes))
+            shape = get_local_values(get_trained_tensor(tensors[name])).shape
+            self._samplers[name] = ElementSampler(shape, generator)
         self.tensors: dict[str, Tensor] = {}
         self.trajectory = Trajectory(self.read_sample(tensors).cpu())
         self.may_have_trained = False  # since the load
@@ -166,19 +165,17 @@ class _BlockSampler:
 
     def read_sample(self, tensors: Mapping[str, Tensor]) -> Tensor:
         samples: list[Tensor] = []
-        for name, indexes in self._indexes.items():
-            values = get_local_values(tensors[name])
-            self._indexes[name] = indexes.to(values.device)
-            sample = values.take(self._indexes[name])
+        for name, sampler in self._samplers.items():
+            sample = sampler.read_elements(get_local_values(tensors[name]))
             samples.append(sample.to(samples[0].device) if samples else sample)
         return torch.cat(samples).float()
 
     def record_load(self, before: Tensor, tensors: Mapping[str, Tensor], version: Version) -> None:
         self._read_pending_samples()
-        values = {name: convert_to_tensor(version.tensors[name]) for name in self._indexes}
+        values = {name: convert_to_tensor(version.tensors[name]) for name in self._samplers}
         version_sample = self.read_sample(values)
         self.trajectory.record_load(before.cpu(), self.read_sample(tensors).cpu(), version_sample)
-        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._indexes}
+        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
         self.may_have_trained = self._are_steps_visible = False
         self._write_count = self._count_writes()
         self._hook.close()
@@ -207,7 +204,7 @@ class _BlockSampler:
         self.may_have_trained = True
 
     def record_final_values(self, tensors: Mapping[str, Tensor]) -> None:
-        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._indexes}
+        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
         is_assigned = self._count_writes() - self._write_count in (1, 2)
         interval = Interval.ASSIGNMENT if is_assigned else Interval.UNKNOWN
         self._take_sample(Interval.SINGLE_STEP if self._are_steps_visible else interval)
@@ -220,8 +217,7 @@ class _BlockSampler:
             self._gradient = self._sample_first_tensor(gradient)
 
     def _sample_first_tensor(self, tensor: Tensor) -> Tensor:
-        values, indexes = get_local_values(tensor), next(iter(self._indexes.values()))
-        return values.take(indexes.to(values.device))
+        return next(iter(self._samplers.values())).read_elements(get_local_values(tensor))
 
     def _get_first_tensor(self) -> Any:
         return next(iter(self.tensors.values()))
