@@ -1,4 +1,5 @@
 import copy
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -11,10 +12,10 @@ from blockfed.demo.schedule import Schedule
 from blockfed.demo.training import SiteTrainer, sample_batches
 
 
-def train_with_plain_loop(model, site):
+def train_with_plain_loop(model, site, round_number=1, extra_step_count=0):
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
-    batches = sample_batches(0, site, round_number=1)
-    for step in range(site.step_count):
+    batches = sample_batches(0, site, round_number, extra_step_count)
+    for step in range(len(batches)):
         optimizer.zero_grad()
         logits = model({name: torch.tensor(rows[step]) for name, rows in batches.inputs.items()})
         for task, rows in batches.labels.items():
@@ -37,6 +38,31 @@ def test_stacked_training_equals_one_plain_loop_per_site():
         assert update.tensors.keys() == expected_tensors.keys()
         for name, expected_values in expected_tensors.items():
             np.testing.assert_allclose(update.tensors[name], expected_values, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("next_base", "is_refused", "carry_factor", "is_kept"),
+    [(1, False, 0.5, True), (1, True, 0, False), (13, False, 0.5, False), (14, False, 0, False)],
+)
+def test_continuous_site_carries_and_keeps_progress(next_base, is_refused, carry_factor, is_kept):
+    federation = create_reference_federation(0, site_count=20, schedule=Schedule(round_count=1))
+    trainer = SiteTrainer(replace(federation, exchange_step_count=5))
+    job, model = federation.jobs[0], copy.deepcopy(federation.model)
+    site = federation.sites[job.site_index]
+    held_names = federation.tensor_names_by_block["encoder.report"]
+    version = {n: v + 0.01 * (n not in held_names) for n, v in federation.initial_tensors.items()}
+    snapshot = train_with_plain_loop(copy.deepcopy(model), site)
+    live = train_with_plain_loop(copy.deepcopy(model), site, extra_step_count=5)
+    merged = {name: version[name] + carry_factor * (live[name] - snapshot[name]) for name in live}
+    merged |= {name: live[name] for name in held_names if is_kept}
+    model.load_state_dict({name: torch.tensor(v) for name, v in merged.items()}, strict=False)
+
+    trainer.run_jobs([job], lambda _: {})
+    trainer.drop_progress([site.index] if is_refused else [])
+    (update,) = trainer.run_jobs([replace(job, start_round=next_base + 1)], lambda _: version)
+
+    for name, expected_values in train_with_plain_loop(model, site, next_base + 1).items():
+        np.testing.assert_allclose(update.tensors[name], expected_values, atol=1e-4)
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import json
 import signal
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -44,7 +45,7 @@ def run_demo(
 
     from blockfed.demo.comparison import choose_site_count, compare_methods
     from blockfed.demo.display import show_progress
-    from blockfed.demo.federation import create_reference_federation
+    from blockfed.demo.federation import DEMO_EXCHANGE_STEP_COUNT, create_reference_federation
     from blockfed.demo.report import write_report
     from blockfed.demo.schedule import Schedule
 
@@ -55,6 +56,7 @@ def run_demo(
     console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True)
     console.print(f"Generating patients for {site_count} hospitals and starting a local cluster")
     federation = create_reference_federation(seed, site_count, Schedule(round_count))
+    federation = replace(federation, exchange_step_count=DEMO_EXCHANGE_STEP_COUNT)
     with closing(compare_methods(federation)) as comparisons:
         comparison = show_progress(comparisons, console)
     report_path = write_report(comparison, output_directory).absolute()

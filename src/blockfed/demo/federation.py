@@ -14,6 +14,8 @@ from blockfed.demo.model import FusionModel, ReferenceModel
 from blockfed.demo.schedule import Schedule, TrainingJob, plan_jobs
 from blockfed.model.config import BlockConfig, RoundConfig
 
+DEMO_EXCHANGE_STEP_COUNT = 5  # a fifth of a round's steps
+
 OptimizerFactory = Callable[[list[torch.Tensor]], torch.optim.Optimizer]
 
 
@@ -26,6 +28,8 @@ class Federation:
     schedule: Schedule
     rounds: RoundConfig = field(default_factory=RoundConfig)
     token_modalities: tuple[str, ...] = ()  # the example thresholds apply to them
+    # Steps between a site's snapshot and the next version. 0: it waits, and keeps no progress.
+    exchange_step_count: int = 0
     # Further tables of `federation.toml` for a cluster, such as the wire encoding.
     config_tables: Mapping[str, Any] = field(default_factory=dict)
     # The sites' optimizer. It must treat each element independently: see `training`.

@@ -36,6 +36,8 @@ need slides. An AUC of 0.5 is chance.
 <p>{site_count} simulated hospitals trained a five-modality model on generated patients (seed
 {seed}). One in ten was slow or offline. Each task's AUC is the mean over held-out patients at 14 or
 more sites, or at every site that has the task if there are fewer.
+<p>With both methods, a site trained on after it sent its update. It carried half of that training
+to the next version, and kept all its progress on a held block.
 <p><b>Block-wise</b> versions came from a local cluster of three replicas and two workers, over
 mutual TLS. Each block is averaged over the sites that trained it. {thresholds}
 <p><b>Whole-model FedAvg</b> was computed in memory from the same initial model, batches, late sites

@@ -113,7 +113,9 @@ class SiteHost:
         self._run_all(hospitals[index].crash_during_upload() for index in crashing_indexes)
         indexes = [job.site_index for job in plan.submitting_jobs if job.site_index in hospitals]
         self._run_all(hospitals[index].submit_update() for index in indexes)
-        return {index: reason for index in indexes if (reason := hospitals[index].refusal_reason)}
+        refusals = {i: reason for i in indexes if (reason := hospitals[i].refusal_reason)}
+        self._trainer.drop_progress(refusals)
+        return refusals
 
     def _run_all(self, operations: Iterable[Awaitable[None]]) -> None:
         future = asyncio.run_coroutine_threadsafe(run_all(operations), self._loop)

@@ -18,6 +18,7 @@ from torch.nn.functional import binary_cross_entropy_with_logits
 
 from blockfed.demo.dataset import Arrays, Examples, Site
 from blockfed.demo.federation import Federation
+from blockfed.demo.progress import Progress, Start
 from blockfed.demo.schedule import TrainingJob
 
 BATCH_SIZE = 16
@@ -40,14 +41,17 @@ def compute_loss(model: nn.Module, parameters: Tensors, inputs: Tensors, labels:
     return torch.stack(losses).sum()
 
 
-def sample_rows(seed: int, site: Site, round_number: int) -> NDArray[np.int64]:
+def sample_rows(
+    seed: int, site: Site, round_number: int, extra_step_count: int = 0
+) -> NDArray[np.int64]:
     rng = np.random.default_rng([seed, site.index, 4, round_number])
-    return rng.integers(len(site.training_examples), size=(site.step_count, BATCH_SIZE))
+    shape = site.step_count + extra_step_count, BATCH_SIZE
+    return rng.integers(len(site.training_examples), size=shape)
 
 
-def sample_batches(seed: int, site: Site, round_number: int) -> Examples:
+def sample_batches(seed: int, site: Site, round_number: int, extra_step_count: int = 0) -> Examples:
     """Return the site's batches of one round. The first two axes are step and example."""
-    examples, rows = site.training_examples, sample_rows(seed, site, round_number)
+    examples, rows = site.training_examples, sample_rows(seed, site, round_number, extra_step_count)
     return Examples(
         {name: values[rows] for name, values in examples.inputs.items()},
         {name: values[rows] for name, values in examples.labels.items()},
@@ -61,6 +65,7 @@ class SiteTrainer:
         self.federation = federation
         self._sites = {site.index: site for site in federation.sites}
         self._private_tensors: dict[int, Arrays] = defaultdict(dict)
+        self._progress: dict[int, Progress] = {}  # by site index
 
     def get_site_tensors(self, site: Site, shared_tensors: Arrays) -> Arrays:
         """Return the model that `site` holds after it loads `shared_tensors`."""
@@ -76,6 +81,19 @@ class SiteTrainer:
             groups[site.modalities, site.step_count].append(job)
         return [update for group in groups.values() for update in self._run_group(group, get_base)]
 
+    def drop_progress(self, site_indexes: Iterable[int]) -> None:
+        """Call it for the sites whose update was refused."""
+        for index in site_indexes:
+            self._progress.pop(index, None)
+
+    def _merge_progress(self, job: TrainingJob, base: Arrays, blocks: Sequence[str]) -> Start:
+        federation, number = self.federation, job.start_round - 1
+        if (progress := self._progress.pop(job.site_index, None)) is None:
+            return Start(base, dict.fromkeys(blocks, number))
+        return progress.merge_version(
+            number, base, federation.tensor_names_by_block, federation.rounds.max_staleness
+        )
+
     def _run_group(
         self, jobs: Sequence[TrainingJob], get_base: Callable[[TrainingJob], Arrays]
     ) -> Iterable[Update]:
@@ -86,17 +104,27 @@ class SiteTrainer:
         names = [name for block in blocks for name in names_by_block[block.name]]
         private_names = [name for b in blocks if b.private for name in names_by_block[b.name]]
         shared_blocks = [block.name for block in blocks if not block.private]
-        bases, batches = [], []
+        extra_step_count = federation.exchange_step_count
+        bases, starts, batches = [], [], []
         for site, job in zip(sites, jobs, strict=True):
             tensors = self.get_site_tensors(site, get_base(job))
             bases.append({name: tensors[name] for name in names})
-            batches.append(sample_batches(federation.seed, site, job.start_round))
+            starts.append(self._merge_progress(job, bases[-1], shared_blocks))
+            batches.append(sample_batches(federation.seed, site, job.start_round, extra_step_count))
 
-        stacked_results = self._train_stacked(bases, batches)
+        snapshots, results = self._train_stacked(
+            [start.tensors for start in starts], batches, sites[0].step_count
+        )
 
         for row, (site, job, base) in enumerate(zip(sites, jobs, bases, strict=True)):
-            trained = {name: values[row] for name, values in stacked_results.items()}
-            self._private_tensors[site.index] = {name: trained.pop(name) for name in private_names}
+            # Copies, so that a late site does not keep the whole stack in memory.
+            trained = {n: v[row].copy() for n, v in snapshots.items() if n not in private_names}
+            live = {name: values[row].copy() for name, values in results.items()}
+            self._private_tensors[site.index] = {name: live[name] for name in private_names}
+            if extra_step_count:
+                self._progress[site.index] = Progress(
+                    job.start_round - 1, starts[row].first_bases, base, trained, live
+                )
             if job.delta_scale != 1:
                 trained = {n: base[n] + job.delta_scale * (v - base[n]) for n, v in trained.items()}
             example_counts = dict.fromkeys(shared_blocks, len(site.training_examples))
@@ -104,7 +132,10 @@ class SiteTrainer:
             trained_counts = dict.fromkeys(site.modalities, row_count)
             yield Update(job, trained, example_counts, site.step_count, trained_counts)
 
-    def _train_stacked(self, bases: Sequence[Arrays], batches: Sequence[Examples]) -> Arrays:
+    def _train_stacked(
+        self, bases: Sequence[Arrays], batches: Sequence[Examples], snapshot_step_count: int
+    ) -> tuple[Arrays, Arrays]:
+        """Return the values after `snapshot_step_count` steps, and after the last step."""
         parameters = {
             name: values.requires_grad_() for name, values in _stack_arrays(bases).items()
         }
@@ -123,7 +154,9 @@ class SiteTrainer:
             )
             torch.autograd.backward(losses.sum())
             optimizer.step()
-        return {name: values.detach().numpy() for name, values in parameters.items()}
+            if step + 1 == snapshot_step_count:
+                snapshots = {name: p.detach().numpy().copy() for name, p in parameters.items()}
+        return snapshots, {name: values.detach().numpy() for name, values in parameters.items()}
 
 
 def _stack_arrays(arrays_by_site: Sequence[Arrays]) -> dict[str, Tensor]:
