@@ -73,6 +73,49 @@ where the pathology encoder advanced in only 34 to 39 of about 62 versions. The 
 crashed as its sites exited: 16 share a process, and PyTorch calls a global forward hook without keyword arguments
 if another thread removes it during the call. The hook now ignores such a call.
 
+## Time to a given quality
+
+`benchmarks/learning/time_to_auc.py` ran once for each loop and seed, at a load average of 70-220 on 32 cores.
+
+| Rounds to a pathology AUC of 0.88 | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| Fixed work, rounds of 15 s | 15 | 22 | 17 |
+| Continuous, rounds of 30 s | 8 | 11 | 10 |
+
+The ratio is 0.54. Joining was slow: the first fixed-work round of seeds 1 and 2 had no update, and the first continuous
+rounds had half their steps. Without the two empty rounds the ratio is 0.56, against a target of 0.55. A first continuous
+run, with rounds of 15 s and 16 sites in a process, learned little faster than fixed work, and was stopped. Its processes
+were short of CPU time; every site's global hooks run for every other site's calls. The benchmark now prints the step count.
+
+## The cost of a step
+
+The check for stale weights reads 4,096 elements of 24 tensors four times in a step. That was most of a step's overhead.
+
+| One sample of 24 matrices | CPU time |
+|---|---|
+| `take` of independent elements | 3.1 ms |
+| `index_select` of independent elements | 1.8 ms |
+| `take` of runs of 16 | 2.0 ms |
+| `index_select` of the runs' elements | 1.2 ms |
+| **`index_select` of whole runs** | 0.9 ms |
+
+Runs reach only 256 rows, so a tensor with over 4,096 rows keeps independent elements. `benchmarks.learning.stale_weights`
+gave the same counts as before. Skipping a sample while `_version` is unchanged was rejected without a trial: a write
+through `.data` does not change it.
+
+With the old and the new code on one core at the same time, sampling took 17.3-20.0 and 6.8-8.3 ms a step, and the
+step rates were 67, 79 and 78% against 75, 94 and 104%. Run one after the other, they did not differ: 79, 92 and 92% against
+82, 92 and 90%. The machine's load changed between those two runs. No quiet machine or GPU has been measured.
+
+## The simulator and the demo
+
+A simulated continuous site uses `UploadTimer` and the round poll. On `tuvara-day` with 40 sites, a scale of 0.001 and
+rounds of 30 s, the median upload started 7.6 s before the deadline, and all 36 on-time sites counted in three rounds.
+
+The demo applies the merge rule to its stacked sites. 64 real sites needed over 30 CPU seconds a round, so 400 would take
+hours of CPU time. In memory, five carried steps changed the pathology AUC of three seeds from 0.910, 0.898 and 0.913 to
+0.910, 0.907 and 0.917, and the rounds to 0.88 from 18, 28 and 18 to 15, 21 and 14. FedAvg went from 0.532 to 0.543 (seed 0).
+
 ## Not solved
 
 - A block whose buffers advance while its parameters are held has a new revision, so its progress is not kept.

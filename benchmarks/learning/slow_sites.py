@@ -34,24 +34,41 @@ PROCESS_COUNT = 4
 COMMON_SITE_COUNT = 50
 
 
-def run_site(federation, site, directory, round_count):
-    model, examples = copy.deepcopy(federation.model), site.training_examples
+def select_sites(federation):
+    sites = sorted(federation.sites, key=lambda site: RARE_MODALITY not in site.modalities)
+    return sites[: sum(RARE_MODALITY in site.modalities for site in sites) + COMMON_SITE_COUNT]
+
+
+def create_step_function(federation, site, model, step_seconds, rng=None):
+    """Return a function that trains `model` on one batch, and takes at least `step_seconds`."""
+    examples = site.training_examples
     optimizer = federation.create_optimizer(list(model.parameters()))
+    rng = rng or np.random.default_rng([federation.seed, site.index])
+
+    def train_step():
+        ends_at = time.monotonic() + step_seconds
+        rows = rng.integers(len(examples), size=BATCH_SIZE)
+        inputs = {name: torch.tensor(values[rows]) for name, values in examples.inputs.items()}
+        labels = {name: torch.tensor(values[rows]) for name, values in examples.labels.items()}
+        optimizer.zero_grad()
+        compute_loss(model, {}, inputs, labels).backward()
+        optimizer.step()
+        time.sleep(max(ends_at - time.monotonic(), 0))
+
+    return train_step
+
+
+def run_site(federation, site, directory, round_count):
+    model = copy.deepcopy(federation.model)
     rng = np.random.default_rng([federation.seed, site.index])
     step_seconds = rng.uniform(80, 140) if RARE_MODALITY in site.modalities else 30
     step_seconds *= ROUND_SECONDS / 600
-    counts = dict.fromkeys(site.modalities, len(examples))
+    train_step = create_step_function(federation, site, model, step_seconds, rng)
+    counts = dict.fromkeys(site.modalities, len(site.training_examples))
     with join_continuously(model, directory, counts) as member:
         last_version = member.base_version + round_count
         while member.base_version < last_version:
-            ends_at = time.monotonic() + step_seconds
-            rows = rng.integers(len(examples), size=BATCH_SIZE)
-            inputs = {name: torch.tensor(values[rows]) for name, values in examples.inputs.items()}
-            labels = {name: torch.tensor(values[rows]) for name, values in examples.labels.items()}
-            optimizer.zero_grad()
-            compute_loss(model, {}, inputs, labels).backward()
-            optimizer.step()
-            time.sleep(max(ends_at - time.monotonic(), 0))
+            train_step()
             member.finish_step(example_count=BATCH_SIZE)
     return last_version
 
@@ -68,8 +85,7 @@ def run_sites(federation, directories, round_count):
 
 def main(seed=0, round_count=60, max_local_epochs=1):
     federation = create_reference_federation(int(seed), FULL_SITE_COUNT, Schedule(1))
-    sites = sorted(federation.sites, key=lambda site: RARE_MODALITY not in site.modalities)
-    sites = sites[: sum(RARE_MODALITY in site.modalities for site in sites) + COMMON_SITE_COUNT]
+    sites = select_sites(federation)
     rounds = {"duration_seconds": ROUND_SECONDS, "min_contributors": 5, "min_table_examples": 0}
     tables = {"rounds": rounds, "training": {"max_local_epochs": float(max_local_epochs)}}
     federation = replace(federation, sites=sites, config_tables=tables)
