@@ -46,6 +46,20 @@ Commit 294630b, after the second pass, idle:
 | | 44.0 | 86.1, 81.0, 78.1 | 1.84x | 1,306, 1,266, 1,227 | 662 |
 | Family 26 | 26.8 | 80.9, 56.3, 57.8 | 2.16x | 1,381, 853, 873 | 396 |
 
+Commit 33c3bb0, idle, while sites still [downloaded during the vote](prefetch.md):
+
+| AMD EPYC | Floor, s | p99 of each round, s | Over the floor | Server CPU of each round, s | Of the floor |
+|---|---|---|---|---|---|
+| Family 25 | 58.6 | 112.9, 85.8, 91.0 | 1.55x | 1,875, 1,347, 1,412 | 871 |
+| | 48.5 | 90.4, 93.3, 82.7 | **1.86x** | 1,372, 1,477, 1,302 | 686 |
+| | 46.2 | 95.5, 88.5, 84.3 | 1.92x | 1,467, 1,396, 1,318 | 698 |
+| Family 26 | 26.8 | 76.5, 49.0, 49.3 | **1.84x** | 1,339, 768, 782 | 384 |
+| | Not run | 86.3, 68.4, 68.3 | | 1,311, 1,003, 1,017 | |
+
+The two runs on family 26 were ten minutes apart. On family 25, the host withheld the most CPU time during the run with
+1.55x, and the commit took 6-7 s. The floor with `aiofastnet` took up to 1.25x as long as with our TLS stream on
+family 25, and 1.7x on family 26.
+
 At 33c3bb0, the median round on family 25 took 9% longer, and the floor 6% longer. The two commits ran on
 different virtual machines and were not alternated, so a regression of a few percent is not excluded.
 
@@ -203,3 +217,45 @@ Not built:
 - A record layer of our own, which decrypts into the payload's buffer: perhaps 150 s, much of it for the floor too. We write
   no cryptography.
 - Direct I/O on the replicas: 0.2-0.5 CPU seconds per GB in a test with 4 MiB files, but only 1% of a round.
+
+## Lossless encoding on one machine
+
+The targets were less server CPU time than float32, incompressible values at most 3% slower than float32, 1.2x the
+float32 floor, and half of the server CPU time of 3979d57. Only the first was met: the medians were 0.92x, 1.05x, 1.86x
+and 0.93x. [docs/performance.md](../docs/performance.md#tuvara-on-one-machine) has the totals of acae628. They are at
+`--scale 0.2`, where the cost of each request weighs five times as much; the full size was not timed on an idle machine.
+
+The second round of the three alternating runs, idle:
+
+| | Upload, s | Commit, s | Download, s | Site CPU, s |
+|---|---|---|---|---|
+| Floor | 6.4, 5.4, 5.5 | | 6.5, 5.4, 5.3 | 177, 150, 145 |
+| 3979d57 | 10.4, 10.7, 10.3 | 1.1, 1.2, 1.2 | 8.0, 7.6, 7.9 | 267, 254, 254 |
+| Default | 11.4, 10.4, 9.7 | 1.0, 0.8, 0.8 | 10.7, 9.7, 8.9 | 314, 287, 260 |
+| float32 | 12.0, 11.3, 12.5 | 0.8, 0.8, 0.8 | 8.9, 8.4, 9.5 | 285, 267, 285 |
+| Incompressible | 11.9, 12.6, 14.3 | 0.8, 0.9, 1.1 | 8.9, 9.0, 9.6 | 309, 316, 343 |
+
+- **float32 has regressed.** Its second round took 1.11, 1.05 and 1.18x the time of 3979d57, and 1.09, 1.06 and 1.16x
+  the server CPU time. The cause is not known. That cancels most of what compression saves.
+- The first round takes 1.07-1.09x as long as the second by default, and 1.08-1.77x at 3979d57.
+- Three runs cannot resolve 3%. Where incompressible values were slower, most of the difference was in the upload,
+  which sends float32 in both variants. The host withheld 83, 18 and 43 CPU seconds in the three repeats, and the order
+  of the variants was fixed.
+
+### Wrong guesses
+
+- **Incompressible values waste an encode at finalization, and bases that no site uses.** They do not. A step is the
+  difference of two revisions, which has no bits below the last one of the weight, so it shrinks 1.65x and every site
+  applies it. No workload has incompressible steps.
+- **Simulated sites spend most of their time in the kernel, on base files.** One site process with 100 sites at
+  scale 0.1 spent 29% there, against 28% with float32 and no bases. A base is written once for all sites, at
+  0.4-0.7 CPU seconds per GB, so that can dominate only with few sites. `perf` samples of one second round, loaded:
+
+  | | Kernel | Of that, `_copy_to_iter` | Interpreter | libc | OpenSSL | BLAKE3 | Decoder | CPU, s |
+  |---|---|---|---|---|---|---|---|---|
+  | float32 | 3,592 | 630 | 3,486 | 1,530 | 2,005 | 1,376 | 0 | 25.3 |
+  | Incompressible, with steps | 4,193 | 1,121 | 4,104 | 1,876 | 1,659 | 1,174 | 818 | 28.6 |
+
+- **Memory-mapped bases save a copy.** The time moves from the kernel to the fold, which then reads the base from main
+  memory. `alternatives/mapped_bases.py`, loaded, in CPU seconds per GB that is rebuilt and verified: 0.44, 0.53 and 0.38
+  with a read; 0.69, 0.70 and 0.44 with a mapping for each use; 0.52, 0.44 and 0.48 with cached mappings. The read stayed.
