@@ -6,7 +6,7 @@ The check ran five times, each time by a model that had written none of the code
 
 This covers the servers and `Client` of 0.3.0. **It found seven faults in the product and one in the simulation; all
 are fixed.** No real fault run showed any of them. The checker wrote all fixes but the first, and each has a test that
-fails without it. Every run was on one 32-core virtual machine, at load averages of 90-170 from other work.
+fails without it. Every run was on one 32-core virtual machine, at load averages of up to 170 from other work.
 
 ### Promises and their checks
 
@@ -64,6 +64,7 @@ All real runs had `--mixed --extended`. Nested faults are not counted.
 | 7101 | 47c1788 | | 49 | 2,650 | 346 | 5,934 | 0 |
 | 7302 | A draft of the delegation, compaction and early votes, with the first and sixth fix | Thresholds at zero | 40 | 2,575 | 332 | 5,511 | 0 |
 | 7503 | 123ec21 | 5 replicas, int8 | 24 | 1,332 | 167 | 3,164 | 0 |
+| 7604 | a054b79, after all fixes | | 18 | 741 | 84 | 1,988 | 0 |
 
 | Deterministic seeds | Commit | Variant | Node faults | Updates | Failed |
 |---|---|---|---|---|---|
@@ -71,6 +72,8 @@ All real runs had `--mixed --extended`. Nested faults are not counted.
 | 7,200,000-7,200,299 | That draft, unfixed | Delegation and early votes | 1,922 | 5,122 | 4 for P1, 1 for the missing step |
 | 7,300,000-7,300,339 | The same, with compaction | Combined | 2,185 | 7,268 | 3 for P1, the lost update, the removed encoding |
 | 7,400,000-7,400,599 | 18b8495 | Combined | 3,727 | 12,721 | 1: the expiring grants |
+| 7,600,000-7,600,299 | a054b79 | | 2,018 | 5,583 | 0 |
+| 7,700,000-7,700,239 | a054b79 | Combined | 1,630 | 5,249 | 0 |
 
 `benchmarks/simultaneous_exit.py --cores 6`, once, on the source of e5dcfe1: all 4,000 sites were persisted without a
 warning, the last after 79 s, and the replay counted all of them.
