@@ -265,7 +265,7 @@ had three experiment switches, which were at their defaults.
 ### 19. The same run again: the ratio depends on the machines
 
 The run was repeated on new machines with the unmodified source of 33c3bb0, and four rounds.
-[docs/scaling.md](../docs/scaling.md#tuvara-on-64-server-cores) has every round.
+Section 20 has every round.
 
 | Commit | Median p99, s | Fastest round | Upload of later rounds | Floor before | Floor after | Median over the faster floor |
 |---|---|---|---|---|---|---|
@@ -282,6 +282,36 @@ one passed that check and then stayed near 50%, receiving about 120 MB/s. Sample
 second floor. It held 6 of the 400 sites, more than the 4 that a p99 ignores. The run was not repeated without
 it. Subtracting those times from the rounds' maxima leaves 105-111 s, about 1.4-1.5x the first floor, so the
 target would probably still be missed: the upload and the commit together take as long as that whole floor.
+
+### 20. Every round of that run
+
+3 replica machines, 29 worker machines with `--staging-memory 3500MiB`, and 67 site machines, all of family
+26, at commit 33c3bb0. Sites then downloaded during the vote, which was [removed for privacy](prefetch.md). The workers have equal shares in round 1, and measured
+weights afterwards. Every round counted all 400 sites, and the history check passed on 6,406 events.
+
+| | p99, s | Maximum | Upload | Commit | Download | Server CPU, s | Over the faster floor |
+|---|---|---|---|---|---|---|---|
+| Floor, before the rounds | | 75.1 | 43.5 | | 31.6 | 797 | |
+| Round 1 | 152.1 | 152.7 | 87.0 | 12.6 | 53.2 | 1,328 | 2.03x |
+| Round 2 | 105.5 | 112.1 | 65.4 | 11.1 | 35.6 | 992 | 1.41x |
+| Round 3 | 131.2 | 132.8 | 65.5 | 10.2 | 57.2 | 999 | 1.75x |
+| Round 4 | 116.2 | 123.1 | 69.1 | 10.7 | 43.4 | 1,000 | 1.55x |
+| Median of the rounds | 123.7 | 128.0 | 67.3 | 10.9 | 48.3 | 1,000 | **1.65x** |
+| Floor, after the rounds | | 101.9 | 44.0 | | 57.9 | 780 | |
+
+The floor ran on all 32 server machines, with two processes each and `--gigabytes 441 --engines bundled
+--concurrency 1 --balance`, which gives each piece to the first free server. Its first run had a 68th site
+machine, which had the highest steal time, 29%, and was then left out. No other machine was. The target
+compares the median of the rounds with the faster floor.
+
+Another site machine slowed down after the first floor, to about 50% steal time. It finished its downloads
+7, 26 and 12 s after all others in rounds 2 to 4, and 25 s after them in the second floor, which therefore
+measures that machine and not the servers. Against that floor, the rounds took 1.49x, 1.04x, 1.29x and 1.14x.
+
+On the servers' side, the upload accounts for most of the difference in the later rounds: 65-69 s against
+43-44. Only 29 of the 32 machines receive updates, each phase waits for the machine that is slowest at the
+time, and weights change only between rounds. The largest worker peaked at 4.29 GB of memory, and the largest
+replica at 0.44 GB.
 
 ### Open
 
