@@ -121,3 +121,22 @@ hours of CPU time. In memory, five carried steps changed the pathology AUC of th
 - A block whose buffers advance while its parameters are held has a new revision, so its progress is not kept.
 - A block that has a threshold only through `min_examples.BLOCK` claims the whole data set, even after few steps.
 - A checkpoint that is loaded inside the block cannot be told from training.
+
+## A regression that was the benchmark's
+
+After the limit on local epochs, `benchmarks.learning.slow_sites` gave a pathology AUC of 0.82-0.84 instead of 0.88-0.91.
+We suspected the limit, and then a commit: but a run without the limit was as low, and nine commits gave no clean boundary.
+The ledgers showed the cause. Sixteen sites shared each interpreter, so most updates missed their round of 3 s.
+Seeds 0 to 2, each run on its own machine of 8 cores:
+
+| Code | Processes | `max_local_epochs` | Stale updates | Pathology AUC |
+|---|---|---|---|---|
+| 0.2.0 | 4 | None | 90-95% | 0.818, 0.866, 0.852; earlier 0.887, 0.850, 0.912 |
+| 0.3.0 | 4 | None | 81-97% | 0.810, 0.743, 0.811; earlier 0.840, 0.836, 0.811 |
+| 0.3.0 | 16 | None | Below 1% | 0.906, 0.893, 0.912 |
+| 0.3.0 | 16 | **1** | | 0.906, 0.894, 0.914 |
+| 0.3.0 | 16 | 2 | | 0.908, 0.898, 0.910 |
+| 0.3.0 | 16 | 4 | | 0.908, 0.896, 0.914 |
+
+The benchmark now uses 16 processes; 0.2.0 was not run with them. One difference is real: on a saturated interpreter, an
+update had 3-4 steps against 6-7 in 0.2.0, so the adapter costs a tiny model more CPU time than it did.

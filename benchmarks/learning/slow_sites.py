@@ -30,7 +30,7 @@ from blockfed.demo.training import BATCH_SIZE, SiteTrainer, compute_loss
 from blockfed.torch import join_continuously
 
 ROUND_SECONDS = 3
-PROCESS_COUNT = 4
+PROCESS_COUNT = 16  # with 16 sites on one interpreter lock, most updates miss their round
 COMMON_SITE_COUNT = 50
 
 
