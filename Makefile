@@ -7,7 +7,7 @@ demo: .venv/installed
 	$(BIN)/blockfed demo
 
 test: lint
-	$(BIN)/pytest --numprocesses $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 ))
+	$(BIN)/pytest --numprocesses $$(( ($$(getconf _NPROCESSORS_ONLN) + 2) / 3 ))
 
 lint: .venv/installed
 	$(BIN)/ruff check .
