@@ -36,6 +36,9 @@ MAX_SUSPENSION_SECONDS = 100  # below the extension of a voided round of ten min
 
 logger = logging.getLogger(__name__)
 
+# Transfer threads share it. Keys compare by identity, so each insertion and deletion is atomic.
+OpenStreams = dict[object, Address]
+
 
 class UpdateSource(Protocol):
     """An update whose chunks can be read again until its outcome is final."""
@@ -130,7 +133,7 @@ class UpdateSender:
                 self._outcome = status.outcome
                 return
             if status.plan:
-                open_streams: list[Address] = []
+                open_streams: OpenStreams = {}
                 with short_switch_interval:
                     completion = await run_until_first(
                         self._upload_chunks(status.plan, open_streams, unreachable_workers),
@@ -142,7 +145,7 @@ class UpdateSender:
                     await self._before_completion()
 
     async def _upload_chunks(
-        self, plan: UploadPlan, open_streams: list[Address], unreachable: list[Address]
+        self, plan: UploadPlan, open_streams: OpenStreams, unreachable: list[Address]
     ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
         self._progress.completed_bytes, started_at = 0, get_monotonic_time()
@@ -151,11 +154,12 @@ class UpdateSender:
             return plan.routing.list_alternates(chunk.index)
 
         async def send_chunks(address: Address, chunks: Iterable[Chunk], network: Network) -> None:
-            open_streams.append(address)
+            stream_key = object()
+            open_streams[stream_key] = address
             try:
                 await self._send_chunks(plan, counted_indexes, address, chunks, network)
             finally:
-                open_streams.remove(address)
+                del open_streams[stream_key]
 
         counted_indexes: set[int] = set()
         errors = await run_transfers(
@@ -181,7 +185,7 @@ class UpdateSender:
         return Completion(upload_id=plan.grant.upload_id, checksum=checksum)
 
     async def _wait_until_obsolete(
-        self, plan: UploadPlan, open_streams: list[Address], unreachable: list[Address]
+        self, plan: UploadPlan, open_streams: OpenStreams, unreachable: list[Address]
     ) -> None:
         """Ask the leader while no chunk moves, and return once it has another plan.
 
@@ -201,7 +205,7 @@ class UpdateSender:
                 if new_plan.routing != plan.routing:
                     return
                 if new_plan.grant != plan.grant:  # every grant may expire before a stream's timeout
-                    unreachable.extend(dict.fromkeys(open_streams.copy()))
+                    unreachable.extend(dict.fromkeys(open_streams.copy().values()))
                     return
 
     async def _send_chunks(
