@@ -64,7 +64,7 @@ def print_summary(results):
     for name, figures in results.items():
         print(name)
         for figure, values in figures.items():
-            print(f"  {figure:26} {statistics.median(values):6.2f} ({min(values)}-{max(values)})")
+            print(f"  {figure:28} {statistics.median(values):6.2f} ({min(values)}-{max(values)})")
 
 
 def main():

@@ -110,9 +110,23 @@ class Run:
             readings = [sample[counter] for sample in self._samples]
             return np.diff(np.interp(end_times, sample_times, readings))
 
-        return self.build_figures(
+        figures = self.build_figures(
             np.diff(end_times), compute_increments("server_cpu"), compute_increments("site_cpu")
         )
+        figures["disk_write_gb"] = np.round(compute_increments("disk_bytes") / 1e9, 2).tolist()
+        return figures | self._summarize_timelines(end_times)
+
+    def _summarize_timelines(self, end_times):
+        """Return the seconds from each commit until the median and the last site finish a step."""
+        figures = collections.defaultdict(list)
+        events = self._read_events("timeline")
+        for number, end_time in enumerate(end_times, 1):
+            timelines = [event["times"] for event in events if event["base"] == number]
+            for step in timelines[0] if timelines else ():
+                seconds = [times[step] - end_time for times in timelines]
+                figures[f"{step}_median"].append(round(float(np.median(seconds)), 2))
+                figures[f"{step}_max"].append(round(max(seconds), 2))
+        return figures
 
     def build_figures(self, round_seconds, server_cpu_seconds, site_cpu_seconds):
         """Each argument has one value per measured round."""
@@ -145,6 +159,7 @@ class Run:
 
     def _record_sample(self):
         sample = collections.Counter(time=time.monotonic())
+        sample["disk_bytes"] = getattr(psutil.disk_io_counters(), "write_bytes", 0)
         for process in self._list_processes():
             with contextlib.suppress(psutil.NoSuchProcess), process.oneshot():
                 role = "server" if process.cpu_affinity() == self.server_cores else "site"
