@@ -10,7 +10,7 @@ from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 
 
 @pytest.fixture(autouse=True)
-def enable_threads(monkeypatch):
+def enable_threads(monkeypatch, frequent_thread_switches):
     monkeypatch.setattr(client_module, "MIN_THREADED_BYTES", 0)
     monkeypatch.setattr(client_module, "MIN_THREADED_CHUNK_BYTES", 0)
 
@@ -48,6 +48,20 @@ def test_callback_on_a_transfer_thread_cannot_call_the_client(federation):
         client.fetch_version(timeout=TIMEOUT, on_progress=call_client)
 
     assert client.fetch_version(timeout=TIMEOUT).tensors
+
+
+def test_call_that_races_with_close_raises(federation, monkeypatch):
+    client = Client(federation.enroll_site(["xray"]))
+
+    def close_after_check():
+        monkeypatch.setattr(client, "_find_misuse", find_misuse)
+        client.close()
+
+    find_misuse = client._find_misuse
+    monkeypatch.setattr(client, "_find_misuse", close_after_check)
+
+    with pytest.raises(BlockfedError, match="is closed"):
+        client.get_schema()
 
 
 def test_close_ends_the_threads_during_a_transfer(federation):

@@ -1,6 +1,5 @@
 """Fetches whole versions, in increasing order, into any kind of storage."""
 
-import asyncio
 import contextlib
 import functools
 import logging
@@ -26,7 +25,6 @@ from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, choose_stream
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
-STORE_POLL_SECONDS = 0.01
 
 logger = logging.getLogger(__name__)
 
@@ -280,29 +278,12 @@ class VersionFetcher:
                 revisions.append(Revision(stored.digest, source, chunk, stored.list_steps(chunk)))
             chunks_by_digest[stored.digest].append(chunk)
 
-        # A cancelled stream's thread may still deliver a chunk after the download has ended.
-        has_ended, storing_digests = False, []
-
         async def store_chunks(digest: Digest, payload: memoryview) -> None:
-            storing_digests.append(digest)
-            try:
-                for chunk in () if has_ended else chunks_by_digest[digest]:
-                    await sink.store_chunk(chunk, payload)
-                    progress.add_bytes(chunk.size)
-            finally:
-                storing_digests.remove(digest)
+            for chunk in chunks_by_digest[digest]:
+                await sink.store_chunk(chunk, payload)
+                progress.add_bytes(chunk.size)
 
-        try:
-            with short_switch_interval:
-                await self._downloader.download_revisions(
-                    revisions,
-                    sink,
-                    store_chunks,
-                    use_replicas=sources.use_replicas,
-                    routing=routing,
-                )
-        except RequestError:
-            has_ended = True
-            while storing_digests:  # the retry may select another version in `sink`
-                await asyncio.sleep(STORE_POLL_SECONDS)
-            raise
+        with short_switch_interval:
+            await self._downloader.download_revisions(
+                revisions, sink, store_chunks, use_replicas=sources.use_replicas, routing=routing
+            )

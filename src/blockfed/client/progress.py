@@ -13,7 +13,19 @@ class Progress:
         self.completed_bytes = 0
         self._total_bytes = total_bytes
         self._callback = callback
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._chunk_indexes: set[int] = set()
+
+    def reset_count(self) -> None:
+        with self._lock:
+            self.completed_bytes, self._chunk_indexes = 0, set()
+
+    def add_chunk(self, index: int, size: int) -> None:
+        """Count a chunk once, although another stream repeats the chunks of a failed one."""
+        with self._lock:
+            if index not in self._chunk_indexes:
+                self._chunk_indexes.add(index)
+                self.add_bytes(size)
 
     def add_bytes(self, size: int) -> None:
         with self._lock:

@@ -27,6 +27,7 @@ class Session:
         self._leader = LeaderClient(self._network, self.connection.replicas)
         self._stop_requested = asyncio.Event()
         self._is_closed = False
+        self._scheduling_lock = threading.RLock()  # no call is scheduled after the stop request
         self._process_id = os.getpid()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
@@ -42,8 +43,10 @@ class Session:
         self.close()
 
     def close(self) -> None:
-        if not self._is_closed:
-            self._is_closed = True
+        is_forked = os.getpid() != self._process_id  # a child may inherit a held lock
+        with contextlib.nullcontext() if is_forked else self._scheduling_lock:
+            was_closed, self._is_closed = self._is_closed, True
+        if not was_closed:
             self._loop.call_soon_threadsafe(self._stop_requested.set)
             self._thread.join()
 
@@ -51,18 +54,27 @@ class Session:
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
     ) -> Result:
         """Block until `coroutine` ends. A `TimeoutError` names the last cause of the delay."""
-        if problem := self._find_misuse():
-            coroutine.close()
-            raise BlockfedError(problem)
-        future = asyncio.run_coroutine_threadsafe(
-            self._run_with_timeout(coroutine, timeout), self._loop
-        )
+        future = self._start_coroutine(coroutine, timeout)
         try:
             return future.result()
         except CancelledError:
             raise BlockfedError("the client was closed") from None
         finally:
             future.cancel()  # after a KeyboardInterrupt
+
+    def _start_coroutine(
+        self, coroutine: Coroutine[Any, Any, Result], timeout: float | None = None
+    ) -> Future[Result]:
+        """Cancelling the future, or closing the session, cancels `coroutine`."""
+        if not self._find_misuse():
+            with self._scheduling_lock:
+                if not self._is_closed:
+                    call = (
+                        coroutine if timeout is None else self._run_with_timeout(coroutine, timeout)
+                    )
+                    return asyncio.run_coroutine_threadsafe(call, self._loop)
+        coroutine.close()
+        raise BlockfedError(self._find_misuse())
 
     def _find_misuse(self) -> str | None:
         """Return why the event loop could never run a call, nor its timeout."""

@@ -6,16 +6,15 @@ import logging
 import operator
 import os
 import threading
-from collections.abc import Callable, Collection, Coroutine, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import CancelledError, Future
 from typing import Any
 
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
-from blockfed.client.session import Result, Session
+from blockfed.client.session import Session
 from blockfed.client.threads import THREAD_COUNT
 from blockfed.client.version_cache import Version
-from blockfed.errors import BlockfedError
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
@@ -288,13 +287,6 @@ class Client(Session):
             self._leader.call(REPORT_EVALUATION, request), timeout
         ).refusal:
             raise UpdateRefusedError(refusal.reason, refusal.detail)
-
-    def _start_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
-        """Cancelling the future, or closing the client, cancels `coroutine`."""
-        if problem := self._find_misuse():
-            coroutine.close()
-            raise BlockfedError(problem)
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def _start_threads(self, layout: Layout) -> None:
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):

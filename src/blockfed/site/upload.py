@@ -148,7 +148,8 @@ class UpdateSender:
         self, plan: UploadPlan, open_streams: OpenStreams, unreachable: list[Address]
     ) -> Completion | None:
         """Send what the workers lack. Returns None, and extends `unreachable`, on failure."""
-        self._progress.completed_bytes, started_at = 0, get_monotonic_time()
+        self._progress.reset_count()
+        started_at = get_monotonic_time()
 
         def list_alternates(chunk: Chunk) -> list[Address]:
             return plan.routing.list_alternates(chunk.index)
@@ -157,11 +158,10 @@ class UpdateSender:
             stream_key = object()
             open_streams[stream_key] = address
             try:
-                await self._send_chunks(plan, counted_indexes, address, chunks, network)
+                await self._send_chunks(plan, address, chunks, network)
             finally:
                 del open_streams[stream_key]
 
-        counted_indexes: set[int] = set()
         errors = await run_transfers(
             self._leader.network,
             group_by_owner(plan, self._chunks),
@@ -209,12 +209,7 @@ class UpdateSender:
                     return
 
     async def _send_chunks(
-        self,
-        plan: UploadPlan,
-        counted_indexes: set[int],  # in the progress; a failed stream's chunks come again
-        address: Address,
-        chunks: Iterable[Chunk],
-        network: Network,
+        self, plan: UploadPlan, address: Address, chunks: Iterable[Chunk], network: Network
     ) -> None:
         timeout = TRANSFER_TIMEOUT_SECONDS * self._leader.load_factor
         staged_indexes: set[int] = set()
@@ -228,9 +223,7 @@ class UpdateSender:
                     yield plan.build_frame(chunk.index, await self._read_payload(chunk))
                 elif chunk.index not in self._checksums:  # staged by an earlier process
                     await self._read_payload(chunk)
-                if chunk.index not in counted_indexes:
-                    counted_indexes.add(chunk.index)
-                    self._progress.add_bytes(chunk.max_upload_bytes)
+                self._progress.add_chunk(chunk.index, chunk.max_upload_bytes)
 
         await network.upload(address, STAGE_CHUNKS, plan.grant, generate_frames(), timeout)
 

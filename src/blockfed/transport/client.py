@@ -92,7 +92,7 @@ class HttpNetwork:
     ) -> Reply:
         """An evicted poll pauses, and then reserves its connection for as long, so it advances."""
         if isinstance(request, SubmitRequest | VersionRequest):
-            self.pool.idle_timeout_factor = request.poll_seconds / POLL_SECONDS
+            self.pool.path.idle_timeout_factor = request.poll_seconds / POLL_SECONDS
         delay_seconds = 0.0
         while True:
             with suppress(PollEvictedError):

@@ -74,16 +74,24 @@ class ConnectionLimiter:
             self._estimate.confirm_limit(limit)
             self._apply_estimate()
 
-    def lower_limit(self) -> None:
-        """Set a provisional limit: the number of connections that are not failing."""
+    def lower_limit(self, generation: int) -> int | None:
+        """Set a provisional limit: the number of connections that are not failing.
+
+        Returns the new generation, or None if the failure occurred under an earlier limit.
+        """
         with self._lock:
+            if generation != self.generation:
+                return None
             self._estimate.propose_limit(max(1, min(self._count_working_slots(), self._limit - 1)))
             self._apply_estimate()
+            return self.generation
 
-    def discard_provisional_limit(self) -> None:
+    def discard_provisional_limit(self, generation: int | None) -> None:
+        """Revert the `lower_limit` that returned `generation`, unless the limit has changed."""
         with self._lock:
-            self._estimate.discard_provisional_limit()
-            self._apply_estimate()
+            if generation == self.generation:
+                self._estimate.discard_provisional_limit()
+                self._apply_estimate()
 
     async def verify_limit(self, can_connect: Callable[[], Awaitable[bool]]) -> None:
         """If the open connections fill a provisional limit, confirm or discard it.
@@ -100,8 +108,10 @@ class ConnectionLimiter:
         try:
             if await can_connect():
                 self.record_probe_success()
-            elif self._estimate.provisional_limit == limit:  # else it has changed meanwhile
-                self.set_limit(limit)
+                return
+            with self._lock:
+                if self._estimate.provisional_limit == limit:  # else it has changed meanwhile
+                    self.set_limit(limit)
         finally:
             with self._lock:
                 self._is_verifying = False

@@ -245,4 +245,4 @@ class _Download:
     async def _store_revision(self, revision: Revision, content: memoryview) -> None:
         if revision.digest in self.remaining:
             await self.store(revision.digest, content)
-            self.remaining.pop(revision.digest, None)  # a cancelled stream may have stored it too
+            del self.remaining[revision.digest]

@@ -42,7 +42,6 @@ class ConnectionPool:
         self.limiter = ConnectionLimiter()
         self.path = PathEstimate()
         self.close_count = 0
-        self.idle_timeout_factor = 1.0  # with thousands of sites, each phase of a round is longer
         self._open_stream = open_stream
         self._discovers_limit = discovers_limit
         self._slots: dict[TlsStream, Slot] = {}
@@ -160,15 +159,12 @@ class ConnectionPool:
                     seconds = min(timeout, max(remaining_seconds, self._get_stall_seconds()))
                     stream = await self._connect(address, seconds, delays)
             except _LimitReachedError:
-                if limiter.generation == generation:  # else it started under a higher limit
-                    limiter.lower_limit()
-                    lowered_generation = limiter.generation
+                lowered_generation = limiter.lower_limit(generation) or lowered_generation
                 limiter.release_slot(slot)
                 remaining_seconds -= time.monotonic() - started_at
             except BaseException:
                 limiter.release_slot(slot)
-                if limiter.generation == lowered_generation:  # the lower limit did not help
-                    limiter.discard_provisional_limit()
+                limiter.discard_provisional_limit(lowered_generation)  # it did not help
                 raise
             else:
                 limiter.record_connection(slot)
@@ -240,7 +236,7 @@ class ConnectionPool:
 
     def _start_idle_timer(self, stream: TlsStream, close: Callable[[], None]) -> None:
         loop = self._slots[stream].loop
-        deadline = loop.time() + IDLE_TIMEOUT_SECONDS * self.idle_timeout_factor
+        deadline = loop.time() + IDLE_TIMEOUT_SECONDS * self.path.idle_timeout_factor
 
         def close_if_limited() -> None:
             if self.limiter.has_known_limit:

@@ -5,8 +5,10 @@ each frame to another thread would cost as much as it saves.
 """
 
 import asyncio
+import contextlib
 import threading
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from blockfed.protocol.rpc import Address, Network
@@ -29,6 +31,34 @@ class TransferThread(threading.Thread):
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
             runner.run(self._stop_requested.wait())
             runner.run(self.network.close())
+
+    async def run_transfer(
+        self, transfer: Callable[[Network], Coroutine[Any, Any, Result]]
+    ) -> Result:
+        """Run `transfer` on this thread, for a caller on another one.
+
+        As with a local task, a cancellation returns only once `transfer` has ended, so that it
+        shares no state with a retry. A second cancellation abandons it.
+        """
+        tasks: list[asyncio.Task[Result]] = []
+        completion: Future[object] = Future()
+
+        def start_task() -> None:
+            tasks.append(task := self.loop.create_task(transfer(self.network)))
+            task.add_done_callback(
+                lambda _: completion.set_result(task.cancelled() or task.exception())
+            )
+
+        self.loop.call_soon_threadsafe(start_task)
+        waiters = [asyncio.wrap_future(completion)]
+        try:
+            await asyncio.wait(waiters)
+        except asyncio.CancelledError:
+            with contextlib.suppress(RuntimeError):  # the loop is closed, so the task has ended
+                self.loop.call_soon_threadsafe(lambda: tasks[0].cancel())
+            await asyncio.wait(waiters)
+            raise
+        return tasks[0].result()
 
     def stop(self) -> None:
         self.loop.call_soon_threadsafe(self._stop_requested.set)
@@ -56,8 +86,8 @@ class ThreadedNetwork(HttpNetwork):
         await super().close()
 
     def _copy_settings(self) -> HttpNetwork:
-        has_proxy = self._proxy is not None
-        copy = HttpNetwork(self.credentials, gateway=self._gateway, use_environment_proxy=has_proxy)
+        copy = HttpNetwork(self.credentials, gateway=self._gateway)
+        copy._proxy = self._proxy
         copy.pool.limiter, copy.pool.path = self.pool.limiter, self.pool.path
         return copy
 
@@ -68,12 +98,7 @@ async def run_transfer(
     transfer: Callable[[Network], Coroutine[Any, Any, Result]],
     stream_index: int = 0,
 ) -> Result:
-    """Run `transfer` on the thread for `address` and `stream_index`, if `network` has threads.
-
-    After a cancellation, it may still process one frame there.
-    """
+    """Run `transfer` on the thread for `address` and `stream_index`, if `network` has threads."""
     if not (isinstance(network, ThreadedNetwork) and network.threads):
         return await transfer(network)
-    thread = network.select_thread(address, stream_index)
-    future = asyncio.run_coroutine_threadsafe(transfer(thread.network), thread.loop)
-    return await asyncio.wrap_future(future)
+    return await network.select_thread(address, stream_index).run_transfer(transfer)

@@ -2,6 +2,7 @@
 
 import contextlib
 import ssl
+import threading
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
@@ -95,10 +96,15 @@ class Credentials:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self._lock = threading.Lock()  # every transfer thread may reload the files
         self.reload_files()
 
     def reload_files(self) -> None:
         """Use the current files for new connections. An invalid file changes nothing."""
+        with self._lock:
+            self._load_files()
+
+    def _load_files(self) -> None:
         path = self.directory / CREDENTIAL_FILE_NAME
         certificate = _load_pem_file(path, "certificate", x509.load_pem_x509_certificate)
         key = _load_pem_file(path, "private key", partial(load_pem_private_key, password=None))
@@ -110,8 +116,8 @@ class Credentials:
             self.peer = parse_subject(certificate.subject)
         except ValueError as error:
             raise ConfigurationError(f"{path} is not a blockfed credential: {error}") from error
-        self.certificate = certificate
         self.context = _create_context(ca_path, certificate, key)
+        self.certificate = certificate  # last: `reload_if_changed` compares it without the lock
 
     def reload_if_changed(self) -> None:
         path = self.directory / CREDENTIAL_FILE_NAME

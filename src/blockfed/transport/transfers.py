@@ -21,6 +21,7 @@ MAX_PARALLEL_STREAMS = 8  # on a short path, where one stream saturates a worker
 STREAMS_PER_LOADED_SITE = 4  # just above 1,000 sites; see journal/many-sites.md
 MAX_LIMITED_BATCH_ITEMS = 16  # under a connection limit, other requests wait for a batch's end
 STRAGGLER_CHECK_SECONDS = 0.1
+CANCELLATION_TIMEOUT_SECONDS = 1  # a thread that a disk blocks must not delay the caller's timeout
 
 Transfer = Callable[[Address, Batch[Item], Network], Coroutine[Any, Any, None]]
 
@@ -48,7 +49,7 @@ async def run_transfers(
     With it or a single stream, a batch takes items on demand; else its size is fixed, and shrinks
     towards the end. If a stream is refused or broken while another to its address runs, that one
     repeats the batch. With `list_alternates`, other workers take over a straggler's last items.
-    `transfer` runs on several threads.
+    `transfer` runs on several threads, and on none once this has returned.
     On a site's long path, a count that adapts to the throughput replaces `stream_count`.
     """
     controller: StreamCountController | None = None
@@ -140,8 +141,20 @@ async def run_transfers(
                 path.meter.restart_bandwidth_probing()
             start_streams(finished_queues)
     finally:
-        await cancel_tasks([*batches, *tasks])
+        await _cancel_streams([*batches, *tasks])
     return errors
+
+
+async def _cancel_streams(tasks: Sequence[asyncio.Task[None]]) -> None:
+    def abandon_streams() -> None:
+        for task in tasks:
+            task.cancel()
+
+    timer = asyncio.get_running_loop().call_later(CANCELLATION_TIMEOUT_SECONDS, abandon_streams)
+    try:
+        await cancel_tasks(tasks)
+    finally:
+        timer.cancel()
 
 
 async def _set_periodically(event: asyncio.Event, interval_seconds: float) -> None:
