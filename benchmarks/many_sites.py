@@ -2,34 +2,48 @@
 
     python -m benchmarks.many_sites --sites 400 4000 --scale 0.1
 
-Other options go to `blockfed simulate tuvara`. The memory is the largest decrease of the machine's
-available memory, which includes the sockets' buffers, so nothing else may run.
+Other options go to `blockfed simulate tuvara`. The memory is the peak of the processes' anonymous
+pages, their largest set of mapped files, and the buffers of all TCP sockets. It needs Linux.
 """
 
 import argparse
+import contextlib
 import json
+import mmap
 import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 import psutil
 
 from blockfed.simulation.report import Report
 
 
+def measure_memory_bytes(root: psutil.Process) -> int:
+    usages = []
+    for process in (root, *root.children(recursive=True)):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            usages.append(process.memory_info())
+    lines = Path("/proc/net/sockstat").read_text().splitlines()
+    socket_page_count = next(int(line.split()[-1]) for line in lines if line.startswith("TCP:"))
+    process_bytes = sum(u.rss - u.shared for u in usages) + max(u.shared for u in usages)
+    return int(process_bytes) + socket_page_count * mmap.PAGESIZE
+
+
 def run_simulation(*arguments: object) -> tuple[Report, int]:
     """Return the report of a verified run, and its peak memory in bytes."""
     command = [sys.executable, "-m", "blockfed", "simulate", *map(str, arguments), "--json"]
-    available_bytes = [psutil.virtual_memory().available]
+    peak_bytes = 0
     with tempfile.TemporaryFile() as output, subprocess.Popen(command, stdout=output) as process:
         while process.poll() is None:
-            available_bytes.append(psutil.virtual_memory().available)
-            time.sleep(0.25)
+            peak_bytes = max(peak_bytes, measure_memory_bytes(psutil.Process(process.pid)))
+            time.sleep(0.5)
         if process.returncode:
             raise subprocess.CalledProcessError(process.returncode, command)
         output.seek(0)
-        return Report.decode(output.read()), available_bytes[0] - min(available_bytes)
+        return Report.decode(output.read()), peak_bytes
 
 
 def main() -> None:

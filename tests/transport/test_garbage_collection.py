@@ -1,5 +1,15 @@
+import asyncio
+import gc
 import subprocess
 import sys
+import weakref
+
+import pytest
+
+from blockfed.concurrency import cancel_tasks
+from blockfed.transport import server
+from blockfed.transport.session_factory import create_session
+from tests.transport.harness import send_request, start_pair, wait_forever
 
 PROGRAM = """
 import gc, threading, weakref
@@ -29,3 +39,36 @@ assert is_collected.wait(30), "a frozen cycle was never collected"
 
 def test_survivors_are_examined_again_only_when_the_process_is_idle():
     subprocess.run([sys.executable, "-c", PROGRAM], check=True)
+
+
+@pytest.mark.parametrize("kind", ["call", "upload", "download", "abandoned call"])
+def test_server_frees_a_closed_connection_without_a_collection(tmp_path, monkeypatch, kind):
+    has_request, is_freed = asyncio.Event(), asyncio.Event()
+
+    def create_tracked_session(context, server_name):
+        session = create_session(context, server_name)
+        weakref.finalize(session, is_freed.set)
+        return session
+
+    async def hold_request(peer, request):
+        has_request.set()
+        await wait_forever()
+
+    async def run():
+        handlers = {"call": hold_request} if kind == "abandoned call" else {}
+        async with start_pair(tmp_path, **handlers) as pair:
+            if handlers:
+                task = asyncio.create_task(send_request(pair.network, pair.address, "call"))
+                await has_request.wait()
+                await cancel_tasks([task])
+            else:
+                await send_request(pair.network, pair.address, kind)
+                await pair.network.close()
+            await asyncio.wait_for(is_freed.wait(), 30)
+
+    monkeypatch.setattr(server, "create_session", create_tracked_session)
+    gc.disable()
+    try:
+        asyncio.run(run())
+    finally:
+        gc.enable()

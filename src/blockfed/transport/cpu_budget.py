@@ -63,3 +63,4 @@ def measure_steps(
             yield future
         except BaseException as thrown:  # such as a cancellation
             exception = thrown
+        del future  # its exception's traceback will refer to this frame

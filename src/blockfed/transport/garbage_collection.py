@@ -1,9 +1,10 @@
-"""Limits a busy process to one full garbage collection in 30 s. See journal/many-sites.md.
+"""Makes full garbage collections rare in a process with many objects. See journal/many-sites.md.
 
-One takes over a second with 8,000 connections, and a burst of requests triggers one after another.
+One takes about a second with 8,000 connections, and a burst of requests triggers one after another.
 """
 
 import gc
+import sys
 import threading
 import time
 from functools import cache
@@ -13,6 +14,8 @@ OLDEST_GENERATION = 2
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
 MIN_INTERVAL_SECONDS = 10
+MAX_PAUSE_FRACTION = 0.005  # of the time, unless the object count grows by the following factor
+MAX_GROWTH_FACTOR = 1.5
 MAX_DELAY_SECONDS = 20  # if the process is never idle; more garbage would lengthen the pause
 
 
@@ -29,13 +32,18 @@ def defer_full_collections() -> None:
 
     def collect_frozen_objects() -> None:
         nonlocal has_frozen_objects
+        due_at = max_block_count = 0.0
         while True:
             time.sleep(MIN_INTERVAL_SECONDS)
-            if has_frozen_objects:
+            is_due = time.monotonic() >= due_at or sys.getallocatedblocks() > max_block_count
+            if has_frozen_objects and is_due:
                 _wait_until_idle()
+                started_at = time.thread_time()
                 gc.unfreeze()
                 gc.collect()
                 has_frozen_objects = False
+                due_at = time.monotonic() + (time.thread_time() - started_at) / MAX_PAUSE_FRACTION
+                max_block_count = sys.getallocatedblocks() * MAX_GROWTH_FACTOR
 
     gc.callbacks.append(freeze_survivors)
     threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()

@@ -52,6 +52,7 @@ class SocketWaiter:
         if self._timer:
             self._timer.cancel()
         self._attempt = self._timer = None
+        self._result = self._loop.create_future()  # a failed one's traceback refers to `self`
 
     def is_stalled(self, seconds: float) -> bool:
         """Return whether an operation has waited that long for the peer, and not for its turn."""

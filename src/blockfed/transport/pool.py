@@ -22,7 +22,9 @@ MIN_POLL_SECONDS = 0.25  # before a long poll may be evicted
 CLOSE_RETRY_SECONDS = (0.05, 0.2, 0.8)  # if a firewall takes longer
 # An idle connection counts against a limit that the site's other processes share.
 IDLE_TIMEOUT_SECONDS = 30
-LIMITED_IDLE_TIMEOUT_SECONDS = 2  # once a limit is known
+LIMITED_IDLE_TIMEOUT_SECONDS = 2  # once a limit is known, or above the following count
+# Just above 1,000 sites. Each connection takes 0.1 MB at either end; see journal/many-sites.md.
+IDLE_STREAMS_PER_LOADED_SITE = 48
 
 OpenStream = Callable[[Address, float], Awaitable[TlsStream]]
 
@@ -239,12 +241,18 @@ class ConnectionPool:
         deadline = loop.time() + IDLE_TIMEOUT_SECONDS * self.path.idle_timeout_factor
 
         def close_if_limited() -> None:
-            if self.limiter.has_known_limit:
+            if self.limiter.has_known_limit or self._is_excess_stream(stream):
                 close()
             else:
                 self._idle_timers[stream] = loop.call_at(deadline, close)
 
         self._idle_timers[stream] = loop.call_later(LIMITED_IDLE_TIMEOUT_SECONDS, close_if_limited)
+
+    def _is_excess_stream(self, stream: TlsStream) -> bool:
+        """Bound all sites' idle connections to the workers. Those to the leader stay open."""
+        load_factor, is_transfer = self.path.idle_timeout_factor, stream.is_low_priority
+        max_count = IDLE_STREAMS_PER_LOADED_SITE / load_factor
+        return is_transfer and load_factor > 1 and len(self._idle_timers) > max_count
 
     def _cancel_idle_timer(self, stream: TlsStream) -> None:
         if timer := self._idle_timers.pop(stream, None):

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
@@ -61,11 +62,7 @@ class RequestHandler:
         try:
             status, content = 200, await self._dispatch_request()
         except Exception as exception:
-            error = _convert_handler_error(self._path, exception)
-            self.error_code = error.code
-            if error.code is ErrorCode.BAD_REQUEST:
-                self._router.charge_units(self._peer, WASTED_REQUEST_UNITS)
-            status, content = HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
+            status, content = self._record_error(_convert_handler_error(self._path, exception))
         self._stream.stop_watching()
         self._stream.is_low_priority = False
         is_reusable = self._body is not None and self._body.is_finished
@@ -74,6 +71,13 @@ class RequestHandler:
             head = _encode_head(status, len(content), is_reusable, self._content_type)
             await self._stream.write(head, content)
         return is_reusable
+
+    def _record_error(self, error: RequestError) -> tuple[int, bytes]:
+        """Return the status and the content of the reply."""
+        self.error_code = error.code
+        if error.code is ErrorCode.BAD_REQUEST:
+            self._router.charge_units(self._peer, WASTED_REQUEST_UNITS)
+        return HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
 
     async def _dispatch_request(self) -> bytes | None:
         """Return the reply, or None after sending a download."""
@@ -99,8 +103,8 @@ class RequestHandler:
         if parser.they_are_waiting_for_100_continue:
             await self._stream.write(CONTINUE_HEAD)
         # After its request a caller is silent, so any input means that it has disconnected.
-        body = BodyReader(self._stream, head, lambda: self._stream.start_watching(self._cancel))
-        self._body = body
+        watch_caller = partial(self._stream.start_watching, self._cancel)  # no cycle with `self`
+        self._body = body = BodyReader(self._stream, head, watch_caller)
         is_upload = isinstance(endpoint, Upload)
         read_message = framing.read_prefixed_message if is_upload else framing.read_whole_body
         description = f"the message for {self._path}"

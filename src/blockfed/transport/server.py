@@ -95,8 +95,14 @@ class _Server:
             stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
             task = asyncio.create_task(self._serve_connection(stream, session, host))
             self._streams[task] = stream
-            task.add_done_callback(lambda task: self._streams.pop(task).close())
+            task.add_done_callback(self._close_connection)
             self._handshakes.add_task(task, host)
+
+    def _close_connection(self, task: asyncio.Task[None]) -> None:
+        self._streams.pop(task).close()
+        # Until it is retrieved, a task holds its `CancelledError`, whose frames hold the task.
+        with suppress(asyncio.CancelledError):
+            task.result()
 
     async def _serve_connection(self, stream: TlsStream, session: TlsSession, host: str) -> None:
         task = asyncio.current_task()
