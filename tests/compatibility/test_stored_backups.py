@@ -14,7 +14,8 @@ from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.membership import LIST_SITES
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Empty
-from blockfed.server.cluster.backup import restore_backup, write_backup
+from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
 from blockfed.testing import LocalCluster

@@ -9,7 +9,8 @@ from blockfed import Client
 from blockfed.errors import ConfigurationError
 from blockfed.operator.audit import list_actions, verify_history
 from blockfed.protocol.errors import RequestError
-from blockfed.server.cluster.backup import restore_backup, write_backup
+from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster, run_command, submit_increment

@@ -13,7 +13,8 @@ from blockfed.operator.audit import verify_history
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import VersionNumber
-from blockfed.server.cluster.backup import restore_backup, write_backup
+from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster, run_command

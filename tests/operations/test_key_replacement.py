@@ -11,7 +11,7 @@ import pytest
 from blockfed import BlockfedError, Client
 from blockfed.protocol.errors import RequestError
 from blockfed.security import renewal
-from blockfed.server.cluster.backup import restore_backup
+from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.state import SECONDS_PER_DAY, ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record

@@ -16,7 +16,8 @@ from blockfed.cli.options import (
 )
 from blockfed.cli.output import print_result
 from blockfed.operator.operator import Operator
-from blockfed.server.cluster.backup import DEFAULT_KEPT_BACKUP_COUNT, restore_backup, write_backup
+from blockfed.server.cluster.backup import DEFAULT_KEPT_BACKUP_COUNT, write_backup
+from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
