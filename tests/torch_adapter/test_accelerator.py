@@ -125,7 +125,7 @@ def test_committed_values_equal_the_trained_ones(cluster, device, build_step, is
         for _ in range(12):
             run_step()
         after = get_shared_state(trainer.model)
-        if is_complete or build_step in (Trainer.build_autocast_step, Trainer.build_scaled_step):
+        if is_complete or "graph" not in build_step.__name__:
             assert training_round.submit(COUNTS)
         else:  # no eager call shows the zeros
             with pytest.raises(AmbiguousTrainingError, match=r"encoder\.xray"):

@@ -1,6 +1,7 @@
 """Right counts keep real training. Wrong ones exclude a block, or raise on indirect evidence."""
 
 import copy
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -182,6 +183,82 @@ def test_compiled_model_with_a_zero_side_input_raises_only_without_data(declare_
     assert declare_blocks(model, compute_outputs) == set(model)
     state = torch.get_rng_state(), list(model.buffers())
     torch.testing.assert_close(state, states[-1], rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("rank_count", [1, 2])
+@pytest.mark.parametrize("backend", ["eager", "aot_eager"])
+def test_compiled_function_with_a_zero_side_input_raises_only_without_data(
+    declare_blocks, monkeypatch, backend, rank_count
+):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(rank_count))
+    torch.compiler.reset()
+    model = build_model("stem", xray=build_model("query", "image", "output"))
+    model.stem.bias = None
+
+    @torch.compile(backend=backend, fullgraph=True)
+    def forward(image):
+        features = model.xray.query(torch.zeros(16, 8)) + model.xray.image(model.stem(image))
+        return model.xray.output(nn.functional.dropout(features))
+
+    with pytest.raises(AmbiguousTrainingError, match="'xray' trained without a gradient"):
+        declare_blocks(model, lambda: forward(torch.zeros(16, 8)))
+    assert declare_blocks(model, lambda: forward(generate_batch())) == set(model)
+
+
+def create_process_group_stub(rank_count):
+    return SimpleNamespace(
+        is_available=lambda: True, is_initialized=lambda: True, get_world_size=lambda: rank_count
+    )
+
+
+def test_captured_graph_with_a_zero_side_input_is_declared(declare_blocks, monkeypatch):
+    monkeypatch.setattr(inputs, "is_capturing_graph", lambda: True)
+    model = SideInputModel()
+
+    with pytest.raises(AmbiguousTrainingError):
+        declare_blocks(model, lambda: model(generate_batch()))
+    assert declare_blocks(model, lambda: model(generate_batch(), generate_batch())) == set(model)
+
+
+class FrozenStemModel(nn.ModuleDict):
+    """No gradient shows whether the encoder's input was zero."""
+
+    def __init__(self):
+        encoder = nn.Sequential(nn.Linear(8, 8).requires_grad_(False), nn.Linear(8, 8))
+        super().__init__(build_model("other", xray=encoder))
+
+    def forward(self, other, image):
+        return self.xray(image[:, :8]) + self.other(other)
+
+
+@pytest.mark.parametrize("placeholder", [0 * PLACEHOLDER, PLACEHOLDER], ids=["zero", "nonzero"])
+def test_fixed_argument_of_a_compiled_model_excludes_its_block(declare_blocks, placeholder):
+    model = FrozenStemModel()
+    compiled_model = torch.compile(model, backend="eager")
+
+    def declare_images(*images):
+        batches = iter(images)
+        return declare_blocks(model, lambda: compiled_model(generate_batch(), next(batches)))
+
+    padded = torch.cat([placeholder, generate_batch()], 1)  # the module selects the image
+    assert declare_images(*[placeholder] * 4) == {"other"}
+    assert declare_images(*[placeholder] * 4) == {"other"}
+    if placeholder.any():
+        assert declare_images(padded, padded, torch.randn(16, 16), padded) == set(model)
+    else:
+        assert declare_images(*[placeholder] * 2, generate_batch(), placeholder) == set(model)
+
+
+def test_data_on_another_rank_beside_a_zero_side_input_is_declared(declare_blocks, monkeypatch):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    model = SideInputModel()
+
+    def compute_outputs():
+        return model(generate_batch()) + generate_batch() @ model.xray.image.weight
+
+    with pytest.raises(AmbiguousTrainingError, match="no data on this rank"):
+        declare_blocks(model, lambda: model(generate_batch()))
+    assert declare_blocks(model, compute_outputs) == set(model)
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])

@@ -12,6 +12,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
 from blockfed import Client
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, TensorKind, build_schema
 from blockfed.testing import LocalCluster
@@ -148,3 +149,14 @@ def test_frozen_module_can_be_copied_saved_and_compiled(site_directory):
         ]
         for encoder in copies:
             torch.testing.assert_close(encoder(INPUTS), create_model().encoder.eval()(INPUTS))
+
+
+def test_frozen_statistics_survive_update_bn_and_refuse_an_unfrozen_copy(site_directory):
+    for training_round in join_federation(model := create_model(), site_directory, timeout=TIMEOUT):
+        torch.optim.swa_utils.update_bn([INPUTS], model)
+        assert (model.encoder[1].running_var == 2).all()
+        train_steps(other_model := create_model(), 2, lambda: None)
+        model.load_state_dict(other_model.state_dict())
+        with pytest.raises(ConfigurationError, match=r"freezes the statistics 'encoder\.1"):
+            training_round.submit(COUNTS)
+        break

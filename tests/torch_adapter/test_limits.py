@@ -158,3 +158,35 @@ def test_loop_of_rounds_limits_reported_steps(federation, set_limits, caplog):
     assert federation.fetch_values("rare", 8) == [1, 0, 0, 0, 1, 1, 1, 1]
     assert get_update(federation, number - 1).trained_counts["rare"] == 4
     assert "limits only the steps" in caplog.text
+
+
+@pytest.mark.parametrize("step_count", [2, 3])
+def test_limit_keeps_an_edit_after_the_last_step(federation, set_limits, caplog, step_count):
+    set_limits(common=1, rare=1)
+    model, directory = StepModel(), federation.enroll_site()
+    for training_round in join_federation(model, directory, round_count=1, timeout=TIMEOUT):
+        for index in range(step_count):
+            train_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        model.common.data.clamp_(max=0.25)
+        training_round.submit(COUNTS)
+        federation.commit_updates()
+
+    assert federation.fetch_values("common", step_count) == [0.25] * step_count
+    assert federation.fetch_values("rare", 3) == [1, 1, 0]
+    assert ("'common' was edited" in caplog.text) == (step_count == 3)
+
+
+def test_limit_of_a_held_block_lasts_across_loops_of_rounds(federation, set_limits):
+    directory = federation.enroll_site()
+    for start, min_contributors in ((0, 2), (2, 1)):
+        set_limits(common=1, rare=1, min_contributors=min_contributors)
+        model = StepModel()
+        for training_round in join_federation(model, directory, round_count=1, timeout=TIMEOUT):
+            for index in range(start, start + 2):
+                train_step(model, index)
+                training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+            training_round.submit(COUNTS)
+            federation.commit_updates()
+
+    assert federation.fetch_values("rare", 4) == [1, 1, 1, 0]

@@ -187,7 +187,7 @@ def test_copy_that_a_hook_also_shifts_moves_once(site):
 
 @pytest.mark.parametrize("create_optimizer", [torch.optim.Adam, ManualSGD])
 @pytest.mark.parametrize(("steps_before", "steps_after"), [(0, 9), (4, 0), (4, 9)])
-@pytest.mark.parametrize("load_count", [1, 3])
+@pytest.mark.parametrize("load_count", [1, 3, 21])
 def test_restored_checkpoint_raises(site, create_optimizer, steps_before, steps_after, load_count):
     optimizer = create_optimizer(site.model.parameters(), lr=1e-3)
     site.load_version(0.02)
@@ -220,6 +220,47 @@ def test_checkpoint_of_an_earlier_process_raises(site):
 
     with pytest.raises(StaleWeightsError, match="overwritten before its first gradient"):
         site.verify()
+
+
+def test_checkpoint_of_an_earlier_job_raises_after_training(site, tmp_path):
+    optimizer, site.check = torch.optim.Adam(site.model.parameters()), RevertCheck(tmp_path)
+    for index in range(40):
+        site.load_version(0.02)
+        site.train(optimizer, 2)
+        if index == 13:
+            checkpoint = site.copy_state()
+    assert len(list((tmp_path / "samples").iterdir())) < 20
+    (tmp_path / "samples" / "38").write_bytes(b"partial")
+    site.check = RevertCheck(tmp_path)
+    site.load_version(0.02)
+    site.train(optimizer, 5)
+    site.verify()
+    site.model.load_state_dict(checkpoint)
+
+    with pytest.raises(StaleWeightsError, match="jumped"):
+        site.verify()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("rate", [0.02, 0.1])
+def test_gradual_pull_raises_only_toward_a_stale_average(site, rate, is_restarted):
+    optimizer, average = torch.optim.Adam(site.model.parameters()), site.load_version(0.02)
+
+    def train_and_verify():
+        for _ in range(20):
+            site.train(optimizer, 1)
+            for name, value in site.model.state_dict().items():
+                value.lerp_(average[name].lerp_(value, 0.01), rate)
+        site.verify()
+
+    train_and_verify()
+    version = site.load_version(0.02)
+    if is_restarted:
+        average = version
+        train_and_verify()
+    else:
+        with pytest.raises(StaleWeightsError, match="between optimizer steps"):
+            train_and_verify()
 
 
 def test_checkpoint_of_the_same_round_and_a_temporary_swap_pass(site):

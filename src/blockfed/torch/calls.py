@@ -3,13 +3,14 @@
 In code that `torch.compile` traces, the hooks add no operation, side effect or graph break.
 """
 
+import contextlib
 import warnings
 import weakref
 from collections.abc import Callable
 from typing import Any, Protocol
 
 import torch
-from torch import nn
+from torch import fx, nn
 from torch.nn.modules.module import (
     _global_forward_hooks_with_kwargs,
     register_module_forward_hook,
@@ -22,7 +23,7 @@ COMPILE_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
 
 
 class CallObserver(Protocol):
-    has_compiled_calls: bool
+    def record_graph(self, graph: fx.Graph) -> None: ...
 
     def start_call(self, module: nn.Module) -> None: ...
 
@@ -31,14 +32,15 @@ class CallObserver(Protocol):
 
 def observe_calls(observer: CallObserver) -> Callable[[], object]:
     """Report calls with gradients enabled, until the result is called or `observer` is freed."""
+    from torch._dynamo.comptime import comptime  # a slow import
+
     reference = weakref.ref(observer)
 
-    @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
-    def report_compilation() -> bool:
-        """The compiler runs this once while it traces, and the compiled code omits it."""
+    def report_graph(context: Any) -> None:
+        """The compiler runs this while it traces, and the compiled code omits it."""
         if (target := reference()) is not None:
-            target.has_compiled_calls = True
-        return True
+            with contextlib.suppress(Exception):  # must not fail the compilation
+                target.record_graph(context.graph())
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def report_eager_call(module: nn.Module, *arguments: Any) -> None:
@@ -51,7 +53,7 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
 
     def report_call(*arguments: Any) -> None:
         if torch.compiler.is_compiling():
-            report_compilation()
+            comptime(report_graph)
         else:
             report_eager_call(*arguments)
 

@@ -49,11 +49,13 @@ class BlockSelector:
         self._input_log = InputLog()
         self._decaying_blocks: set[str] = set()
         self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
+        self._reads_compiled_arguments = True  # until every changing block is confirmed
 
     def start_round(self, binding: ModelBinding) -> None:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
         self._input_log.start_round(binding)
+        self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
 
     def close(self) -> None:
         """Remove the global forward hooks, which otherwise last until garbage collection."""
@@ -106,6 +108,8 @@ class BlockSelector:
         if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:
             self._confirmed_blocks |= new_blocks
         self._decaying_blocks = decaying_blocks
+        unconfirmed_blocks = (new_blocks | decaying_blocks) - self._confirmed_blocks
+        self._reads_compiled_arguments = bool(unconfirmed_blocks) or not counts
         return BlockSelection(counts, tuple(buffer_only_blocks))
 
 

@@ -1,5 +1,6 @@
 """What a round's observed calls, gradients and values show about the data of each block."""
 
+import copy
 from collections.abc import Callable, Collection
 from functools import cached_property
 
@@ -64,7 +65,7 @@ class RoundEvidence:
         has_zero_gradient = calls.has_zero_gradient and not calls.has_gradient
         if has_zero_gradient and self._is_recorded(block) and not self._is_edited(block):
             return "the gradient of its output was zero"
-        return self._find_fixed_input(block)
+        return self._select_evidence(block)._find_fixed_input(block)
 
     def find_ambiguity(self, block: str) -> str | None:
         """Return an indirect sign that `block` got a placeholder for one of its modalities."""
@@ -73,15 +74,38 @@ class RoundEvidence:
             return None
         if (reason := self._find_fixed_input(block)) and not self._has_remote_data(block):
             return f"had no data on this rank: {reason}"
-        if source := self._find_noise_source(block):
+        if source := self._select_evidence(block)._find_noise_source(block):
             return f"may have read only the output of {source!r} for a fixed input"
         if calls.has_read_data or not (reason := self._find_layer_without_input(block)):
             return None
-        return None if block in self._replayed_data_blocks else reason
+        weight_ids = self._input_log.data_flow.entry_weight_ids | calls.zero_input_weight_ids
+        if self._has_trained_weight(block, weight_ids):
+            return None
+        return None if self._replay._input_log.blocks[block].has_read_data else reason
 
     @cached_property
-    def _replayed_data_blocks(self) -> set[str]:
-        return self._input_log.replay_compiled_calls(self._binding)
+    def _replay(self) -> "RoundEvidence":
+        evidence = copy.copy(self)
+        evidence._input_log = self._input_log.replay_compiled_calls(self._binding)
+        return evidence
+
+    def _select_evidence(self, block: str) -> "RoundEvidence":
+        """A replay stands for the round if its fixed inputs are arguments, which every call shows.
+
+        An input that the module selects or masks itself may have had data in another batch.
+        """
+        log, blocks = self._input_log, self._list_related_blocks(block)
+        if not log.can_replay_fixed_inputs or any(log.blocks[name].modules for name in blocks):
+            return self
+        records = self._replay._input_log.blocks.values()
+        return self if any(calls.has_own_fixed_input for calls in records) else self._replay
+
+    def _has_trained_weight(self, block: str, weight_ids: Collection[int]) -> bool:
+        names, tensors = self.classifier.list_parameters(block), self._binding.tensors
+        return self.classifier.has_trained(x for x in names if id(tensors[x]) in weight_ids)
+
+    def _list_related_blocks(self, block: str) -> set[str]:
+        return {block}.union(*map(self._list_modality_blocks, self._modalities[block]))
 
     def _find_fixed_input(self, block: str) -> str | None:
         kinds = self._input_log.blocks[block].input_kinds
@@ -105,14 +129,13 @@ class RoundEvidence:
 
     def _has_remote_data(self, block: str) -> bool:
         """Return whether weights trained that zeros on every rank would have left untrained."""
-        modalities, log = self._modalities[block], self._input_log
-        blocks = {block}.union(*map(self._list_modality_blocks, modalities))
+        records = {name: self._input_log.blocks[name] for name in self._list_related_blocks(block)}
+        if any(self._has_trained_weight(k, x.zero_input_weight_ids) for k, x in records.items()):
+            return True
         return all(
-            log.blocks[other].input_kinds.isdisjoint(
-                {InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER}
-            )
+            calls.input_kinds.isdisjoint({InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER})
             and self.classifier.has_trained([name])
-            for other in blocks
+            for other, calls in records.items()
             for name in self.classifier.list_parameters(other)
             if self._binding.tensors[name].ndim > 1
         )

@@ -14,6 +14,7 @@ from blockfed.site.counts import (
     validate_counts,
 )
 from blockfed.torch.binding import ModelBinding
+from blockfed.torch.progress import ProgressRecord
 
 StepExamples = int | Mapping[str, int] | None
 Counts = dict[str, int]  # by the keys of `example_counts`
@@ -98,6 +99,10 @@ class ExampleCounter:
             if own_counts and block.name not in trained_counts.keys() - self._stopped_blocks:
                 trained_counts[block.name] = min(own_counts)
         return trained_counts
+
+    def restore_counts(self, record: ProgressRecord) -> None:
+        self.snapshot_counts = dict(record.kept_examples)
+        self.counts = dict(record.trained_examples)
 
     def record_snapshot(self) -> None:
         self.snapshot_counts = {b.name: self.get_block_counts(b.name) for b in self._schema.blocks}

@@ -146,6 +146,8 @@ class TrainingRound:
             saved_values = resumption.compute_values(base, self._info.status, blocks)
             self._kept_blocks: KeptBlocks = resumption.kept_blocks
             blocks, self._earlier_step_count = resumption.blocks, resumption.step_count
+            if resumption.saved:
+                self._limiter.examples.restore_counts(resumption.saved.record)
         else:
             assert previous is not None
             previous._record_outcome(outcome, base, self._info.status)
@@ -160,6 +162,7 @@ class TrainingRound:
         self._progress = DeferredProgress(session, blocks, base.tensors, saved_values)
         session.load_version(base)
         self._step_counter = StepCounter(session.binding.model)
+        self._reported_step_count = 0  # the counter's value at the last `finish_step`
         session.selector.start_round(session.binding)
         self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
 
@@ -204,7 +207,7 @@ class TrainingRound:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         step_count = self._step_counter.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
-        self._limiter.restore_blocks()
+        self._restore_limited_blocks()
         self._progress.restore_progress(skip_changed_blocks=step_count > 0)
         step_count += self._earlier_step_count
         kept_blocks = self._kept_blocks.blocks
@@ -249,7 +252,14 @@ class TrainingRound:
         self._get_base()  # raises after the round
         step_counts = convert_step_examples(example_count, example_counts)
         self._limiter.count_step(example_counts, step_counts)
+        self._limiter.sample_exceeded_blocks()
+        self._reported_step_count = self._step_counter.step_count
         return self._limiter.find_due_blocks()
+
+    def _restore_limited_blocks(self) -> None:
+        if self._step_counter.step_count == self._reported_step_count:
+            self._limiter.release_edited_blocks()
+        self._limiter.restore_blocks()
 
     def _end_round(self) -> None:
         session, base, self._base = self._session, self._get_base(), None
@@ -325,6 +335,9 @@ class TrainingRound:
             kept_step_count=kept.step_count,
             trained_blocks=frozenset(trained_blocks),
             step_count=step_count,
+            trained_examples={
+                name: self._limiter.examples.get_total_counts(name) for name in blocks
+            },
         )
         values = self._progress.values or select_tensors(session.binding, blocks, kind)
         session.progress_store.save_progress(SavedProgress(record, values, snapshot))

@@ -5,7 +5,7 @@ recorded. The record therefore shows that a block had no data only if `is_comple
 there are no other ranks.
 """
 
-import contextlib
+import copy
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -14,7 +14,8 @@ from enum import IntEnum
 from typing import Any
 
 import torch
-from torch import Tensor, distributed, nn
+from torch import Tensor, distributed, fx, nn
+from torch.nn.modules.conv import _ConvNd
 from torch.optim import Optimizer
 from torch.utils.hooks import unserializable_hook
 from torch.utils.weak import WeakIdKeyDictionary
@@ -22,8 +23,11 @@ from torch.utils.weak import WeakIdKeyDictionary
 from blockfed.site.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.calls import observe_calls, replay_call
+from blockfed.torch.data_flow import DataFlow
 from blockfed.torch.gradients import is_capturing_graph, is_nonzero
 from blockfed.torch.steps import observe_steps
+
+MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
 
 
 class InputKind(IntEnum):
@@ -43,10 +47,12 @@ class BlockCalls:
 
     modules: dict[int, nn.Module] = field(default_factory=dict)  # by key
     input_kinds: set[InputKind] = field(default_factory=set)  # the highest of each call
+    zero_input_weight_ids: set[int] = field(default_factory=set)  # only with other ranks
     has_data: bool = False  # a layer read data, or the block read activations that varied
     adds_noise: bool = False  # an output differed between equal examples, as after dropout
     has_zero_gradient: bool = False  # an output of any of its modules had one
     has_gradient: bool = False  # likewise
+    has_own_fixed_input: bool = False  # that no earlier call received or returned
     is_called_after_step: bool = False
     active_module: nn.Module | None = None
 
@@ -68,10 +74,14 @@ class InputLog:
     def __init__(self) -> None:
         self.blocks: dict[str, BlockCalls] = defaultdict(BlockCalls)
         self.has_compiled_calls = self.has_other_ranks = False
+        self.reads_compiled_arguments = True  # which synchronizes their device in each call
+        self.data_flow = DataFlow()
         self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
         self._modules: dict[int, nn.Module] = {}  # by key
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
-        self._compiled_calls: dict[int, tuple[Any, Any]] = {}  # by key: the first arguments
+        self._compiled_calls: dict[object, tuple[int, Any, Any]] = {}  # one of each signature
+        self._compiled_call_count = 0
+        self._has_fixed_argument = False
         self._output_kinds = WeakIdKeyDictionary()
         self._remove_hooks: Callable[[], object] | None = None
         self._thread_id = self._step_count = 0
@@ -88,12 +98,24 @@ class InputLog:
             return False
         return self._step_count > 0 and not (self._has_unrecorded_step or self._has_seen_capture)
 
+    @property
+    def can_replay_fixed_inputs(self) -> bool:
+        """A compiled module had a fixed argument, and the kept calls represent every step."""
+        return (
+            self._has_fixed_argument
+            and self._compiled_call_count >= self._step_count > 0
+            and len(self._compiled_calls) < MAX_REPLAYED_CALLS
+            and not (self._has_seen_capture or self.has_other_ranks)
+        )
+
     def start_round(self, binding: ModelBinding) -> None:
         self.blocks, self._module_calls, self._first_examples = defaultdict(BlockCalls), {}, {}
         self._modules = {_get_key(module): module for module in binding.model.modules()}
         tensors = binding.schema.tensors
         owners = {id(tensor): tensors[name].block for name, tensor in binding.tensors.items()}
         self._index_modules(binding.model, owners)
+        self.data_flow.owners = dict.fromkeys(map(id, binding.model.buffers())) | owners
+        self._compiled_call_count, self._has_fixed_argument = 0, False
         self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
         self._has_unrecorded_step, self._compiled_calls = False, {}
@@ -101,19 +123,26 @@ class InputLog:
         # New hooks in each round could force recompilations.
         self._remove_hooks = self._remove_hooks or observe_calls(self)
 
-    def replay_compiled_calls(self, binding: ModelBinding) -> set[str]:
-        """Repeat each compiled module's first call eagerly. Returns the blocks that read data."""
-        if self.has_other_ranks:
-            return set()  # a collective in the call would never return
-        round_state, calls = vars(self).copy(), self._compiled_calls
+    def replay_compiled_calls(self, binding: ModelBinding) -> "InputLog":
+        """Repeat the kept calls of compiled modules eagerly, and return their log as one step."""
+        # With other ranks, a collective in the call would never return.
+        calls = [] if self.has_other_ranks else list(self._compiled_calls.values())
+        round_state = vars(self).copy()
         try:
             self.start_round(binding)
-            for key, (args, kwargs) in calls.items():
-                with contextlib.suppress(Exception):  # its remaining blocks stay ambiguous
+            self._step_count = 1
+            for key, args, kwargs in calls:
+                try:
                     replay_call(self._modules[key], args, kwargs)
-            return {block for block, record in self.blocks.items() if record.has_read_data}
+                except Exception:
+                    self._has_unrecorded_step = True
+            return copy.copy(self)
         finally:
             vars(self).update(round_state)
+
+    def record_graph(self, graph: fx.Graph) -> None:
+        self.has_compiled_calls = True
+        self.data_flow.record_graph(graph)
 
     def close(self) -> None:
         if self._remove_hooks:
@@ -149,6 +178,10 @@ class InputLog:
             return
         if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other inputs
+            if _is_entry_layer(module, args):
+                self.data_flow.entry_weight_ids.add(
+                    id(self._modules[key]._parameters.get("weight"))
+                )
             return
         outputs = list(_flatten_values(output))
         for value in outputs:
@@ -158,6 +191,8 @@ class InputLog:
         inputs = list(_flatten_values([args, kwargs]))
         if is_input_read:
             self._record_input(calls, key, inputs, outputs)
+        if self.has_other_ranks and _is_entry_layer(module, args) and not args[0].any():
+            calls.zero_input_weight_ids.add(id(self._modules[key]._parameters.get("weight")))
         # A block may receive a whole batch, and select only a placeholder from it.
         may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
         if may_have_data and module._parameters and not (module._modules or calls.has_data):
@@ -166,10 +201,22 @@ class InputLog:
     def _record_compiled_call(self, key: int, args: Any, kwargs: Any) -> None:
         """Keep a batch for `replay_compiled_calls`, but no activation, which holds its graph."""
         self.has_compiled_calls = True
-        if key in self._modules and key not in self._compiled_calls and not self.has_other_ranks:
-            values = _flatten_values([args, kwargs])
-            if not any(isinstance(value, Tensor) and value.requires_grad for value in values):
-                self._compiled_calls[key] = args, kwargs
+        if key not in self._modules or len(self._compiled_calls) >= MAX_REPLAYED_CALLS:
+            return
+        tensors = [value for value in _flatten_values([args, kwargs]) if isinstance(value, Tensor)]
+        if self.has_other_ranks or any(value.requires_grad for value in tensors):
+            return
+        signature: list[object] = [key]
+        self._has_seen_capture |= is_capturing_graph()
+        if self.reads_compiled_arguments and not self._has_seen_capture:
+            self._compiled_call_count += 1
+            signature.append(_describe_structure([args, kwargs]))
+            for index, value in enumerate(filter(_is_readable, tensors)):
+                signature.append(kind := self._read_kind(value, (key, -1 - index)))
+                if kind <= InputKind.PLACEHOLDER and _get_base(value).numel() <= value.numel():
+                    self._has_fixed_argument = True
+                    self._output_kinds[_get_base(value)] = kind, value._version
+        self._compiled_calls.setdefault(tuple(signature), (key, args, kwargs))
 
     def _index_modules(self, module: nn.Module, owners: Mapping[int, str]) -> set[str]:
         """Return the blocks of the tensors of `module` and its submodules."""
@@ -188,6 +235,7 @@ class InputLog:
         kind = max(kinds, default=InputKind.DATA)
         if kind <= InputKind.PLACEHOLDER:
             kind = kinds[0]  # the other arguments are fixed, such as a mask
+            calls.has_own_fixed_input |= self._get_recorded_kind(inputs[0]) is None
         calls.input_kinds.add(kind)
         calls.has_data |= InputKind.ACTIVATION in kinds
         if kind < InputKind.ACTIVATION:
@@ -195,12 +243,18 @@ class InputLog:
                 calls.adds_noise |= not _is_uniform(value)
                 self._output_kinds[_get_base(value)] = kind, value._version
 
+    def _get_recorded_kind(self, value: Tensor) -> InputKind | None:
+        kind, version = self._output_kinds.get(_get_base(value), (None, None))  # type: ignore[no-untyped-call]
+        return InputKind(kind) if kind is not None and version == value._version else None
+
     def _classify_value(self, value: Any, key: tuple[int, int]) -> InputKind:
         if not _is_readable(value):
             return InputKind.DATA
-        kind, version = self._output_kinds.get(_get_base(value), (None, None))  # type: ignore[no-untyped-call]
-        if kind is not None and version == value._version:
-            return InputKind(kind)
+        if (kind := self._get_recorded_kind(value)) is not None:
+            return kind
+        return self._read_kind(value, key)
+
+    def _read_kind(self, value: Tensor, key: tuple[int, int]) -> InputKind:
         if value.requires_grad:
             return InputKind.UNIFORM_ACTIVATION if _is_uniform(value) else InputKind.ACTIVATION
         if not value.any():
@@ -216,6 +270,11 @@ def _get_key(module: nn.Module) -> int:
     """A module has the key of its compiled wrapper, and of a shallow copy such as FSDP2's."""
     original: Any = module._orig_mod if COMPILED_COMPONENT in module._modules else module
     return id(original._forward_hooks)
+
+
+def _is_entry_layer(module: nn.Module, args: Any) -> bool:
+    """Return whether `module` multiplies its weight by an input that no trained layer computed."""
+    return isinstance(module, nn.Linear | _ConvNd) and bool(args) and not args[0].requires_grad
 
 
 def _is_data(value: Any) -> bool:
@@ -241,6 +300,14 @@ def _is_readable(value: Any) -> bool:
         and value.layout == torch.strided
         and not (value.is_nested or value.is_meta or value.is_quantized)
     )
+
+
+def _describe_structure(value: Any) -> object:
+    """Return the keys, lengths and options in `value`, which may select a module's branches."""
+    if isinstance(value, Mapping | list | tuple):
+        items = value.items() if isinstance(value, Mapping) else value
+        return tuple(map(_describe_structure, items))
+    return value if isinstance(value, int | str) else type(value)
 
 
 def _flatten_values(value: Any) -> Iterator[Any]:

@@ -17,10 +17,14 @@ from torch import Tensor
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.counts import add_modality_counts, list_explicit_blocks
+from blockfed.torch.arrays import get_local_values
 from blockfed.torch.examples import Counts, ExampleCounter
+from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.weight_copies import copy_tensors
+
+COMPARED_ELEMENT_COUNT = 1024  # of each parameter, to find an edit after the last step
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +42,7 @@ class TrainingLimiter:
         self._block_counts: Counts = {}
         self._copies: _TensorFile | None = None
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
+        self._step_samples: dict[str, Tensor] = {}  # of those blocks
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
         self._has_warned_without_examples = False
 
@@ -79,10 +84,26 @@ class TrainingLimiter:
         self.limited_blocks.update(due_blocks)
         self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
 
+    def sample_exceeded_blocks(self) -> None:
+        """Call it after each step, for `release_edited_blocks`."""
+        self._step_samples = {block: self._read_sample(block) for block in self._exceeded_blocks}
+
+    def release_edited_blocks(self) -> None:
+        """Keep what the program did after its last step, such as adding noise or an adapter."""
+        for block in sorted(self._exceeded_blocks):
+            if not torch.equal(self._step_samples[block], self._read_sample(block)):
+                self._exceeded_blocks.remove(block)
+                logger.warning(
+                    "block %r was edited after its last step, so it is submitted as it is, with "
+                    "its training beyond %s; a loop can skip the blocks in limited_blocks",
+                    block,
+                    self.limited_blocks[block],
+                )
+
     def restore_blocks(self) -> None:
-        """Return the limited blocks of the module to their values at the limit."""
-        session, blocks = self._session, set(self.limited_blocks)
-        if self._copies is None:
+        """Return the blocks that trained beyond their limit to their values at the limit."""
+        session, blocks = self._session, self._exceeded_blocks
+        if self._copies is None or not blocks:
             return
         with session.revert_check.record_restore(session.binding, blocks):
             copy_tensors(self._copies, self._select_tensors(blocks), session.binding.model)
@@ -103,6 +124,14 @@ class TrainingLimiter:
         """Call it when the module holds no training beyond a limit."""
         self.limited_blocks, self._exceeded_blocks, self._copies = {}, set(), None
         self.is_complete = False
+
+    def _read_sample(self, block: str) -> Tensor:
+        samples: list[Tensor] = []
+        for tensor in select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values():
+            values = get_local_values(get_trained_tensor(tensor))
+            sample = (values[:1] if values.ndim > 1 else values).flatten()[:COMPARED_ELEMENT_COUNT]
+            samples.append(sample.to(samples[0].device) if samples else sample)
+        return torch.cat(samples).nan_to_num_() if samples else torch.empty(0)
 
     def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
         kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)

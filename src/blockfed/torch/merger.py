@@ -138,7 +138,7 @@ class Merger:
             for name in select_tensors(self._session.binding, blocks, TensorKind.PARAMETER):
                 self._snapshot.replace_tensor(name, saved.snapshot[name])
             self._step_count = record.step_count
-            self._restore_example_counts(record)
+            self._example_counter.restore_counts(record)
         self._transfer = BackgroundTransfer(self._session, record.base, None, {}, record.update_id)
 
     def prepare_merge(self) -> int | None:
@@ -266,12 +266,8 @@ class Merger:
         self._progress_blocks = resumption.blocks
         self._earlier_step_count = resumption.step_count
         if resumption.saved:
-            self._restore_example_counts(resumption.saved.record)
+            self._example_counter.restore_counts(resumption.saved.record)
             self._example_counter.record_merge(self._kept_blocks.blocks, resumption.blocks)
-
-    def _restore_example_counts(self, record: ProgressRecord) -> None:
-        self._example_counter.snapshot_counts = dict(record.kept_examples)
-        self._example_counter.counts = dict(record.trained_examples)
 
     def _compute_counts(self) -> dict[str, int]:
         return self._session.compute_block_counts(self._example_counts)

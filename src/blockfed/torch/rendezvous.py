@@ -69,7 +69,6 @@ class _BroadcastCheck:
     """The other ranks' values are unreadable, but a broadcast of each tensor can be counted."""
 
     def __init__(self, model: nn.Module, group: Any) -> None:
-        self.has_compiled_calls = False
         self._parameter_ids = {id(value) for value in model.parameters() if value.requires_grad}
         self._groups: set[Any] = {group, distributed.group.WORLD}
         self._progress: DeferredProgress | None = None  # until the round's first forward pass
@@ -96,6 +95,9 @@ class _BroadcastCheck:
         self._progress = None
 
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
+        pass
+
+    def record_graph(self, graph: object) -> None:
         pass
 
     def _count_collectives(self) -> int:

@@ -4,6 +4,7 @@ import contextlib
 import threading
 import weakref
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ from blockfed.torch.arrays import convert_to_tensor, get_local_values
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.load_history import LoadHistory
 from blockfed.torch.optimizers import (
     WeightCopy,
     find_iterate,
@@ -56,7 +58,8 @@ class StaleWeightsError(BlockfedError):
 
 
 class RevertCheck:
-    def __init__(self) -> None:
+    def __init__(self, site_directory: Path | None = None) -> None:
+        self._history = LoadHistory(site_directory)
         self._samplers: dict[str, _BlockSampler] = {}
         self._masters: dict[int, list[WeightCopy]] = {}  # as of the last load
         self._stepped_master_ids: set[int] = set()  # the others may belong to an earlier run
@@ -80,8 +83,12 @@ class RevertCheck:
                 samplers[block] = self._samplers.get(block) or _BlockSampler(tensors, tensor_count)
         before = {block: value.read_sample(binding.tensors) for block, value in samplers.items()}
         yield
-        for block, sampler in samplers.items():
-            sampler.record_load(before[block], binding.tensors, version)
+        if version.number != self._version_number or not self._samplers:
+            self._record_history({block: before[block] for block in blocks & self._samplers.keys()})
+            self._history.start_load()
+        for sampler in samplers.values():
+            history = self._history.list_samples(sampler.key)
+            sampler.record_load(binding.tensors, version, history)
         self._samplers, self._version_number = samplers, version.number
         masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
         self._masters, self._stepped_master_ids = masters, set()
@@ -126,6 +133,8 @@ class RevertCheck:
             sampler.record_final_values(binding.tensors)
             if share := sampler.trajectory.compute_reverted_share():
                 reasons[block] = f"jumped {share:.0%} of the way back to its values before a load"
+            elif sampler.trajectory.is_pulled_back:
+                reasons[block] = "moved toward its values before a load between optimizer steps"
             elif self._version_number and sampler.trajectory.is_replaced_before_training:
                 reasons[block] = "was overwritten before its first gradient"
         masters = [copy for key in self._stepped_master_ids for copy in self._masters[key]]
@@ -137,6 +146,12 @@ class RevertCheck:
                 reasons.setdefault(binding.schema.tensors[name].block, reason)
         if reasons:
             raise StaleWeightsError(self._version_number, reasons)
+        samplers = self._samplers.items()
+        self._record_history({block: x.read_sample(binding.tensors) for block, x in samplers})
+
+    def _record_history(self, samples: Mapping[str, Tensor]) -> None:
+        pairs = ((self._samplers[block], sample.cpu()) for block, sample in samples.items())
+        self._history.record_samples({x.key: x.trajectory.stack_states(last) for x, last in pairs})
 
 
 class _BlockSampler:
@@ -146,11 +161,13 @@ class _BlockSampler:
         names = [name for name, tensor in tensors.items() if tensor.requires_grad] or list(tensors)
         generator = np.random.default_rng(0)
         self._samplers: dict[str, ElementSampler] = {}
+        self.key = ""  # equal in every job that samples the same elements
         # Matrices first: a scale near 1 hardly changes in 16 bits.
         shuffled_names = [names[index] for index in generator.permutation(len(names))]
         for name in sorted(shuffled_names, key=lambda name: tensors[name].dim() < 2)[:tensor_count]:
             shape = get_local_values(get_trained_tensor(tensors[name])).shape
             self._samplers[name] = ElementSampler(shape, generator)
+            self.key += f"{name}{list(shape)}"
         self.tensors: dict[str, Tensor] = {}
         self.trajectory = Trajectory(self.read_sample(tensors).cpu())
         self.may_have_trained = False  # since the load
@@ -170,11 +187,13 @@ class _BlockSampler:
             samples.append(sample.to(samples[0].device) if samples else sample)
         return torch.cat(samples).float()
 
-    def record_load(self, before: Tensor, tensors: Mapping[str, Tensor], version: Version) -> None:
+    def record_load(
+        self, tensors: Mapping[str, Tensor], version: Version, history: list[Tensor]
+    ) -> None:
         self._read_pending_samples()
         values = {name: convert_to_tensor(version.tensors[name]) for name in self._samplers}
-        version_sample = self.read_sample(values)
-        self.trajectory.record_load(before.cpu(), self.read_sample(tensors).cpu(), version_sample)
+        after = self.read_sample(tensors).cpu()
+        self.trajectory.record_load(after, self.read_sample(values), history)
         self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
         self.may_have_trained = self._are_steps_visible = False
         self._write_count = self._count_writes()

@@ -29,6 +29,7 @@ from blockfed.torch.private_history import PrivateHistory
 from blockfed.torch.progress import ProgressStore
 from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.revert_check import RevertCheck
+from blockfed.torch.statistics import validate_frozen_statistics
 from blockfed.torch.storage import PrivateStore
 
 logger = logging.getLogger(__name__)
@@ -75,7 +76,7 @@ class SiteSession:
         self.binding = ModelBinding(model, schema, modalities)
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
-        self.revert_check = RevertCheck()
+        self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
         self._private_store = PrivateStore(client.directory, model)
         self._private_history = PrivateHistory(client.directory)
@@ -144,6 +145,7 @@ class SiteSession:
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
         if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:
+            validate_frozen_statistics(changed)
             self._changed_constants |= changed
             logger.warning(
                 "training changes the buffers %s, which cannot be averaged, so every load resets "

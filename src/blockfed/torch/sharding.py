@@ -100,7 +100,7 @@ class ShardedRound:
 
         self._ranks.gather_state()
         if self.limited_blocks:  # first, because the check for stale weights reads the shards
-            _run_and_scatter(self._ranks, lambda: self._round._limiter.restore_blocks())
+            _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
         return submission
 

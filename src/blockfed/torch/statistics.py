@@ -4,12 +4,13 @@ See journal/overtraining.md.
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from torch import nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
-from blockfed.model.schema import TensorKind
+from blockfed.errors import ConfigurationError
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.torch.binding import ModelBinding
 
 
@@ -28,6 +29,15 @@ def find_frozen_layers(binding: ModelBinding) -> list[str]:
     ]
 
 
+def validate_frozen_statistics(changed_constants: Collection[str]) -> None:
+    if names := [name for name in changed_constants if name.split(".")[-1] == "running_var"]:
+        raise ConfigurationError(
+            f"the federation freezes the statistics {format_names(names)}, but they have changed, "
+            "so the trained weights do not fit them and are not sent; keep those layers in "
+            "evaluation mode in every copy, trace or export of the module that trains"
+        )
+
+
 def find_pretrained_variances(model: nn.Module) -> set[int]:
     """Return the IDs of the batch-norm variances that differ from their initial value of 1."""
     return {
@@ -41,15 +51,18 @@ def find_pretrained_variances(model: nn.Module) -> set[int]:
 @contextlib.contextmanager
 def freeze_layers(model: nn.Module, paths: Iterable[str]) -> Iterator[None]:
     """A hook would change what `torch.compile` compiles, so each layer's `train` is replaced."""
-    layers = map(model.get_submodule, paths)  # on DDP's first rank, two loops freeze them
+    modules = dict(model.named_modules())  # a scripted module has no `get_submodule`
+    layers = (modules[path] for path in paths)  # on DDP's first rank, two loops freeze them
     overrides = [_TrainOverride(x) for x in layers if not isinstance(x.train, _TrainOverride)]
     for override in overrides:
         vars(override.layer)["train"], override.layer.training = override, False
+        vars(override.layer)["reset_running_stats"] = override.keep_statistics
     try:
         yield
     finally:
         for override in overrides:
             vars(override.layer).pop("train", None)
+            vars(override.layer).pop("reset_running_stats", None)
             override.layer.training = override.requested_mode
 
 
@@ -58,6 +71,9 @@ class _TrainOverride:
 
     def __init__(self, layer: nn.Module) -> None:
         self.layer, self.requested_mode = layer, layer.training
+
+    def keep_statistics(self) -> None:
+        """Replaces `reset_running_stats`, which `swa_utils.update_bn` calls."""
 
     def __call__(self, mode: bool = True) -> nn.Module:
         type(self.layer).train(self.layer, mode)

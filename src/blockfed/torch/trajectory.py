@@ -1,7 +1,8 @@
 """Decides from samples of one block's values whether the block has kept its last load.
 
 Training may drift all the way back to earlier values, but does so in comparable steps, or along
-its gradient. A stale copy returns there in one jump. See journal/weight-copies.md.
+its gradient. A stale copy returns there in one jump, or between the optimizer's steps. See
+journal/weight-copies.md.
 """
 
 import math
@@ -12,7 +13,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
-HISTORY_LENGTH = 16  # two states for each load
+MAX_JUMP_COUNT = 16
 MIN_REVERTED_SHARE = 0.15  # of the way from the loaded values to an earlier state
 MAX_DISTANCE_RATIO = 0.85  # the distance to that state after a jump, over the distance before it
 MAX_EXACT_RATIO = 0.05  # the same, where a partial return could be training or chance
@@ -30,6 +31,8 @@ MIN_EXCESS_AGREEMENT = 0.9  # the share of that excess that points to one earlie
 MIN_EXCESS_SHARE = 0.02  # of those elements' way to that state
 MIN_RETRACTION_COSINE = 0.6  # with the site's own steps since the load
 MIN_SINE_FACTOR = 4  # see `_is_scaling`
+
+Range = tuple[Tensor, Tensor]
 
 
 class Interval(Enum):
@@ -62,11 +65,13 @@ class Trajectory:
     """Samples are vectors in host memory."""
 
     def __init__(self, sample: Tensor) -> None:
-        self._loaded = self._current = sample
+        self._initial = self._loaded = self._current = sample
         self._range = sample, sample  # each element's minimum and maximum since the load
         self._last_interval = Interval.UNKNOWN  # of the last change
         self._version: Tensor | None = None
-        self._states: deque[Tensor] = deque(maxlen=HISTORY_LENGTH)  # that lack a later version
+        self._states: list[Tensor] = []  # that lack a later version
+        self._pull = torch.zeros_like(sample)  # the total excess of changes between steps
+        self._last_step: tuple[Tensor, Range, int] | None = None  # with the index of its change
         self._discarded_states: list[Tensor] = []
         self._is_first_version = True
         self._change_count = 0
@@ -74,21 +79,26 @@ class Trajectory:
         self._first_changes: list[tuple[Interval, bool]] = []  # with: replaced the values
         self._jumps: list[_Jump] = []
 
-    def record_load(self, before: Tensor, after: Tensor, version: Tensor) -> None:
-        """`after` is `version` with any progress of the site."""
-        if self._version is None:
-            self._states.append(before)
-        elif not torch.equal(version, self._version):
-            self._states += [self._loaded, before, *self._discarded_states]
-            self._is_first_version = False
+    def record_load(self, after: Tensor, version: Tensor, history: list[Tensor]) -> None:
+        """`after` is `version` with any progress of the site. `history` is from `stack_states`."""
+        stale_stacks = (stack[1:] for stack in history if not torch.equal(stack[0], version))
+        self._states = [self._initial, *(state for stack in stale_stacks for state in stack)]
+        self._is_first_version &= self._version is None or torch.equal(version, self._version)
         self._version, self._loaded, self._current = version, after, after
         self._first_changes, self._jumps, self._range = [], [], (after, after)
-        self._discarded_states = []
+        self._discarded_states, self._pull = [], torch.zeros_like(after)
+        self._last_step = None
+
+    def stack_states(self, last_sample: Tensor) -> Tensor:
+        """Return the loaded version, followed by the states that the module had with it."""
+        assert self._version is not None
+        return torch.stack([self._version, self._loaded, last_sample, *self._discarded_states])
 
     def record_restore(self, sample: Tensor) -> None:
         """The site has left training out, which a stale copy would still hold."""
         if not torch.equal(sample, self._current):
             self._discarded_states, self._current = [self._current], sample
+            self._last_step = None
 
     def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
         """`gradient` is the last one of the first elements of `sample`, on any device."""
@@ -105,16 +115,16 @@ class Trajectory:
         self._change_count += 1
         self._jumps = [
             jump
-            for jump in self._jumps[-HISTORY_LENGTH:]
+            for jump in self._jumps[-MAX_JUMP_COUNT:]
             if self._change_count - jump.change_index > ADJACENT_CHANGE_COUNT
             or not jump.is_continued(previous, sample, interval)
         ]
         is_training = interval in (Interval.GRADIENT_STEP, Interval.UNKNOWN)
         jumps = []
+        if interval is Interval.GRADIENT_STEP:
+            self._record_pull(previous)
         if not is_training and norm > MIN_JUMP_FACTOR * max(self._last_norms, default=0):
-            # A checkpoint or an average of the steps since the load has no excess.
-            excess = sample - sample.clamp(*self._range)
-            excess[excess.abs() <= RANGE_TOLERANCE * sample.abs()] = 0
+            excess = _compute_excess(sample, self._range)
             if excess.any():
                 jumps = [
                     jump
@@ -127,6 +137,8 @@ class Trajectory:
         self._jumps += jumps
         self._last_norms.append(norm)
         self._last_interval = interval
+        if interval is Interval.GRADIENT_STEP:
+            self._last_step = sample, self._range, self._change_count
 
     def compute_reverted_share(self) -> float:
         """Return the share of the way to an earlier state that a jump has left undone, or 0."""
@@ -138,6 +150,14 @@ class Trajectory:
         return min(max(shares, default=0), 1)
 
     @property
+    def is_pulled_back(self) -> bool:
+        """Changes between the optimizer's steps add up to a move toward an earlier state."""
+        return any(
+            self._compute_excess_share(self._pull, state) >= MIN_EXCESS_SHARE
+            for state in (self._states if self._pull.any() else ())
+        )
+
+    @property
     def is_replaced_before_training(self) -> bool:
         """A checkpoint of an earlier process is near no state that this process has seen."""
         intervals = [interval for interval, _ in self._first_changes[1:]]
@@ -145,6 +165,13 @@ class Trajectory:
         is_constraint = intervals == [Interval.GRADIENT_STEP, Interval.SINGLE_STEP]
         is_replaced = self._first_changes[:1] == [(Interval.BEFORE_TRAINING, True)]
         return self._is_first_version and is_replaced and not is_constraint
+
+    def _record_pull(self, step_start: Tensor) -> None:
+        """Add the net change since the last optimizer step, in which a temporary swap cancels."""
+        if self._last_step and self._change_count > self._last_step[2] + 1:
+            step_end, value_range, _ = self._last_step
+            if (step_start.abs() > step_end.abs()).any():  # unlike decay, pruning and clipping
+                self._pull = self._pull + _compute_excess(step_start, value_range)
 
     def _find_jumps(self, previous: Tensor, norm: float, interval: Interval) -> list[_Jump]:
         """Return a jump for each state that the last change approached, the closest first."""
@@ -166,27 +193,38 @@ class Trajectory:
 
         The jump mostly retracts the site's own steps, so only its `excess` points at the state.
         """
-        is_outside, jumps = excess != 0, []
-        if self._last_interval is not Interval.GRADIENT_STEP or is_outside.sum() < MIN_EXCESS_COUNT:
+        jumps = []
+        if self._last_interval is not Interval.GRADIENT_STEP:
             return []
         for state in reversed(self._states):
-            offset = state - self._loaded
-            agreement = excess[excess * offset > 0].abs().sum() / excess.abs().sum()
-            share = float(excess @ offset / offset[is_outside].square().sum())
-            retraction = self._current - share * offset - previous
+            share = self._compute_excess_share(excess, state)
+            retraction = self._current - share * (state - self._loaded) - previous
             if (
-                agreement >= MIN_EXCESS_AGREEMENT
-                and share >= MIN_EXCESS_SHARE
+                share >= MIN_EXCESS_SHARE
                 and _compute_cosine(retraction, self._loaded - previous) >= MIN_RETRACTION_COSINE
             ):
                 ratio = _compute_distance_ratio(previous, self._current, state)
                 jumps.append(_Jump(state, norm, ratio, self._change_count, share))
         return jumps
 
+    def _compute_excess_share(self, excess: Tensor, state: Tensor) -> float:
+        """Return the share of their way to `state` that elements moved, if nearly all agree."""
+        is_outside, offset = excess != 0, state - self._loaded
+        agreement = excess[excess * offset > 0].abs().sum() / excess.abs().sum()
+        if is_outside.sum() < MIN_EXCESS_COUNT or not agreement >= MIN_EXCESS_AGREEMENT:
+            return 0
+        return float(excess @ offset / offset[is_outside].square().sum())
+
     def _project(self, sample: Tensor, state: Tensor) -> float:
         """Return the position of `sample` on the line from the loaded values (0) to `state` (1)."""
         direction = (state - self._loaded).double()
         return float((sample - self._loaded).double() @ direction / (direction @ direction))
+
+
+def _compute_excess(sample: Tensor, value_range: Range) -> Tensor:
+    """A checkpoint or an average of the steps since the load has no excess over their range."""
+    excess = sample - sample.clamp(*value_range)
+    return excess.where(excess.abs() > RANGE_TOLERANCE * sample.abs(), 0)
 
 
 def _is_aimed_at_state(change: Tensor, offset: Tensor, gradient: Tensor | None) -> bool:

@@ -95,14 +95,14 @@ class TensorWriter:
 def copy_tensors(
     sources: Mapping[str, Tensor], targets: Mapping[str, Tensor], model: nn.Module | None
 ) -> None:
-    """Copy each source in place. An interrupt is raised only after the last copy."""
+    """Copy each source that has a target. An interrupt is raised only after the last copy."""
     if not sources:
         return
     writer = TensorWriter(nn.Module() if model is None else model)
 
     def copy_all() -> None:
-        for name, source in sources.items():
-            writer.write_tensor(targets[name], source)
+        for name in filter(targets.__contains__, sources):
+            writer.write_tensor(targets[name], sources[name])
 
     try:
         copy_all()
