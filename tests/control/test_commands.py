@@ -7,7 +7,7 @@ import pytest
 
 from blockfed import Client, UpdateRefusedError
 from blockfed.cli.output import format_csv_cell
-from blockfed.operator.audit import BrokenChainError, list_actions, walk_chain
+from blockfed.operator.audit import BrokenChainError, list_actions, verify_history, walk_chain
 from blockfed.protocol import control
 from blockfed.protocol.errors import RequestError
 from tests.control.harness import create_cluster, run_command, submit_increment
@@ -122,3 +122,20 @@ def test_walk_chain_detects_a_changed_ledger(cluster, monkeypatch):
 
     with pytest.raises(BrokenChainError, match="version 1"):
         list(walk_chain(cluster.operator, records[2].id, 60))
+
+
+def test_audit_checks_each_record_once_and_in_bounded_requests(cluster, monkeypatch):
+    for _ in range(4):
+        cluster.close_round()
+    call_replica, numbers_by_request = cluster.operator.call_replica, []
+
+    def record_call(address, endpoint, request, timeout):
+        if endpoint is control.CHECK_STORAGE and request.versions:
+            numbers_by_request.append([version.number for version in request.versions])
+        return call_replica(address, endpoint, request, timeout)
+
+    monkeypatch.setattr(cluster.operator, "call_replica", record_call)
+    monkeypatch.setattr("blockfed.operator.audit.MAX_ITEMS_PER_CHECK", 2)
+
+    assert not any(verify_history(cluster.operator, 60).faults.values())
+    assert numbers_by_request == [[4], [3, 2], [1, 0]]

@@ -1,4 +1,8 @@
 import asyncio
+import errno
+import gc
+import gzip
+import sys
 
 import pytest
 
@@ -204,3 +208,90 @@ def test_record_that_no_peer_has_blocks_neither_a_vote_nor_older_records(tmp_pat
     asyncio.run(copy_records())
 
     assert_stored(store, RECORDS[:20] + RECORDS[21:])
+
+
+def compress_old_records(store, feature_level=2):
+    async def compress_records():
+        history = History(store, PeerNetwork(), [])
+        history.feature_level = feature_level
+        for number in range(history.highest_number + 1):
+            await history.compress_old_record(number)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(record_store, "MIN_COMPRESSED_RECORD_BYTES", 0)
+        asyncio.run(compress_records())
+
+
+@pytest.mark.parametrize(("feature_level", "compressed_count"), [(1, 0), (2, 3)])
+def test_old_records_are_compressed_and_still_served(tmp_path, feature_level, compressed_count):
+    records = RECORDS[: RECENT_RECORD_COUNT + 3]
+    peer_store, store = create_store(tmp_path / "peer", records), create_store(tmp_path / "own")
+
+    compress_old_records(peer_store, feature_level)
+
+    suffixes = [path.suffix for path in sorted((tmp_path / "peer" / "versions").iterdir())]
+    assert suffixes == [".gz"] * compressed_count + [".jsonl"] * (len(records) - compressed_count)
+    catch_up(store, PeerNetwork(peer_store), records[-1], feature_level)
+    assert_stored(store, records)
+
+
+def test_failed_or_interrupted_compression_loses_no_record(tmp_path, monkeypatch):
+    def raise_disk_error(*arguments):
+        raise OSError(errno.EIO, "the disk has failed")
+
+    records = RECORDS[: RECENT_RECORD_COUNT + 1]
+    store = create_store(tmp_path, records)
+    for module, name, replacement in [
+        (record_store, "replace_file", raise_disk_error),
+        (record_store, "sync_directory", raise_disk_error),
+        (gzip, "compress", lambda *arguments: b"corrupt"),
+    ]:
+        with monkeypatch.context() as patch:
+            patch.setattr(module, name, replacement)
+            compress_old_records(store)
+        assert len(list((tmp_path / "versions").glob("*.jsonl"))) == len(records)
+        assert_stored(store, records)
+
+
+def test_corrupt_compressed_record_is_detected_and_replaced(tmp_path):
+    records = RECORDS[: RECENT_RECORD_COUNT + 1]
+    store = create_store(tmp_path, records)
+    compress_old_records(store)
+    (path,) = (tmp_path / "versions").glob("*.gz")
+    content = path.read_bytes()
+
+    for corrupt_content in (b"", b"corrupt", content[:-9], content[:10] + b"\xff" + content[11:]):
+        path.write_bytes(corrupt_content)
+        assert store.read_record(records[0].id) is None
+    store.commit_record(records[0])
+    compress_old_records(store)
+
+    assert list((tmp_path / "versions").glob("00000000-*")) == [path]
+    assert_stored(store, records)
+
+
+def test_history_keeps_under_100_bytes_for_each_version(tmp_path):
+    version_count, record = 3000, None
+    history = History(create_store(tmp_path), None, [])
+
+    async def append_records(count):
+        nonlocal record
+        for _ in range(count):
+            (record,) = build_chain(1, record)
+            history.append_record(record)
+            await history.load_chain(record.id)
+
+    def measure_history_bytes():
+        objects, pending_objects = {}, [history]
+        while pending_objects:
+            value = pending_objects.pop()
+            if id(value) not in objects and not callable(value):
+                objects[id(value)] = value
+                pending_objects += gc.get_referents(value)
+        return sum(map(sys.getsizeof, objects.values()))
+
+    asyncio.run(append_records(RECENT_RECORD_COUNT))
+    initial_bytes = measure_history_bytes()
+    asyncio.run(append_records(version_count))
+
+    assert 30 < (measure_history_bytes() - initial_bytes) / version_count < 100

@@ -116,6 +116,12 @@ class History:
             self._table.set_state(number, EntryState.UNSAVED)
         return False
 
+    async def compress_old_record(self, number: int) -> None:
+        """Below feature level 2, the replica may return to a release that cannot read it."""
+        if self.feature_level >= 2 and number < self._first_recent_number:
+            with contextlib.suppress(OSError):  # such as a full disk; the record stays as it is
+                await asyncio.to_thread(self._store.compress_record, self._get_version(number))
+
     async def read_version(self, number: int) -> VersionRecord:
         return await self.read_record(self._get_version(number))
 

@@ -1,9 +1,11 @@
 """Manifests and ledgers on disk, one file for each version. Every method blocks."""
 
 import contextlib
+import gzip
 import logging
 import os
 import re
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,7 +15,10 @@ from blockfed.model.version import VersionRecord
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
 
 MAX_CHAIN_BYTES = 4 << 20
-FILE_NAME_PATTERN = re.compile(r"(\d{8,})-([0-9a-f]{64})\.jsonl")
+FILE_NAME_PATTERN = re.compile(r"(\d{8,})-([0-9a-f]{64})\.jsonl(\.gz)?")
+COMPRESSED_SUFFIX = ".gz"
+MIN_COMPRESSED_RECORD_BYTES = 64 << 10
+COMPRESSION_LEVEL = 6
 
 logger = logging.getLogger(__name__)
 
@@ -29,18 +34,20 @@ class RecordStore:
                 path.unlink()
 
     def list_committed_versions(self) -> list[VersionId]:
-        entries = sorted(self.scan_committed_versions())
+        entries = sorted(set(self.scan_committed_versions()))
         return [VersionId(number=number, digest=digest) for number, digest in entries]
 
     def scan_committed_versions(self) -> Iterator[tuple[int, Digest]]:
-        """Yield each number with its digest, in any order and with constant memory."""
+        """Yield each number with its digest, at least once, with constant memory."""
         return _scan_versions(self._committed_directory)
 
     def read_record(self, version: VersionId) -> VersionRecord | None:
         """Return the record if it is intact."""
-        # A concurrent commit moves the file from the first directory to the second.
-        candidate = _read_record(self._candidate_directory, version)
-        return candidate or _read_record(self._committed_directory, version)
+        return (  # in the order in which a concurrent commit or compression moves the file
+            _read_record(self._candidate_directory, version)
+            or _read_record(self._committed_directory, version)
+            or _read_record(self._committed_directory, version, COMPRESSED_SUFFIX)
+        )
 
     def read_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
         """Return `newest` and its ancestors, up to a missing one or to `MAX_CHAIN_BYTES`."""
@@ -67,6 +74,18 @@ class RecordStore:
         else:
             _write_record(self._committed_directory, record)
 
+    def compress_record(self, version: VersionId) -> None:
+        """Replace a large committed record with its gzip file, once that is durable and intact."""
+        path = _get_path(self._committed_directory, version)
+        if not os.path.exists(path) or os.path.getsize(path) < MIN_COMPRESSED_RECORD_BYTES:
+            return
+        if record := _read_record(self._committed_directory, version):
+            content = gzip.compress(_encode_record(record), COMPRESSION_LEVEL)
+            replace_file(path + COMPRESSED_SUFFIX, content)
+            self.sync_records()
+            if _read_record(self._committed_directory, version, COMPRESSED_SUFFIX):
+                os.unlink(path)
+
     def sync_records(self) -> None:
         sync_directory(self._committed_directory)
 
@@ -78,25 +97,28 @@ class RecordStore:
                     os.unlink(_get_path(self._candidate_directory, version))
 
 
-def _read_record(directory: Path, version: VersionId) -> VersionRecord | None:
-    path = _get_path(directory, version)
+def _read_record(directory: Path, version: VersionId, suffix: str = "") -> VersionRecord | None:
+    path = _get_path(directory, version) + suffix
     try:
-        with open(path, encoding="utf-8") as file:
+        with (gzip.open if suffix else open)(path, "rt", encoding="utf-8") as file:
             manifest_json, ledger_json = file.read().split("\n")[:2]
         record = VersionRecord(manifest_json=manifest_json, ledger_json=ledger_json)
         if record.matches_digest(version.digest):
             return record
     except FileNotFoundError:
         return None
-    except (OSError, ValueError):
+    except (OSError, ValueError, EOFError, zlib.error):
         pass
     logger.error("version record %s is corrupt or unreadable", path)
     return None
 
 
+def _encode_record(record: VersionRecord) -> bytes:
+    return f"{record.manifest_json}\n{record.ledger_json}\n".encode()
+
+
 def _write_record(directory: Path, record: VersionRecord) -> None:
-    content = f"{record.manifest_json}\n{record.ledger_json}\n".encode()
-    replace_file(_get_path(directory, record.id), content)
+    replace_file(_get_path(directory, record.id), _encode_record(record))
 
 
 def _get_path(directory: Path, version: VersionId) -> str:

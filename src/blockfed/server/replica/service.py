@@ -224,8 +224,8 @@ class Replica:
                 size = len(await self._verify_chunk(digest) or b"")
                 await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
             for number in range(self.history.highest_number + 1):
-                if self.history.get_digest(number):
-                    await self.history.verify_record(number)
+                if self.history.get_digest(number) and await self.history.verify_record(number):
+                    await self.history.compress_old_record(number)
                 await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
 
     async def _handle_vote_request(self, _: Peer, request: VoteRequest) -> Vote:
