@@ -14,7 +14,7 @@ static void *copy_bytes(const void *bytes, size_t size) { return memcpy(malloc(s
 
 static float *decode_payload(Encoding encoding, char *payload, Py_ssize_t value_count) {
     float *output = malloc(4 * value_count);
-    fold_values(encoding, output, NULL, &(Input){.buffer.buf = payload, .weight = 1}, 1, value_count);
+    fold_values(encoding, output, NULL, &(Term){.payload.buf = payload, .weight = 1}, 1, value_count);
     return output;
 }
 

@@ -10,6 +10,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "_fold.h"
+
 #if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
 #error "the format is little-endian"
 #endif
@@ -32,6 +34,8 @@ enum {
 };
 enum { ZERO_CODE, SHORT_CODE, FIRST_ODD_CODE, RAW_CODE = 15 };
 #define TOP_BIT 0x80000000u
+#define LOW_BYTE 0x000000FFu
+#define TOP_BYTE 0xFF000000u
 #define INEXACT_STEP SIZE_MAX
 
 static const uint32_t OFFSET_SHIFTS[LANE_COUNT] = {0,  2,  4,  6,  8,  10, 12, 14,
@@ -42,9 +46,9 @@ typedef struct __attribute__((packed, may_alias)) {
     uint32_t offsets;
 } Header;
 
-/* Each lane has a bit stream, whose next counts[lane] bits are at the top of buffers[lane]. */
+/* Each lane has a bit stream, whose next counts[lane] bits are at the bottom of last_words[lane]. */
 typedef struct {
-    uint32_t buffers[LANE_COUNT], counts[LANE_COUNT];
+    uint32_t last_words[LANE_COUNT], counts[LANE_COUNT];
     const uint8_t *bitmap; /* NULL for an empty payload */
     const uint8_t *headers, *cursor, *end;
     size_t group_index;
@@ -57,8 +61,8 @@ typedef struct {
 } Encoder;
 
 typedef struct {
-    int (*add_values)(Decoder *, size_t group_count, float weight, float *sums);
-    int (*add_squares)(Decoder *, size_t group_count, float *sums);
+    int (*add_values)(Decoder *, size_t group_count, float weight, const void *addends, void *sums);
+    int (*add_squares)(Decoder *, size_t group_count, void *sums);
     int (*encode_group)(Encoder *, const void *values);
     int (*subtract_group)(void *step, const void *values, const void *base);
 } Kernels;
@@ -69,10 +73,13 @@ static inline int is_header_valid(const Header *header) {
 }
 
 /* The primitives of an instruction set:
- *   SHIFT_LEFT, SHIFT_RIGHT    a count above 31 gives 0
- *   MAXIMUM                    unsigned
- *   EXPAND(&cursor, mask)      consumes one word for each lane of `mask`, and may read WIDTH words
- *   PREPEND(&cursor, mask, w)  the reverse, which may write the WIDTH words before the cursor
+ *   SHIFT_LEFT, SHIFT_RIGHT      a count above 31 gives 0
+ *   MAXIMUM                      unsigned
+ *   COPY_BYTE(w, index, mask)    each word's byte `index` in the bytes of `mask`, and zero in the others
+ *   SELECT_BY_SIGN(signs, a, b)  `a` in the negative lanes of `signs`, and `b` in the others
+ *   EXPAND(&cursor, signs, w)    consumes one word for each negative lane of `signs`, which replaces
+ *                                that lane of `w`; it may read WIDTH words
+ *   PREPEND(&cursor, mask, w)    the reverse, which may write the WIDTH words before the cursor
  */
 #define WIDTH 4
 #define TARGET
@@ -80,17 +87,19 @@ static inline int is_header_valid(const Header *header) {
 #define SHIFT_LEFT(words, counts) ((words) << ((counts) & 31) & (Words)((counts) < 32))
 #define SHIFT_RIGHT(words, counts) ((words) >> ((counts) & 31) & (Words)((counts) < 32))
 #define MAXIMUM(left, right) SELECT((Words)((left) > (right)), left, right)
-#define EXPAND expand_portable
+#define COPY_BYTE(words, index, mask) (((words) >> 8 * (index) & 255) * (0x01010101 & (mask)))
+#define SELECT_BY_SIGN(signs, if_set, if_clear) SELECT((Words)((Integers)(signs) < 0), if_set, if_clear)
+#define EXPAND(cursor, signs, words) SELECT_BY_SIGN(signs, expand_portable(cursor, signs), words)
 #define PREPEND prepend_portable
 typedef uint32_t Words4 __attribute__((vector_size(16)));
 
-static inline Words4 expand_portable(const uint8_t **cursor, Words4 mask) {
+static inline Words4 expand_portable(const uint8_t **cursor, Words4 signs) {
     uint32_t words[WIDTH];
     for (int lane = 0; lane < WIDTH; lane++) {
         memcpy(&words[lane], *cursor, 4);
-        *cursor += mask[lane] & 4;
+        *cursor += 4 * (signs[lane] >> 31);
     }
-    return (Words4){words[0], words[1], words[2], words[3]} & mask;
+    return (Words4){words[0], words[1], words[2], words[3]};
 }
 
 static inline void prepend_portable(uint8_t **cursor, Words4 mask, Words4 words) {
@@ -105,13 +114,21 @@ static inline void prepend_portable(uint8_t **cursor, Words4 mask, Words4 words)
 #ifdef __x86_64__
 #include <immintrin.h>
 
+/* The operand of a byte shuffle, which gives zero for an index whose top bit is set. */
+static const uint32_t WORD_OFFSETS[LANE_COUNT] = {0, 4, 8, 12, 0, 4, 8, 12, 0, 4, 8, 12, 0, 4, 8, 12};
+#define BYTE_INDEXES(index, mask) ((*(const Words *)WORD_OFFSETS + (index)) * 0x01010101 | ~(mask))
+
 #define WIDTH 8
 #define TARGET __attribute__((target("avx2,popcnt")))
 #define NAME(name) name##_avx2
 #define SHIFT_LEFT(words, counts) ((Words)_mm256_sllv_epi32((__m256i)(words), (__m256i)(counts)))
 #define SHIFT_RIGHT(words, counts) ((Words)_mm256_srlv_epi32((__m256i)(words), (__m256i)(counts)))
 #define MAXIMUM(left, right) ((Words)_mm256_max_epu32((__m256i)(left), (__m256i)(right)))
-#define EXPAND(cursor, mask) ((Words)expand_avx2(cursor, (__m256i)(mask)))
+#define COPY_BYTE(words, index, mask) \
+    ((Words)_mm256_shuffle_epi8((__m256i)(words), (__m256i)BYTE_INDEXES(index, mask)))
+#define SELECT_BY_SIGN(signs, if_set, if_clear) \
+    ((Words)_mm256_blendv_ps((__m256)(if_clear), (__m256)(if_set), (__m256)(signs)))
+#define EXPAND(cursor, signs, words) SELECT_BY_SIGN(signs, expand_avx2(cursor, (__m256)(signs)), words)
 #define PREPEND(cursor, mask, words) prepend_avx2(cursor, (__m256i)(mask), (__m256i)(words))
 
 /* By mask, then by destination lane: the source lane. */
@@ -126,12 +143,12 @@ static void fill_permutations(void) {
             }
 }
 
-TARGET static inline __m256i expand_avx2(const uint8_t **cursor, __m256i mask) {
-    unsigned bits = (unsigned)_mm256_movemask_ps((__m256)mask);
+TARGET static inline __m256i expand_avx2(const uint8_t **cursor, __m256 signs) {
+    size_t bits = (unsigned)_mm256_movemask_ps(signs);
     __m256i words = _mm256_loadu_si256((const void *)*cursor);
-    *cursor += 4 * __builtin_popcount(bits);
+    *cursor += 4 * (size_t)_mm_popcnt_u64(bits);
     __m256i permutation = _mm256_load_si256((const void *)expand_permutations[bits]);
-    return _mm256_permutevar8x32_epi32(words, permutation) & mask;
+    return _mm256_permutevar8x32_epi32(words, permutation);
 }
 
 TARGET static inline void prepend_avx2(uint8_t **cursor, __m256i mask, __m256i words) {
@@ -143,19 +160,23 @@ TARGET static inline void prepend_avx2(uint8_t **cursor, __m256i mask, __m256i w
 #include "_lossless_kernels.h"
 
 #define WIDTH 16
-#define TARGET __attribute__((target("avx512f,avx512dq,popcnt")))
+#define TARGET __attribute__((target("avx512f,avx512bw,avx512dq,popcnt")))
 #define NAME(name) name##_avx512
 #define SHIFT_LEFT(words, counts) ((Words)_mm512_sllv_epi32((__m512i)(words), (__m512i)(counts)))
 #define SHIFT_RIGHT(words, counts) ((Words)_mm512_srlv_epi32((__m512i)(words), (__m512i)(counts)))
 #define MAXIMUM(left, right) ((Words)_mm512_max_epu32((__m512i)(left), (__m512i)(right)))
-#define EXPAND(cursor, mask) ((Words)expand_avx512(cursor, (__m512i)(mask)))
+#define COPY_BYTE(words, index, mask) \
+    ((Words)_mm512_shuffle_epi8((__m512i)(words), (__m512i)BYTE_INDEXES(index, mask)))
+#define SELECT_BY_SIGN(signs, if_set, if_clear) \
+    ((Words)_mm512_mask_mov_ps((__m512)(if_clear), _mm512_movepi32_mask((__m512i)(signs)), (__m512)(if_set)))
+#define EXPAND(cursor, signs, words) ((Words)expand_avx512(cursor, (__m512i)(signs), (__m512i)(words)))
 #define PREPEND(cursor, mask, words) prepend_avx512(cursor, (__m512i)(mask), (__m512i)(words))
 
-TARGET static inline __m512i expand_avx512(const uint8_t **cursor, __m512i mask) {
-    __mmask16 bits = _mm512_movepi32_mask(mask);
+TARGET static inline __m512i expand_avx512(const uint8_t **cursor, __m512i signs, __m512i last_words) {
+    __mmask16 bits = _mm512_movepi32_mask(signs);
     __m512i words = _mm512_loadu_si512(*cursor);
-    *cursor += 4 * __builtin_popcount(bits);
-    return _mm512_maskz_expand_epi32(bits, words);
+    *cursor += 4 * (size_t)_mm_popcnt_u64(bits);
+    return _mm512_mask_expand_epi32(last_words, bits, words);
 }
 
 TARGET static inline void prepend_avx512(uint8_t **cursor, __m512i mask, __m512i words) {
@@ -171,7 +192,8 @@ TARGET static inline void prepend_avx512(uint8_t **cursor, __m512i mask, __m512i
 /* Returns NULL unless this CPU has the instruction set `name`. */
 static const Kernels *find_kernels(const char *name) {
 #ifdef __x86_64__
-    if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512dq")) return &kernels_avx512;
+    if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq"))
+        return &kernels_avx512;
     if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &kernels_avx2;
 #endif
     return strcmp(name, "portable") ? NULL : &kernels_portable;
@@ -244,11 +266,12 @@ static int open_decoder(Decoder *decoder, const uint8_t *payload, size_t size, s
     if (size < words_offset) return 0;
     decoder->bitmap = payload, decoder->headers = payload + bitmap_size;
     decoder->cursor = payload + words_offset, decoder->end = payload + size;
-    memcpy(decoder->buffers, decoder->cursor - ROW_BYTES, ROW_BYTES);
+    memcpy(decoder->last_words, decoder->cursor - ROW_BYTES, ROW_BYTES);
     for (int lane = 0; lane < LANE_COUNT; lane++) {
-        if (!decoder->buffers[lane]) return 0;
-        decoder->counts[lane] = 31 - (uint32_t)__builtin_ctz(decoder->buffers[lane]);
-        decoder->buffers[lane] &= decoder->buffers[lane] - 1;
+        if (!decoder->last_words[lane]) return 0;
+        int marker_position = __builtin_ctz(decoder->last_words[lane]);
+        decoder->counts[lane] = 31 - (uint32_t)marker_position;
+        decoder->last_words[lane] = decoder->last_words[lane] >> marker_position >> 1;
     }
     return 1;
 }
@@ -266,30 +289,29 @@ static double sum_squares(const uint8_t *payload, size_t size, size_t value_coun
     return sum;
 }
 
-typedef struct {
-    Py_buffer payload;
-    float weight;
-    Decoder decoder;
-} Term;
-
-static int fold_terms(uint8_t *output, const uint8_t *parent, size_t value_count, Term *terms,
-                      size_t term_count) {
-    Term *end = terms + term_count;
-    for (Term *term = terms; term < end; term++)
-        if (!open_decoder(&term->decoder, term->payload.buf, (size_t)term->payload.len, value_count))
+/* `decoders` is scratch space with `term_count` elements. */
+static int fold_terms(uint8_t *output, const uint8_t *parent, size_t value_count, const Term *terms,
+                      Decoder *decoders, size_t term_count) {
+    for (size_t i = 0; i < term_count; i++)
+        if (!open_decoder(&decoders[i], terms[i].payload.buf, (size_t)terms[i].payload.len, value_count))
             return 0;
-    _Alignas(64) float sums[TILE_GROUPS * GROUP_SIZE];
-    for (size_t offset = 0; offset < 4 * value_count; offset += sizeof sums) {
-        size_t size = Py_MIN(4 * value_count - offset, sizeof sums);
-        if (!parent || size < sizeof sums) memset(sums, 0, sizeof sums);
-        if (parent) memcpy(sums, parent + offset, size);
-        for (Term *term = terms; term < end; term++)
-            if (!kernels->add_values(&term->decoder, count_groups(size / 4), term->weight, sums))
+    _Alignas(64) uint8_t tile[TILE_GROUPS * MAX_WORD_BYTES];
+    for (size_t offset = 0; offset < 4 * value_count; offset += sizeof tile) {
+        size_t size = Py_MIN(4 * value_count - offset, sizeof tile);
+        /* The first term reads `parent` and the last one writes `output`, unless a group is incomplete. */
+        int is_padded = size % MAX_WORD_BYTES != 0;
+        const uint8_t *addends = parent && !is_padded ? parent + offset : memset(tile, 0, sizeof tile);
+        if (parent && is_padded) memcpy(tile, parent + offset, size);
+        for (size_t i = 0; i < term_count; i++) {
+            uint8_t *sums = i + 1 == term_count && !is_padded ? output + offset : tile;
+            if (!kernels->add_values(&decoders[i], count_groups(size / 4), terms[i].weight, addends, sums))
                 return 0;
-        memcpy(output + offset, sums, size);
+            addends = sums;
+        }
+        if (addends != output + offset) memcpy(output + offset, addends, size);
     }
-    for (Term *term = terms; term < end; term++)
-        if (term->decoder.cursor != term->decoder.end) return 0;
+    for (size_t i = 0; i < term_count; i++)
+        if (decoders[i].cursor != decoders[i].end) return 0;
     return 1;
 }
 
@@ -303,33 +325,23 @@ static int check_size(const Py_buffer *buffer, size_t expected_size) {
 }
 
 static PyObject *fold(PyObject *module, PyObject *arguments) {
-    Py_buffer output, parent = {0};
-    PyObject *parent_object, *items;
-    if (!PyArg_ParseTuple(arguments, "w*OO!", &output, &parent_object, &PyTuple_Type, &items))
-        return NULL;
-    size_t value_count = (size_t)output.len / 4, term_count = (size_t)PyTuple_Size(items);
-    Term *terms = PyMem_Calloc(term_count, sizeof *terms);
-    if (!terms) PyErr_NoMemory();
-    int is_valid = terms && check_size(&output, 4 * value_count) &&
-                   (parent_object == Py_None ||
-                    (!PyObject_GetBuffer(parent_object, &parent, PyBUF_SIMPLE) &&
-                     check_size(&parent, 4 * value_count)));
-    for (size_t i = 0; is_valid && i < term_count; i++) {
-        PyObject *payload, *item = PyTuple_GetItem(items, (Py_ssize_t)i);
-        is_valid = PyArg_Parse(item, "(Of)", &payload, &terms[i].weight) &&
-                   !PyObject_GetBuffer(payload, &terms[i].payload, PyBUF_SIMPLE);
+    Fold call = {0};
+    PyObject *parent, *terms;
+    if (!PyArg_ParseTuple(arguments, "w*OO!", &call.output, &parent, &PyTuple_Type, &terms)) return NULL;
+    if (!open_fold(&call, parent, terms)) return close_fold(&call);
+    size_t value_count = (size_t)call.value_count, term_count = (size_t)call.term_count;
+    Decoder *decoders = PyMem_Calloc(term_count, sizeof *decoders);
+    if (!decoders) {
+        PyErr_NoMemory();
+        return close_fold(&call);
     }
-    if (is_valid) {
-        Py_BEGIN_ALLOW_THREADS
-        is_valid = fold_terms(output.buf, parent.buf, value_count, terms, term_count);
-        Py_END_ALLOW_THREADS
-        if (!is_valid) PyErr_Format(PyExc_ValueError, "a payload does not hold %zu values", value_count);
-    }
-    for (size_t i = 0; terms && i < term_count; i++) PyBuffer_Release(&terms[i].payload);
-    PyMem_Free(terms);
-    PyBuffer_Release(&parent);
-    PyBuffer_Release(&output);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    int is_valid;
+    Py_BEGIN_ALLOW_THREADS
+    is_valid = fold_terms(call.output.buf, call.parent.buf, value_count, call.terms, decoders, term_count);
+    Py_END_ALLOW_THREADS
+    PyMem_Free(decoders);
+    if (!is_valid) PyErr_Format(PyExc_ValueError, "a payload does not hold %zu values", value_count);
+    return close_fold(&call);
 }
 
 static PyObject *compute_squared_norm(PyObject *module, PyObject *arguments) {

@@ -1,7 +1,8 @@
 /* The loops of the lossless encoding. _lossless.c includes this file once for each instruction set,
- * with WIDTH (the lanes of one vector), TARGET, NAME and the five primitives defined.
+ * with WIDTH (the lanes of one vector), TARGET, NAME and the primitives defined.
  */
 #define VECTOR_COUNT (LANE_COUNT / WIDTH)
+#define Bytes NAME(Bytes)
 #define Words NAME(Words)
 #define Integers NAME(Integers)
 #define Floats NAME(Floats)
@@ -15,6 +16,7 @@
 #define SPLAT(value) ((Words){0} + (uint32_t)(value))
 
 /* Unaligned, and permitted to alias any type. */
+typedef int8_t Bytes __attribute__((vector_size(4 * WIDTH), aligned(1), may_alias));
 typedef uint32_t Words __attribute__((vector_size(4 * WIDTH), aligned(1), may_alias));
 typedef int32_t Integers __attribute__((vector_size(4 * WIDTH), aligned(1), may_alias));
 typedef float Floats __attribute__((vector_size(4 * WIDTH), aligned(1), may_alias));
@@ -30,49 +32,67 @@ KERNEL Words NAME(get_widths)(Words codes, Words base_widths) {
 
 KERNEL Floats NAME(get_units)(Words exponents) { return (Floats)((exponents - 31) << 23); }
 
-/* Adds one group's values to `sums`: times `weight`, or squared. Returns the next word. */
-KERNEL const uint8_t *NAME(decode_group)(const Header *header, const uint8_t *cursor, Words *buffers,
-                                         Words *counts, int is_squared, float weight, float *sums) {
-    Words base_widths[VECTOR_COUNT];
+/* One byte for each of a lane's four even or four odd rows, so that one operation serves four rows. */
+typedef struct {
+    Words widths, is_odd, is_raw; /* a flag is the top bit of its byte */
+} NAME(RowFormats);
+
+KERNEL NAME(RowFormats) NAME(get_row_formats)(Words packed_codes, Bytes base_widths) {
+    Bytes codes = (Bytes)(packed_codes & 0x0F0F0F0F), is_odd = codes > SHORT_CODE, is_raw = codes == RAW_CODE;
+    Bytes widths = (base_widths - 1 + codes + is_odd) & (codes > ZERO_CODE); /* as in `get_widths` */
+    return (NAME(RowFormats)){(Words)SELECT(is_raw, 32, widths), (Words)is_odd & 0x80808080, (Words)is_raw};
+}
+
+/* Sets `sums` to `addends` plus one group's values: times `weight`, or squared. Returns the next word. */
+KERNEL const uint8_t *NAME(decode_group)(const Header *header, const uint8_t *cursor, Words *last_words,
+                                         Words *counts, int is_squared, float weight,
+                                         const Floats *addends, Floats *sums) {
+    NAME(RowFormats) formats[2][VECTOR_COUNT];
     Floats units[VECTOR_COUNT];
     FOR_EACH_VECTOR(v) {
         Words offsets = SPLAT(header->offsets) >> ((const Words *)OFFSET_SHIFTS)[v] & MAX_OFFSET;
-        base_widths[v] = header->base_width - offsets;
+        Words codes = ((const Words *)(header + 1))[v];
+        Bytes base_widths = (Bytes)COPY_BYTE(header->base_width - offsets, 0, UINT32_MAX);
+        formats[0][v] = NAME(get_row_formats)(codes, base_widths);
+        formats[1][v] = NAME(get_row_formats)(codes >> 4, base_widths);
         units[v] = NAME(get_units)(header->exponent - offsets);
     }
     FOR_EACH_ROW(row) {
         __builtin_prefetch((const void *)((uintptr_t)cursor + PREFETCH_BYTES));
         FOR_EACH_VECTOR(v) {
-            Words codes = ((const Words *)(header + 1))[v] >> 4 * row & 15;
-            Words widths = NAME(get_widths)(codes, base_widths[v]), missing = widths - counts[v];
-            Words words = EXPAND(&cursor, IS_GREATER(widths, counts[v]));
-            Words fields = NAME(keep_top_bits)(buffers[v] | words >> counts[v], widths);
-            buffers[v] = SHIFT_LEFT(buffers[v], widths) | SHIFT_LEFT(words, missing);
-            counts[v] = -missing & 31;
-            Words low_bits = SHIFT_RIGHT(SPLAT(TOP_BIT), widths) & IS_GREATER(codes, SPLAT(SHORT_CODE));
-            Floats scaled = __builtin_convertvector((Integers)(fields | low_bits), Floats) * units[v];
-            Floats values = (Floats)SELECT(IS_EQUAL(codes, RAW_CODE), fields, (Words)scaled);
-            ((Floats *)sums)[row * VECTOR_COUNT + v] += is_squared ? values * values : values * weight;
+            NAME(RowFormats) format = formats[row % 2][v];
+            Words widths = COPY_BYTE(format.widths, row / 2, LOW_BYTE), remaining = counts[v] - widths;
+            Words words = EXPAND(&cursor, remaining, last_words[v]);
+            Words bits = SHIFT_LEFT(last_words[v], 32 - counts[v]) | words >> counts[v];
+            last_words[v] = words, counts[v] = remaining & 31;
+            Words low_bits = SHIFT_RIGHT(COPY_BYTE(format.is_odd, row / 2, TOP_BYTE), widths);
+            Words fixed = NAME(keep_top_bits)(bits, widths) | low_bits;
+            Floats scaled = __builtin_convertvector((Integers)fixed, Floats) * units[v];
+            Floats values = (Floats)SELECT_BY_SIGN(COPY_BYTE(format.is_raw, row / 2, TOP_BYTE), bits, (Words)scaled);
+            int index = row * VECTOR_COUNT + v;
+            sums[index] = addends[index] + (is_squared ? values * values : values * weight);
         }
     }
     return cursor;
 }
 
-/* Adds the next `group_count` groups to `sums`. With `is_squared`, `sums` holds only one group.
- * Returns 0 if the payload is malformed. */
+/* Sets `sums` to `addends` plus the next `group_count` groups. With `is_squared`, both hold only one
+ * group. Returns 0 if the payload is malformed. */
 KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int is_squared, float weight,
-                               float *sums) {
-    Words buffers[VECTOR_COUNT], counts[VECTOR_COUNT];
+                               const Floats *addends, Floats *sums) {
+    Words last_words[VECTOR_COUNT], counts[VECTOR_COUNT];
     FOR_EACH_VECTOR(v) {
-        buffers[v] = ((Words *)decoder->buffers)[v];
+        last_words[v] = ((Words *)decoder->last_words)[v];
         counts[v] = ((Words *)decoder->counts)[v];
     }
-    const uint8_t *cursor = decoder->cursor, *headers = decoder->headers;
+    const uint8_t *bitmap = decoder->bitmap, *headers = decoder->headers;
+    const uint8_t *cursor = decoder->cursor, *end = decoder->end;
     size_t index = decoder->group_index, stop = index + group_count;
-    for (; index < stop; index++, sums += is_squared ? 0 : GROUP_SIZE) {
-        if (!decoder->bitmap || !(decoder->bitmap[index / 8] >> index % 8 & 1)) {
-            if (!is_squared) /* as in a float32 fold, -0.0 plus 0.0 is 0.0 */
-                for (int i = 0; i < GROUP_SIZE; i++) sums[i] += 0.0f * weight;
+    const int stride = is_squared ? 0 : GROUP_SIZE / WIDTH;
+    for (; index < stop; index++, addends += stride, sums += stride) {
+        if (!bitmap || !(bitmap[index / 8] >> index % 8 & 1)) {
+            /* As in a float32 fold, -0.0 plus 0.0 is 0.0. */
+            for (int i = 0; i < stride; i++) sums[i] = addends[i] + 0.0f * weight;
             continue;
         }
         const Header *header = (const Header *)headers;
@@ -81,27 +101,29 @@ KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int is_squa
         if (!is_header_valid(header)) return 0;
         /* A group reads at most MAX_WORD_BYTES, so only the end of a payload needs a copy. */
         uint8_t padded[MAX_WORD_BYTES];
-        size_t available = (size_t)(decoder->end - cursor);
+        size_t available = (size_t)(end - cursor);
         const uint8_t *words = cursor;
-        if (available < MAX_WORD_BYTES) words = memcpy(memset(padded, 0, sizeof padded), cursor, available);
-        size_t size = (size_t)(NAME(decode_group)(header, words, buffers, counts, is_squared, weight, sums) - words);
-        if (size > available) return 0;
-        cursor += size;
+        if (__builtin_expect(available < MAX_WORD_BYTES, 0))
+            words = memcpy(memset(padded, 0, sizeof padded), cursor, available);
+        const uint8_t *next = NAME(decode_group)(header, words, last_words, counts, is_squared, weight, addends, sums);
+        if ((size_t)(next - words) > available) return 0;
+        cursor += next - words;
     }
     decoder->cursor = cursor, decoder->headers = headers, decoder->group_index = stop;
     FOR_EACH_VECTOR(v) {
-        ((Words *)decoder->buffers)[v] = buffers[v];
+        ((Words *)decoder->last_words)[v] = last_words[v];
         ((Words *)decoder->counts)[v] = counts[v];
     }
     return 1;
 }
 
-TARGET static int NAME(add_values)(Decoder *decoder, size_t group_count, float weight, float *sums) {
-    return NAME(decode_groups)(decoder, group_count, 0, weight, sums);
+TARGET static int NAME(add_values)(Decoder *decoder, size_t group_count, float weight, const void *addends,
+                                   void *sums) {
+    return NAME(decode_groups)(decoder, group_count, 0, weight, addends, sums);
 }
 
-TARGET static int NAME(add_squares)(Decoder *decoder, size_t group_count, float *sums) {
-    return NAME(decode_groups)(decoder, group_count, 1, 0, sums);
+TARGET static int NAME(add_squares)(Decoder *decoder, size_t group_count, void *sums) {
+    return NAME(decode_groups)(decoder, group_count, 1, 0, sums, sums);
 }
 
 KERNEL uint32_t NAME(sum_lanes)(Words words) {
@@ -208,5 +230,7 @@ static const Kernels NAME(kernels) = {NAME(add_values), NAME(add_squares), NAME(
 #undef SHIFT_LEFT
 #undef SHIFT_RIGHT
 #undef MAXIMUM
+#undef COPY_BYTE
+#undef SELECT_BY_SIGN
 #undef EXPAND
 #undef PREPEND

@@ -12,6 +12,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "_fold.h"
+
 #if !defined(__x86_64__) || !defined(__GLIBC__) || !__has_attribute(target_clones)
 #define MULTIVERSIONED
 #elif __GNUC__ >= 12
@@ -29,11 +31,6 @@ typedef enum { INT4 = 4, INT8 = 8, BFLOAT16 = 16, FLOAT32 = 32 } Encoding;
 /* A payload may start at any address. */
 typedef float Float32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Bits16 __attribute__((aligned(1), may_alias));
-
-typedef struct {
-    Py_buffer buffer;
-    float weight;
-} Input;
 
 INLINE int has_scales(Encoding encoding) { return encoding <= INT8; }
 
@@ -116,16 +113,16 @@ INLINE float decode_value(Encoding encoding, Group group, int index) {
     }
 
 INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent,
-                       const Input *inputs, Py_ssize_t input_count, Py_ssize_t value_count,
+                       const Term *terms, Py_ssize_t term_count, Py_ssize_t value_count,
                        Py_ssize_t start, int size) {
     float sums[GROUP_SIZE];
     if (parent)
         for (int i = 0; i < size; i++) sums[i] = parent[start + i];
     else
         for (int i = 0; i < size; i++) sums[i] = 0;
-    for (const Input *input = inputs; input < inputs + input_count; input++) {
-        Group group = open_group(encoding, input->buffer.buf, value_count, start);
-        float weight = input->weight;
+    for (const Term *term = terms; term < terms + term_count; term++) {
+        Group group = open_group(encoding, term->payload.buf, value_count, start);
+        float weight = term->weight;
         if (encoding == INT4) {
             FOR_EACH_NIBBLE(group, size, sums[index] += (float)element * group.scale * weight);
             continue;
@@ -137,11 +134,11 @@ INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent
 }
 
 MULTIVERSIONED static void fold_values(Encoding encoding, Float32 *output, const Float32 *parent,
-                                       const Input *inputs, Py_ssize_t input_count,
+                                       const Term *terms, Py_ssize_t term_count,
                                        Py_ssize_t value_count) {
 #define FOLD(constant_encoding)                                                             \
-    FOR_EACH_GROUP(value_count, fold_group(constant_encoding, output, parent, inputs,       \
-                                           input_count, value_count, start, size))
+    FOR_EACH_GROUP(value_count, fold_group(constant_encoding, output, parent, terms,        \
+                                           term_count, value_count, start, size))
     if (encoding == FLOAT32) FOLD(FLOAT32)
     else if (encoding == BFLOAT16) FOLD(BFLOAT16)
     else if (encoding == INT8) FOLD(INT8)
@@ -284,33 +281,22 @@ static int open_buffer(PyObject *object, Py_buffer *buffer, Encoding encoding,
 }
 
 static PyObject *fold(PyObject *module, PyObject *arguments) {
-    Py_buffer output, parent = {0};
-    PyObject *parent_object, *terms;
+    Fold call = {0};
+    PyObject *parent, *terms;
     Encoding encoding;
-    if (!PyArg_ParseTuple(arguments, "w*OO!O&", &output, &parent_object, &PyTuple_Type, &terms,
+    if (!PyArg_ParseTuple(arguments, "w*OO!O&", &call.output, &parent, &PyTuple_Type, &terms,
                           parse_encoding, &encoding))
         return NULL;
-    Py_ssize_t value_count = output.len / 4, input_count = PyTuple_Size(terms);
-    Input *inputs = PyMem_Calloc((size_t)input_count, sizeof *inputs);
-    if (!inputs) PyErr_NoMemory();
-    int is_valid = inputs && check_size(&output, FLOAT32, value_count) &&
-                   (parent_object == Py_None ||
-                    open_buffer(parent_object, &parent, FLOAT32, value_count));
-    for (Py_ssize_t i = 0; is_valid && i < input_count; i++) {
-        PyObject *payload;
-        is_valid = PyArg_Parse(PyTuple_GetItem(terms, i), "(Of)", &payload, &inputs[i].weight) &&
-                   open_buffer(payload, &inputs[i].buffer, encoding, value_count);
-    }
+    int is_valid = open_fold(&call, parent, terms);
+    for (Py_ssize_t i = 0; is_valid && i < call.term_count; i++)
+        is_valid = check_size(&call.terms[i].payload, encoding, call.value_count);
     if (is_valid) {
         Py_BEGIN_ALLOW_THREADS
-        fold_values(encoding, output.buf, parent.buf, inputs, input_count, value_count);
+        fold_values(encoding, call.output.buf, call.parent.buf, call.terms, call.term_count,
+                    call.value_count);
         Py_END_ALLOW_THREADS
     }
-    for (Py_ssize_t i = 0; inputs && i < input_count; i++) PyBuffer_Release(&inputs[i].buffer);
-    PyMem_Free(inputs);
-    PyBuffer_Release(&parent);
-    PyBuffer_Release(&output);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    return close_fold(&call);
 }
 
 static PyObject *compute_squared_norm(PyObject *module, PyObject *arguments) {
