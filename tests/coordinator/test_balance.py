@@ -63,3 +63,18 @@ def test_measured_weights_outlast_the_loss_of_a_worker():
     shards = place_chunks(LAYOUT, WORKERS[:3], SITE_COUNTS, measured).shards
 
     assert len(shards[1]) == pytest.approx(len(shards[0]) + len(shards[2]), rel=0.1)
+
+
+@pytest.mark.parametrize(("served_rate", "expected_rate"), [(300e6, 600e6), (20e6, 200e6)])
+def test_ingest_estimate_follows_the_serving_rate_and_outlasts_a_placement(
+    served_rate, expected_rate
+):
+    balancer = Balancer(place_chunks(LAYOUT, WORKERS, SITE_COUNTS, None, None), now=0)
+    for second in range(1, 11):
+        for worker in WORKERS:
+            balancer.record_served_bytes(worker.worker_id, int(served_rate), second)
+    balancer.take_weights(20)
+    halved = Balancer(place_chunks(LAYOUT, WORKERS[:2], SITE_COUNTS, None, None), 20, balancer)
+
+    assert balancer.ingest_bytes_per_second == pytest.approx(expected_rate)
+    assert halved.ingest_bytes_per_second == pytest.approx(expected_rate / 2)

@@ -22,6 +22,7 @@ class RoundStatus(Record):
     max_staleness: Count
     min_base_version: Count  # the last rollback's version
     max_local_epochs: dict[str, PositiveNumber] = {}  # by block, if it has a limit
+    ingest_seconds: FiniteFloat = 0  # that the workers need to receive every site's update
 
 
 GET_ROUND = Call("/v1/round", {Role.SITE, Role.OPERATOR}, RoundRequest, RoundStatus)

@@ -1,5 +1,6 @@
 """The open round on a site's own clock, and the latest safe time to start an update."""
 
+import random
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ UPLOAD_SAFETY_FACTOR = 1.5
 MARGIN_FRACTION = 0.1  # of the round's duration
 MAX_MARGIN_SECONDS = 10
 MAX_BLOCKING_FRACTION = 1 / 3  # for a site that cannot train while it uploads
+MAX_STAGGER_FRACTION = 0.6  # of the round's duration; downloads need the rest
 ESTIMATE_DECAY = 0.7  # per update, after a slow one
 
 
@@ -31,11 +33,16 @@ async def fetch_round_info(leader: LeaderClient, after: int | None) -> RoundInfo
 
 
 class UploadTimer:
-    """Estimates the time from the start of an update until it is accepted."""
+    """Estimates the time from the start of an update until it is accepted.
+
+    Each update also starts earlier by a random part of the time that the workers need for all
+    sites' updates, so that these arrive at a rate that the workers sustain.
+    """
 
     def __init__(self, download_seconds: float) -> None:
         self._download_seconds = download_seconds
         self._upload_seconds: float | None = None
+        self._draw_stagger()
 
     def record_upload(
         self,
@@ -55,12 +62,15 @@ class UploadTimer:
         )
         seconds = min(seconds, info.status.duration_seconds)
         self._upload_seconds = max(seconds, ESTIMATE_DECAY * (self._upload_seconds or 0))
+        self._draw_stagger()
 
     def compute_seconds_left(self, info: RoundInfo, base_version: int) -> float:
         """Return the time until an update from `base_version` must start to meet its deadline."""
         if info.status.latest_version > base_version:
             return 0
-        lead_seconds = self.compute_lead_seconds(info.status.duration_seconds)
+        duration_seconds = info.status.duration_seconds
+        window_seconds = min(info.status.ingest_seconds, MAX_STAGGER_FRACTION * duration_seconds)
+        lead_seconds = self.compute_lead_seconds(duration_seconds) + self._stagger * window_seconds
         return max(info.seconds_to_deadline - lead_seconds, 0)
 
     def compute_lead_seconds(self, duration_seconds: float) -> float:
@@ -69,3 +79,6 @@ class UploadTimer:
         # A version from the site's cache says little about its link.
         upload_seconds = self._upload_seconds or max(self._download_seconds, margin_seconds)
         return UPLOAD_SAFETY_FACTOR * upload_seconds + min(margin_seconds, MAX_MARGIN_SECONDS)
+
+    def _draw_stagger(self) -> None:
+        self._stagger = random.SystemRandom().random()  # all sites may seed `random` alike

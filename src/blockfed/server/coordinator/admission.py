@@ -5,6 +5,7 @@ would occupy that memory for minutes, so they draw on the disk budget, and those
 the deadline on half of it at most.
 """
 
+import functools
 import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
@@ -52,6 +53,15 @@ class Admission:
         self._block_sizes: dict[tuple[str, Encoding], NDArray[np.int64]] = {}
         self._demands: dict[PendingUpload, _Demand] = {}
         self._busy_at = -math.inf
+
+    @functools.cached_property
+    def round_bytes(self) -> int:
+        """The size of one update of every site, before lossless coding."""
+        encoding = self._layout.schema.encodings.upload
+        return sum(
+            self._site_counts.get(block, 0) * int(self._get_block_size(block, encoding).sum())
+            for block in self._layout.blocks
+        )
 
     def select_uploads(
         self,

@@ -68,7 +68,9 @@ async def assign_chunks(
         await state_store.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
     admission = Admission(context.layout, placement, state_store.site_counts)
-    return Assignment(stamp, placement, admission, Balancer(placement, get_monotonic_time()))
+    previous_balancer = context.assignment.balancer if context.assignment else None
+    balancer = Balancer(placement, get_monotonic_time(), previous_balancer)
+    return Assignment(stamp, placement, admission, balancer)
 
 
 async def _locate_accumulators(context: LeaderContext) -> Holders | None:

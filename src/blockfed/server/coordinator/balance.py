@@ -19,6 +19,7 @@ MIN_IMBALANCE = 1.1  # the slowest machine's time over the time with perfect wei
 MIN_WEIGHT = 0.5
 MAX_WEIGHT = 1.25
 IDLE_SECONDS = 2
+INGEST_FRACTION = 0.5  # of the serving rate; 0.67 was measured, and the rest is a margin
 
 
 @dataclass
@@ -45,10 +46,18 @@ class _Meter:
 class Balancer:
     """The measurements of one placement."""
 
-    def __init__(self, placement: Placement, now: float) -> None:
+    def __init__(
+        self, placement: Placement, now: float, previous: "Balancer | None" = None
+    ) -> None:
+        self._worker_rate: float = previous._worker_rate if previous else MIN_BYTES_PER_SECOND
         self._placement = placement
         self._meters = {worker.worker_id: _Meter(now) for worker in placement.workers}
         self._served_at: float | None = None
+
+    @property
+    def ingest_bytes_per_second(self) -> float:
+        """A low estimate of the rate at which all workers together receive and fold uploads."""
+        return INGEST_FRACTION * self._worker_rate * len(self._placement.workers)
 
     def record_served_bytes(self, worker_id: str, size: int, now: float) -> None:
         if meter := self._meters.get(worker_id):
@@ -66,6 +75,7 @@ class Balancer:
         median_bytes = statistics.median(meter.total_bytes for meter in meters)
         if median_rate < MIN_BYTES_PER_SECOND or median_bytes < MIN_SERVING_SECONDS * median_rate:
             return None
+        self._worker_rate = median_rate
         speeds = self._average_by_machine([meter.bytes_per_second for meter in meters])
         return self._select_weights(speeds)
 

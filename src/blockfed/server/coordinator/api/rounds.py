@@ -20,6 +20,11 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
     state = context.state_store.state
     rounds = state.settings.rounds
     limits = {b.name: state.settings.get_max_local_epochs(b) for b in context.layout.schema.blocks}
+    ingest_seconds = 0.0
+    if assignment := context.assignment:
+        ingest_seconds = (
+            assignment.admission.round_bytes / assignment.balancer.ingest_bytes_per_second
+        )
     return RoundStatus(
         latest_version=state.latest.number,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
@@ -29,4 +34,5 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
         max_staleness=rounds.max_staleness,
         min_base_version=state.min_base_version,
         max_local_epochs={name: limit for name, limit in limits.items() if limit < math.inf},
+        ingest_seconds=ingest_seconds,
     )

@@ -1,0 +1,33 @@
+import random
+import time
+
+import pytest
+
+from blockfed.protocol.rounds import RoundStatus
+from blockfed.site.rounds import RoundInfo, UploadTimer
+
+
+def sample_seconds_left(ingest_seconds):
+    random.seed(0)  # as every site's training script may do
+    status = RoundStatus(
+        latest_version=0,
+        seconds_to_deadline=6000,
+        duration_seconds=6000,
+        is_paused=False,
+        close_when_complete=False,
+        max_staleness=1,
+        min_base_version=0,
+        ingest_seconds=ingest_seconds,
+    )
+    info, timer = RoundInfo(status, time.monotonic()), UploadTimer(download_seconds=0)
+    timer.record_upload(60, info)
+    return timer.compute_seconds_left(info, 0)
+
+
+@pytest.mark.parametrize(("ingest_seconds", "window_seconds"), [(0, 0), (2000, 2000), (9000, 3600)])
+def test_uploads_spread_over_the_ingest_time(ingest_seconds, window_seconds):
+    starts = sorted(sample_seconds_left(ingest_seconds) for _ in range(4000))
+
+    assert starts[-1] == pytest.approx(5900, abs=50)
+    assert starts[2000] == pytest.approx(5900 - window_seconds / 2, abs=250)
+    assert starts[0] == pytest.approx(5900 - window_seconds, abs=50)
