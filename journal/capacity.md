@@ -48,3 +48,16 @@ leadership had moved six times during its uploads.
 
 The margin at the limit is thin on an overloaded machine. The guard still recomputes every block's medians for each
 batch, which took 90% of the leader's time.
+
+## The site count
+
+A later review found that 50,000 sites could not have worked. The cluster's state is one etcd value of at most 1.5 MiB.
+It holds 96 bytes for each replaced key, and a site has one from its first renewal on. A void adds 67 bytes for each of
+up to 10,000 sites. From about 9,400 renewed sites with long names, a void's transaction was therefore too large for
+every leader. From about 16,300, so was a renewal. These counts are computed.
+
+| Option | Verdict |
+|---|---|
+| One etcd key for each replaced key | A second stored format, and every reconcile would still send all revoked IDs to each worker |
+| Raise etcd's limit | Not possible with an external etcd, and each replica reads the state four times a second |
+| **10,000 sites and 12,000 replaced keys; voided names fill the remaining space** | 25 times the reference federation. No run has had more than 4,000 sites. |

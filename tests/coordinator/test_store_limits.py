@@ -1,6 +1,7 @@
 """The largest transactions fit etcd's limits. A larger one would crash each leader in turn."""
 
 import asyncio
+import time
 from unittest import mock
 
 import numpy as np
@@ -8,15 +9,17 @@ import pytest
 from safetensors.numpy import save_file
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.capacity import MAX_REPLACED_KEY_COUNT, MAX_SITE_COUNT
 from blockfed.model.config import MAX_BLOCK_COUNT, MAX_STALENESS_LIMIT, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.membership import SiteRecord
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
+from blockfed.server.coordinator.api.certificates import _replace_key
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.round import OpenRound
 from blockfed.server.coordinator.state import REFUSAL_PREFIX, BatchRecord, ClusterState
@@ -135,3 +138,33 @@ def test_init_refuses_too_many_chunks(tmp_path):
         pytest.raises(ConfigurationError, match=r"4 chunks.*raise cluster\.chunk_bytes=512"),
     ):
         initialize_federation(config_path, model_path, tmp_path / "out", [mock.Mock()], [])
+
+
+def add_replaced_keys(state, key_count, expires_at):
+    replacements = {f"{index:024}": ("f" * 24, expires_at) for index in range(key_count)}
+    return state.replace(revoked_credentials=tuple(replacements), key_replacements=replacements)
+
+
+@pytest.mark.parametrize("key_count", [0, MAX_SITE_COUNT, MAX_REPLACED_KEY_COUNT])
+def test_round_of_the_most_sites_is_voided_after_their_renewals(key_count):
+    state_store, uploads = create_state_store(CheckedLeadership()), create_uploads(MAX_SITE_COUNT)
+    state_store.state = add_replaced_keys(state_store.state, key_count, int(time.time()))
+    state_store.round.append_batch(build_batch(state_store, uploads))
+
+    asyncio.run(state_store.reset_round({upload.site: REFUSAL for upload in uploads[:100]}))
+
+    assert len(state_store.state.voided_sites) >= (1000 if key_count else MAX_SITE_COUNT - 100)
+
+
+def test_site_renews_only_while_its_replaced_key_fits_the_state():
+    state, now = create_state_store(None).state, int(time.time())
+    site, worker = (
+        Peer(role, "a", "", key_id="old", expires_at=now) for role in (Role.SITE, Role.WORKER)
+    )
+    full_state = add_replaced_keys(state, MAX_REPLACED_KEY_COUNT, now)
+    expired_state = add_replaced_keys(state, MAX_REPLACED_KEY_COUNT, 0)
+
+    with pytest.raises(RequestError, match="limit of 12,000 replaced keys"):
+        _replace_key(full_state, site, "new")
+    assert "old" in _replace_key(full_state, worker, "new").key_replacements
+    assert _replace_key(expired_state, site, "new").key_replacements == {"old": ("new", now)}

@@ -4,7 +4,9 @@ DEFAULT_PLANNED_SITE_COUNT = 400
 # A contribution is one block of one site. It takes up to 0.8 kB of a ledger, and the leader
 # processes a ledger between two renewals of its leadership. See journal/capacity.md.
 MAX_CONTRIBUTION_COUNT = 300_000
-MAX_SITE_COUNT = 50_000
+# Each site's last replaced key takes 96 bytes of the cluster's state, which is one etcd value.
+MAX_SITE_COUNT = 10_000
+MAX_REPLACED_KEY_COUNT = 12_000  # a site has two for a day after its renewal
 # In one ledger, as JSON:
 MAX_METRIC_BYTES = 16 << 20
 MAX_EVALUATION_BYTES = 32 << 20

@@ -29,7 +29,9 @@ from blockfed.server.metadata.store import MetadataStore, Transaction
 
 # An etcd transaction holds at most 128 operations and 1.5 MiB.
 MAX_REFUSALS_PER_TRANSACTION = 100
-MAX_VOIDED_SITES = 10_000  # a new leader extends the deadline only for these
+# A new leader extends the deadline only for the voided sites that fit in a state of this size.
+MAX_VOIDED_STATE_BYTES = 1200 << 10
+VOIDED_SITE_BYTES = 67  # the longest name, in a JSON list
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -197,7 +199,9 @@ class StateStore:
             {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
         )
         voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
-        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)[:MAX_VOIDED_SITES]))
+        free_bytes = MAX_VOIDED_STATE_BYTES - len(self.state.replace(voided_sites=()).encode())
+        stored_count = max(free_bytes, 0) // VOIDED_SITE_BYTES
+        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)[:stored_count]))
         first_part, *other_parts = _split_refusals(records) or [[]]
         await self._leadership.write_transaction(
             Transaction(

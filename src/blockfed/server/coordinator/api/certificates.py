@@ -7,6 +7,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from blockfed.model.capacity import MAX_REPLACED_KEY_COUNT
 from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
@@ -88,7 +89,11 @@ def _replace_key(state: ClusterState, peer: Peer, new_key_id: str) -> ClusterSta
     if is_early and _count_predecessors(state, peer.key_id) >= MAX_EARLY_RENEWALS:
         detail = f"the certificate of {peer.name!r} is not due for renewal; check the clock"
         raise RequestError(ErrorCode.FORBIDDEN, detail)
-    return state.add_key_replacement(peer.key_id, new_key_id, peer.expires_at, now)
+    state = state.add_key_replacement(peer.key_id, new_key_id, peer.expires_at, now)
+    if peer.role is Role.SITE and len(state.key_replacements) > MAX_REPLACED_KEY_COUNT:
+        detail = f"the cluster holds its limit of {MAX_REPLACED_KEY_COUNT:,} replaced keys"
+        raise RequestError(ErrorCode.TOO_LARGE, f"{detail}; renew again once some have expired")
+    return state
 
 
 def _count_predecessors(state: ClusterState, key_id: str) -> int:
