@@ -81,7 +81,9 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
             await operator.call(CLOSE_ROUND, VersionNumber(number=state_store.round.number))
             await simulation.wait_until(context.uploads.list_groups, "the uploads are compacted")
             await asyncio.sleep(2)
-            assert not any(node.service.staging.uploads for node in simulation.cluster.workers)
+            stagings = [node.service.staging for node in simulation.cluster.workers]
+            assert not any(staging.memory_bytes or staging.disk_bytes for staging in stagings)
+            compacted_ids = set(context.uploads.by_upload_id)
             revoked_site, *other_sites = simulation.workload.sites
             revoked_site.node.crash()
             await operator.call(membership.REVOKE_SITE, membership.SiteName(name=revoked_site.name))
@@ -95,6 +97,7 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
         await simulation.wait_until(lambda: len(state_store.round.updates) == 3, "the others count")
 
         assert state_store.round.updates.keys() == {site.name for site in other_sites}
-        assert {member.sum_id for member in members} == {None}
+        assert members
+        assert compacted_ids.isdisjoint(member.upload_id for member in members)
 
     run_until_checked(scenario)

@@ -108,6 +108,8 @@ class StagedSummary(Record):
     non_finite_chunk_index: int | None = None
     range_fault: str | None = None
     foreign_indexes: tuple[int, ...] = ()  # of the staged chunks that other workers own
+    summed_indexes: tuple[int, ...] = ()  # of the chunks that `Compact` has replaced
+    group_id: SequenceId | None = None  # of that command
 
 
 class PrepareReply(Record):
@@ -120,12 +122,12 @@ class FoldMember(Record):
     buffer_only_blocks: tuple[str, ...] = ()
     # By chunk index: the ID of the worker whose staged copy counts, if that is not the owner.
     delegates: Annotated[dict[int, str], OMIT_IF_EMPTY] = {}
-    sum_id: Annotated[SequenceId | None, OMIT_IF_EMPTY] = None  # if `Compact` replaced its chunks
 
 
 class Compact(ShardCommand):
-    """Stages the weighted sums that are to replace the members. The stamp is the sums' ID."""
+    """Replaces the members' staged chunks with their weighted sums. Idempotent."""
 
+    group_id: SequenceId
     members: tuple[FoldMember, ...]
 
 

@@ -158,10 +158,13 @@ class UpdateSender:
             stream_key = object()
             open_streams[stream_key] = address
             try:
-                await self._send_chunks(plan, address, chunks, network)
+                # From level 2 on, a chunk counts at any worker that holds it.
+                known_indexes = staged_indexes if plan.feature_level >= 2 else set()
+                await self._send_chunks(plan, known_indexes, address, chunks, network)
             finally:
                 del open_streams[stream_key]
 
+        staged_indexes: set[int] = set()
         errors = await run_transfers(
             self._leader.network,
             group_by_owner(plan, self._chunks),
@@ -209,10 +212,14 @@ class UpdateSender:
                     return
 
     async def _send_chunks(
-        self, plan: UploadPlan, address: Address, chunks: Iterable[Chunk], network: Network
+        self,
+        plan: UploadPlan,
+        staged_indexes: set[int],  # extended by those at `address`
+        address: Address,
+        chunks: Iterable[Chunk],
+        network: Network,
     ) -> None:
         timeout = TRANSFER_TIMEOUT_SECONDS * self._leader.load_factor
-        staged_indexes: set[int] = set()
         if plan.is_resumed:
             reply = await network.call(address, LIST_STAGED_CHUNKS, plan.grant, timeout)
             staged_indexes.update(reply.chunk_indexes)

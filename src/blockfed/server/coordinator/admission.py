@@ -79,12 +79,12 @@ class Admission:
         are_workers_idle = self._update_idle_state(reports, now)
         admitted = [upload for upload in uploads if upload.grant]
         for group in {upload.group for upload in admitted if upload.group}:
-            blocks = {block for member in group.members.values() for block in member.term.weights}
+            blocks = {block for u in group.members for block in u.declaration.example_counts}
             free_memory -= sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
-            if upload.group and upload.group.is_summed:
-                continue
             size = self._demands[upload].size
+            if upload.summed_fraction:
+                size = (size * (1 - upload.summed_fraction)).astype(np.int64)
             is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
             if is_overdue and are_workers_idle and not upload.is_slow:
                 upload.is_slow = not upload.completion and bool((size <= free_disk).all())

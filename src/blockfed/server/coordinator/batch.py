@@ -4,6 +4,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from blockfed.model.checksum import add_checksums
 from blockfed.model.layout import Layout
@@ -27,6 +28,14 @@ from blockfed.server.coordinator.voiding import refuse_early_outliers
 logger = logging.getLogger(__name__)
 
 
+class Validation(NamedTuple):
+    """Each field is keyed by site."""
+
+    updates: dict[str, AcceptedUpdate]  # those with valid values, even if refused
+    faults: dict[str, Refusal]
+    limited_sites: set[str]  # whose weights depend on the guard's samples
+
+
 async def run_batch(
     context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
 ) -> None:
@@ -35,19 +44,14 @@ async def run_batch(
     if not staged_uploads:
         return
 
-    updates, faults = measure_uploads(context, staged_uploads)
+    updates, faults, _ = validate_uploads(context, staged_uploads)
     if await refuse_early_outliers(context):
         return  # these uploads stay staged for the next batch, so their sites need not resend
-    state = state_store.state
-    verdicts = state_store.round.guard.judge_updates(updates, state.settings, state.feature_level)
-    updates, faults = updates | verdicts.limited_updates, verdicts.refusals | faults
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = build_members(staged_uploads, accepted)
-    for group in dict.fromkeys(upload.group for upload in staged_uploads if upload.group):
-        if any(members.get(upload) != member for upload, member in group.members.items()):
-            context.dissolve_groups([group])  # its sums hold an update or a weight that is void
-            return
+    if dissolve_mismatched_groups(context, staged_uploads, members):
+        return
     batch = BatchRecord(
         batch_id=context.issue_stamp(),
         updates=tuple(accepted.values()),
@@ -85,41 +89,49 @@ def build_members(
                 upload_id=upload.grant.upload_id,
                 weights=update.weights,
                 buffer_only_blocks=update.buffer_only_blocks,
-                sum_id=upload.group.sum_id if upload.group else None,
             )
             members[upload] = Member(term, prepared)
     return members
 
 
+def dissolve_mismatched_groups(
+    context: LeaderContext,
+    uploads: Iterable[PendingUpload],
+    members: Mapping[PendingUpload, Member],
+) -> bool:
+    """Dissolve the groups whose sums hold a void update or weight. Returns True if any did."""
+    groups = dict.fromkeys(upload.group for upload in uploads if upload.group)
+    mismatched_groups = [group for group in groups if not group.matches_members(members)]
+    context.dissolve_groups(mismatched_groups)
+    return bool(mismatched_groups)
+
+
 async def select_staged_uploads(
     context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
 ) -> dict[PendingUpload, PreparedUpload]:
-    """Return the undecided uploads whose every chunk is staged, with the workers' summaries."""
+    """Return the undecided uploads that are fully staged, as are the others of their groups."""
     completions = {upload: upload.completion for upload in uploads if upload.completion}
-    results = {u: u.group.members[u].prepared for u in completions if u.group}
-    if upload_ids := {u: c.upload_id for u, c in completions.items() if u not in results}:
-        replies = await prepare_uploads(context, assignment, list(upload_ids.values()))
-        results.update(zip(upload_ids, replies, strict=True))
-    staged_uploads = {
-        upload: results[upload]
+    results = await prepare_uploads(context, assignment, completions)
+    checked_uploads = [
+        upload
         for upload, completion in completions.items()
-        if await _check_upload(context, upload, completion, results[upload].parts)
-    }
+        if await _check_upload(context, upload, completion, results[upload])
+    ]
     # A site may have been revoked while another upload was checked.
-    return {u: p for u, p in staged_uploads.items() if u.site in context.state_store.sites}
+    staged = {u: results[u] for u in checked_uploads if u.site in context.state_store.sites}
+    return {
+        u: p for u, p in staged.items() if not u.group or u.group.members.keys() <= staged.keys()
+    }
 
 
 async def _check_upload(
     context: LeaderContext,
     upload: PendingUpload,
     completion: Completion,
-    parts: Sequence[StagedSummary],
+    prepared: PreparedUpload,
 ) -> bool:
     """Return whether the upload is fully staged and undecided. Otherwise, notify its site."""
-    state_store, blocks = context.state_store, upload.declaration.example_counts
-    chunk_count = len(
-        context.layout.get_trainable_chunks(blocks, upload.declaration.buffer_only_blocks)
-    )
+    state_store = context.state_store
     if (
         await state_store.look_up_update(upload.site, upload.declaration)
         or upload.site in state_store.round.updates
@@ -127,9 +139,9 @@ async def _check_upload(
         or context.uploads.by_site.get(upload.site) is not upload
     ):
         context.uploads.remove_upload(upload)
-    elif sum(part.chunk_count for part in parts) < chunk_count:
+    elif prepared.has_missing_chunks:
         upload.completion = None
-    elif add_checksums(part.checksum for part in parts) != completion.checksum:
+    elif add_checksums(part.checksum for part in prepared.parts) != completion.checksum:
         logger.warning("the chunks of site %s do not match its checksum", upload.site)
         context.uploads.remove_upload(upload)  # a new grant has no staged chunks
     else:
@@ -138,12 +150,23 @@ async def _check_upload(
     return False
 
 
-def measure_uploads(
+def validate_uploads(
+    context: LeaderContext, uploads: dict[PendingUpload, PreparedUpload]
+) -> Validation:
+    updates, faults = _measure_uploads(context, uploads)
+    state, guard = context.state_store.state, context.state_store.round.guard
+    guard.set_sites(context.state_store.sites)
+    verdicts = guard.judge_updates(updates, state.settings, state.feature_level)
+    limited_updates = verdicts.limited_updates
+    return Validation(updates | limited_updates, verdicts.refusals | faults, set(limited_updates))
+
+
+def _measure_uploads(
     context: LeaderContext, uploads: dict[PendingUpload, PreparedUpload]
 ) -> tuple[dict[str, AcceptedUpdate], dict[str, Refusal]]:
     """Return the updates with valid values, which join the guard's samples, and the faults."""
     state_store, updates, faults = context.state_store, {}, {}
-    for upload, (parts, _) in uploads.items():
+    for upload, (parts, _, _) in uploads.items():
         site, declaration = state_store.sites[upload.site], upload.declaration
         value_fault = _find_value_fault(context.layout, parts)
         if fault := select_refusal([state_store.check_declaration(site, declaration), value_fault]):

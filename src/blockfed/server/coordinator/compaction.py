@@ -2,6 +2,7 @@
 
 Workers replace a group's chunks with their weighted sums, which needs no transfer. This changes
 only soft state: a batch still validates each update, and the sites resend if it cannot use a group.
+The sums outlive a leader and an assignment; see journal/compaction-recovery.md.
 """
 
 import logging
@@ -9,12 +10,15 @@ from typing import NoReturn
 
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.workers import COMPACT, Compact
-from blockfed.server.coordinator.batch import build_members, measure_uploads, select_staged_uploads
-from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.batch import (
+    build_members,
+    dissolve_mismatched_groups,
+    select_staged_uploads,
+    validate_uploads,
+)
+from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
 from blockfed.server.coordinator.uploads import Group, PendingUpload, claim_uploads
 from blockfed.transport.leader import Backoff
-
-TICK_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -42,38 +46,36 @@ async def run_compactions(context: LeaderContext) -> NoReturn:
 async def _compact_uploads(
     context: LeaderContext, assignment: Assignment, uploads: list[PendingUpload]
 ) -> None:
-    context.uploads.record_compaction(uploads)
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
-    updates, faults = measure_uploads(context, staged_uploads)
-    state, guard = context.state_store.state, context.state_store.round.guard
-    verdicts = guard.judge_updates(updates, state.settings, state.feature_level)
-    staged_uploads = {
-        upload: prepared
-        for upload, prepared in staged_uploads.items()
-        if upload.site not in faults and upload.site not in verdicts.sites
-    }
-    if len(staged_uploads) < 2 or context.assignment is not assignment:
+    updates, faults, limited_sites = validate_uploads(context, staged_uploads)
+    excluded_sites = limited_sites.union(faults)
+    context.uploads.exclude_from_groups(u for u in uploads if u.site in excluded_sites)
+    members = build_members(
+        staged_uploads, {site: u for site, u in updates.items() if site not in excluded_sites}
+    )
+    if dissolve_mismatched_groups(context, staged_uploads, members):
         return
-    group = Group(context.issue_stamp(), {})
-    for upload in staged_uploads:
-        upload.group = group
-    group.members = members = build_members(staged_uploads, updates)
+    groups = {upload.group for upload in members}  # `prepare` may have found an earlier leader's
+    if len(groups) != 1 or context.assignment is not assignment:
+        return
+    group = groups.pop() or Group(context.issue_stamp())
+    if not group.members and len(members) < 2:
+        return
+    for upload, member in members.items():
+        group.add_member(upload, member.term.weights)
     workers = assignment.placement.workers
-    try:
-        await context.send_commands(
-            workers,
-            COMPACT,
-            lambda worker_index, worker: Compact(
-                stamp=group.sum_id,
-                worker_id=worker.worker_id,
-                assignment_id=assignment.id,
-                members=tuple(member.build_term(worker_index) for member in members.values()),
-            ),
-            bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
-        )
-    except RequestError:
-        for upload in members:
-            upload.group = None
-        raise
-    group.is_summed = True
-    context.publish_changes([])  # the next reconcile lists the sums in place of the uploads
+    await context.send_commands(
+        workers,
+        COMPACT,
+        lambda worker_index, worker: Compact(
+            stamp=context.issue_stamp(),
+            worker_id=worker.worker_id,
+            assignment_id=assignment.id,
+            group_id=group.id,
+            members=tuple(member.build_term(worker_index) for member in members.values()),
+        ),
+        bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
+    )
+    for upload in members:
+        upload.summed_fraction = 1
+    context.admission_signal.notify()

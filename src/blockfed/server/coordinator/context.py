@@ -28,6 +28,7 @@ from blockfed.server.coordinator.workers import WorkerPool
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.leadership import Leadership
 
+TICK_SECONDS = 0.25  # the longest wait of a control loop for its signal
 CONFIRMATION_TIMEOUT_SECONDS = 2
 REDECLARATION_SECONDS = 5  # for sites to find a new leader
 # A command's timeout catches only a worker that is slow but still answers reconciles.
@@ -137,7 +138,7 @@ class LeaderContext:
 
     def record_error(self, error: RequestError) -> None:
         self.last_error = error
-        if error.code is ErrorCode.MISSING_STATE:  # `prepare` does not look for a group's sums
+        if error.code is ErrorCode.MISSING_STATE:  # `prepare` does not compare the weights in a sum
             self.dissolve_groups(self.uploads.list_groups())
         self.schedule.clear_cutoff()
 
@@ -149,18 +150,18 @@ class LeaderContext:
 
     def set_assignment(self, new: Assignment | None) -> None:
         old, self.assignment = self.assignment, new
+        # These sites were on time, but may now have to resend the chunks that moved.
+        uploads = {i: u for i, u in self.uploads.by_upload_id.items() if u.completion or u.group}
+        self.uploads.record_progress(uploads, now := get_monotonic_time())
         if old and new and old.placement != new.placement:
-            # These sites were on time, but must now resend the chunks that moved.
-            sites = [upload.site for upload in self.uploads.list_complete_uploads()]
-            self.schedule.extend_for_sites(sites, get_monotonic_time())
-        if not (old and new and old.placement == new.placement):
-            self.dissolve_groups(self.uploads.list_groups())
+            self.schedule.extend_for_sites((upload.site for upload in uploads.values()), now)
         if new:
             self.publish_changes(self.uploads.by_site)
 
     def dissolve_groups(self, groups: Iterable[Group]) -> None:
         """Have the members' sites, which were on time, ask for a new grant and resend."""
         uploads = [upload for group in groups for upload in group.members]
+        self.uploads.exclude_from_groups(uploads)  # others' faults cost each at most one resend
         for upload in uploads:
             self.uploads.remove_upload(upload)  # its memory is no longer reserved
         if sites := [upload.site for upload in uploads]:
@@ -222,7 +223,7 @@ class LeaderContext:
             worker_id=worker.worker_id,
             heads=self.state_store.round.heads,
             open_batch_id=self.open_batch_id,
-            live_upload_ids=None if self.is_recovering else self.uploads.list_live_ids(),
+            live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
             persisted_ids=self.persisted.list_ids(),
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,

@@ -18,8 +18,9 @@ from blockfed.server.coordinator.commit import (
     finalize_round,
 )
 from blockfed.server.coordinator.compaction import run_compactions
-from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
 from blockfed.server.coordinator.early_vote import EarlyVoter
+from blockfed.server.coordinator.prepare import resume_uploads
 from blockfed.server.coordinator.replay import run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
 from blockfed.server.coordinator.uploads import claim_uploads, select_batch
@@ -27,7 +28,6 @@ from blockfed.server.coordinator.voiding import refuse_early_outliers, refuse_re
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
-TICK_SECONDS = 0.25
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
 MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
@@ -99,6 +99,7 @@ class Driver:
         await refuse_early_outliers(context)
 
         now = get_monotonic_time()
+        self._dissolve_stalled_groups(now)
         cutoff = self._get_cutoff(now)
         voter = self._early_voter
         context.set_closing(cutoff is not None or (voter.is_voting and voter.is_deadline_near(now)))
@@ -121,10 +122,20 @@ class Driver:
             with claim_uploads(batch):
                 await run_batch(context, assignment, batch)
             self._is_assignment_valid = True
-        elif uploads:  # a compaction has claimed them
+        elif uploads or cutoff is None:  # a compaction has claimed them
             await context.driver_signal.wait(TICK_SECONDS)
         elif not await refuse_early_outliers(context, is_closing=True):
             await self._commit_round(assignment)
+
+    def _dissolve_stalled_groups(self, now: float) -> None:
+        """A member that does not resend its missing chunks must not exclude the others."""
+        context, is_closing = self._context, self._get_cutoff(now) is not None
+        timeout = context.federation.cluster.worker_timeout_seconds
+        context.dissolve_groups(
+            group
+            for group in context.uploads.list_groups()
+            if group.is_stalled(now, timeout) or (is_closing and not group.is_complete)
+        )
 
     def _seal_round(self) -> SealedRound:
         state_store = self._context.state_store
@@ -188,8 +199,11 @@ class Driver:
             context.set_activity("the workers to take over chunks and their accumulators")
             new = await assign_chunks(context, weights, may_copy=may_copy)
         self._assignment_attempt_count = 0
+        if new:
+            await resume_uploads(context, new)
+        else:
+            context.set_assignment(None)
         self._is_assignment_valid = True
-        context.set_assignment(new)
         return new
 
     async def _wait_for_workers(self) -> None:

@@ -23,6 +23,11 @@ class PreparedUpload(NamedTuple):
     parts: tuple[StagedSummary, ...]  # by worker; no chunk is in two of them
     # By the index of an owner or a delegate, then by chunk index: the ID of the delegate.
     delegates: Mapping[int, dict[int, str]]
+    chunk_count: int  # as declared
+
+    @property
+    def has_missing_chunks(self) -> bool:
+        return sum(part.chunk_count for part in self.parts) < self.chunk_count
 
 
 class Member(NamedTuple):
@@ -40,9 +45,37 @@ class Member(NamedTuple):
 class Group:
     """Uploads whose chunks the workers have replaced with one sum. A batch takes all or none."""
 
-    sum_id: SequenceId
-    members: dict["PendingUpload", Member] = field(repr=False)
-    is_summed: bool = False  # at every worker
+    id: SequenceId
+    # With their weights in the sums, by block. None: an earlier leader chose them.
+    members: dict["PendingUpload", dict[str, float] | None] = field(
+        default_factory=dict, repr=False
+    )
+    has_removed_member: bool = False
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.has_removed_member and all(upload.completion for upload in self.members)
+
+    @property
+    def is_claimed(self) -> bool:
+        return any(upload.is_claimed for upload in self.members)
+
+    def add_member(self, upload: "PendingUpload", weights: dict[str, float] | None) -> None:
+        upload.group, self.members[upload] = self, weights
+
+    def matches_members(self, members: Mapping["PendingUpload", Member]) -> bool:
+        """Return whether `members` has each of this group's, with its weights in the sums."""
+        return all(
+            upload in members and weights in (None, members[upload].term.weights)
+            for upload, weights in self.members.items()
+        )
+
+    def is_stalled(self, now: float, timeout: float) -> bool:
+        """Return whether the group lacks a member that has staged no chunk within `timeout`."""
+        return self.has_removed_member or any(
+            not upload.completion and now - upload.progressed_at > timeout
+            for upload in self.members
+        )
 
 
 @dataclass(eq=False)
@@ -62,6 +95,7 @@ class PendingUpload:
     completed_at: float = 0
     is_claimed: bool = False  # by a running batch or compaction
     group: Group | None = None
+    summed_fraction: float = 0  # of its chunks, which need no staging space
 
     @property
     def state(self) -> UpdateState:
@@ -80,8 +114,7 @@ class UploadTable:
     def __init__(self) -> None:
         self.by_site: dict[str, PendingUpload] = {}
         self.by_upload_id: dict[SequenceId, PendingUpload] = {}
-        # By site. An update is compacted once, so others' faults cost it at most one resend.
-        self._compacted_ids: dict[str, str] = {}
+        self._ungroupable_ids: dict[str, str] = {}  # by site: an update ID
 
     def add_upload(self, upload: PendingUpload) -> None:
         """Insert `upload` in place of the site's other one, or index its new grant."""
@@ -96,6 +129,8 @@ class UploadTable:
             del self.by_site[upload.site]
             if upload.grant:
                 del self.by_upload_id[upload.grant.upload_id]
+        if upload.group:
+            upload.group.has_removed_member = True
 
     def adopt_grant(self, grant: Grant, now: float) -> None:
         """Continue an upload that an earlier leader admitted, unless the site has a newer one."""
@@ -110,13 +145,24 @@ class UploadTable:
             upload.set_grant(grant, now, is_resumed=True)
             self.add_upload(upload)
 
+    def adopt_sums(self, upload: PendingUpload, prepared: PreparedUpload) -> None:
+        """Record how many chunks of `upload` the workers hold in a group's sums."""
+        summed_indexes = {index for part in prepared.parts for index in part.summed_indexes}
+        upload.summed_fraction = len(summed_indexes) / max(prepared.chunk_count, 1)
+        group_id = max((part.group_id for part in prepared.parts if part.group_id), default=None)
+        if group_id and upload.group is None:
+            group = next((g for g in self.list_groups() if g.id == group_id), Group(group_id))
+            group.add_member(upload, None)
+
     def record_progress(self, upload_ids: Iterable[SequenceId], now: float) -> None:
         for upload_id in upload_ids:
             if upload := self.by_upload_id.get(upload_id):
                 upload.active_at = upload.progressed_at = now
 
     def list_complete_uploads(self) -> list[PendingUpload]:
-        uploads = (upload for upload in self.by_upload_id.values() if upload.completion)
+        """Return the uploads that a batch can take, which excludes those of incomplete groups."""
+        groups = {None, *(group for group in self.list_groups() if group.is_complete)}
+        uploads = (u for u in self.by_upload_id.values() if u.completion and u.group in groups)
         return sorted(uploads, key=lambda upload: upload.completed_at)
 
     def list_groups(self) -> list[Group]:
@@ -126,25 +172,24 @@ class UploadTable:
     def has_waiting_uploads(self) -> bool:
         return len(self.by_site) > len(self.by_upload_id)
 
-    def list_live_ids(self) -> tuple[SequenceId, ...]:
-        """Return the IDs of the uploads and sums that workers must keep."""
-        entries = self.by_upload_id.items()
-        upload_ids = (i for i, upload in entries if not (upload.group and upload.group.is_summed))
-        return (*upload_ids, *(group.sum_id for group in self.list_groups()))
-
-    def record_compaction(self, uploads: Iterable[PendingUpload]) -> None:
-        self._compacted_ids |= {upload.site: upload.declaration.update_id for upload in uploads}
+    def exclude_from_groups(self, uploads: Iterable[PendingUpload]) -> None:
+        self._ungroupable_ids |= {upload.site: upload.declaration.update_id for upload in uploads}
 
     def select_compaction(self) -> list[PendingUpload]:
-        """Return the uploads to compact now: fast ones, whose memory others wait for."""
+        """Return fast uploads whose memory others wait for: a new group, or an unfinished one."""
+        complete = self.list_complete_uploads() if self.has_waiting_uploads else []
         uploads = [
             upload
-            for upload in self.list_complete_uploads()
-            if not (upload.is_claimed or upload.is_slow)
-            and self._compacted_ids.get(upload.site) != upload.declaration.update_id
+            for upload in complete
+            if not (upload.is_claimed or upload.is_slow or upload.group)
+            and self._ungroupable_ids.get(upload.site) != upload.declaration.update_id
         ]
-        uploads = limit_batch(uploads)
-        return uploads if self.has_waiting_uploads and len(uploads) >= MIN_GROUP_SIZE else []
+        if len(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
+            return uploads
+        groups = (
+            upload.group for upload in complete if upload.group and upload.summed_fraction < 1
+        )
+        return next((list(group.members) for group in groups if not group.is_claimed), [])
 
     def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
         """Return whether to fold now. A larger batch costs less backup traffic per update."""

@@ -96,7 +96,7 @@ class Shard:
             chunk = self._layout.chunks[index]
             delegate_id = None if index in self.chunks else command.worker_id
             if members := _select_members(chunk, command.members, delegate_id):
-                await staging.add_sum(command.stamp, chunk, members)
+                await staging.sum_chunks(command.group_id, chunk, members)
                 await asyncio.sleep(0)
 
     async def compute_partial_sums(

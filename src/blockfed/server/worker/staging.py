@@ -5,7 +5,7 @@ import math
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Container, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -39,24 +39,25 @@ def check_encoding(chunk: Chunk, declared: Encoding | None, header: FrameHeader)
     raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
-@dataclass(frozen=True, slots=True)
-class StagedChunk:
-    chunk: Chunk
-    encoding: Encoding
-    size: int
-    content: memoryview | None  # None: in the spill file
-    checksum: int
-    squared_norm: float
-    range_fault: str | None
-    is_foreign: bool  # another worker owned the chunk when it arrived
-
-
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, eq=False)
 class StagedSum:
     """What replaces one chunk of several uploads."""
 
     weights: dict[SequenceId, float]  # by upload ID
     payload: Payload
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class StagedChunk:
+    chunk: Chunk
+    encoding: Encoding
+    size: int
+    content: memoryview | None  # None: in `weighted_sum`, or else in the spill file
+    checksum: int
+    squared_norm: float
+    range_fault: str | None
+    is_foreign: bool  # another worker owned the chunk when it arrived
+    weighted_sum: StagedSum | None = None
 
 
 class StagedUpload:
@@ -68,6 +69,7 @@ class StagedUpload:
         self.spilling_indexes: set[int] = set()
         self.spill_file: ChunkFile | None = None
         self.stream_count = 0
+        self.group_id: SequenceId | None = None
         self._spill_file_lock = threading.Lock()
 
     def write_spilled_chunk(self, directory: Path, chunk: Chunk, payload: memoryview) -> None:
@@ -75,6 +77,12 @@ class StagedUpload:
         with self._spill_file_lock:
             self.spill_file = self.spill_file or ChunkFile.create_anonymous(directory)
         self.spill_file.write_chunk(chunk, payload)
+
+    def release_spill_file(self) -> None:
+        """Free the disk space once sums have replaced every spilled chunk."""
+        is_spilled = (c.content is None and not c.weighted_sum for c in self.chunks.values())
+        if self.spill_file and not self.spilling_indexes and not any(is_spilled):
+            self.spill_file = None
 
     def summarize_chunks(
         self, owned_indexes: Container[int], delegated_indexes: Container[int]
@@ -104,6 +112,8 @@ class StagedUpload:
             non_finite_chunk_index=non_finite_index,
             range_fault=range_fault,
             foreign_indexes=tuple(index for index in self.chunks if index not in owned_indexes),
+            summed_indexes=tuple(i for i, staged in self.chunks.items() if staged.weighted_sum),
+            group_id=self.group_id,
         )
 
 
@@ -121,7 +131,6 @@ class Staging:
         self._disk = disk
         self._foreign_budget = foreign_budget
         self._foreign_bytes = 0
-        self._sums: dict[SequenceId, dict[int, StagedSum]] = {}  # by ID, then by chunk index
 
     def has_foreign_space(self, size: int) -> bool:
         return self._foreign_bytes + size < self._foreign_budget
@@ -165,53 +174,49 @@ class Staging:
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
 
-    async def read_payload(self, upload_id: SequenceId, chunk: Chunk) -> Payload:
-        upload = self.uploads.get(upload_id)
-        if upload and (staged := upload.chunks.get(chunk.index)):
-            if staged.content is not None:
-                return Payload(staged.encoding, chunk.value_count, staged.content)
-            if upload.spill_file:
-                read = partial(upload.spill_file.read_upload, chunk, staged.size)
-                with contextlib.suppress(OSError):
-                    content = await self._disk.run_access(read, staged.size)
-                    if compute_chunk_checksum(chunk.index, content) == staged.checksum:
-                        return Payload(staged.encoding, chunk.value_count, content)
-            self._remove_chunks(upload, lambda index: index == chunk.index)  # corrupt or unreadable
-        detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
-        raise RequestError(ErrorCode.MISSING_STATE, detail)
-
     async def read_terms(
         self, chunk: Chunk, members: Sequence[FoldMember]
     ) -> list[tuple[Payload, float]]:
         """Return payloads and weights whose sum is the members' weighted sum of `chunk`."""
         terms = []
-        weights_by_sum: dict[SequenceId, dict[SequenceId, float]] = defaultdict(dict)
-        for member in members:
+        weights_by_sum: dict[StagedSum, dict[SequenceId, float]] = defaultdict(dict)
+        for member, staged in [(m, self._get_chunk(m.upload_id, chunk)) for m in members]:
             weight = member.weights[chunk.block]
-            if member.sum_id:
-                weights_by_sum[member.sum_id][member.upload_id] = weight
+            if staged.weighted_sum:
+                weights_by_sum[staged.weighted_sum][member.upload_id] = weight
             else:
-                terms.append((await self.read_payload(member.upload_id, chunk), weight))
-        for sum_id, weights in weights_by_sum.items():
-            staged = self._sums.get(sum_id, {}).get(chunk.index)
-            if staged is None or staged.weights != weights:
-                detail = f"chunk {chunk.index} of sum {sum_id} is not staged with these weights"
+                terms.append((await self._read_payload(member.upload_id, staged), weight))
+        for weighted_sum, weights in weights_by_sum.items():
+            if weighted_sum.weights != weights:
+                detail = f"the staged sum of chunk {chunk.index} has other members or weights"
                 raise RequestError(ErrorCode.MISSING_STATE, detail)
-            terms.append((staged.payload, 1))
+            terms.append((weighted_sum.payload, 1))
         return terms
 
-    async def add_sum(
-        self, sum_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember]
+    async def sum_chunks(
+        self, group_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember]
     ) -> None:
-        """The leader reserves a sum's memory, so the budgets here do not count it."""
+        """Replace the members' payloads of `chunk` with one sum. Their checksums and norms stay.
+
+        The leader reserves a sum's memory, so the budgets here do not count it.
+        """
+        members = [m for m in members if not self._get_chunk(m.upload_id, chunk).weighted_sum]
+        originals = {m.upload_id: self._get_chunk(m.upload_id, chunk) for m in members}
+        terms = await self.read_terms(chunk, members)
+        if not terms or originals != {i: self._get_chunk(i, chunk) for i in originals}:
+            return  # another attempt has replaced them
         weights = {member.upload_id: member.weights[chunk.block] for member in members}
-        terms = [(await self.read_payload(i, chunk), weight) for i, weight in weights.items()]
-        payload = encode_values(fold_payloads(None, terms))
-        self._sums.setdefault(sum_id, {})[chunk.index] = StagedSum(weights, payload)
+        weighted_sum = StagedSum(weights, encode_values(fold_payloads(None, terms)))
+        for upload_id, staged in originals.items():
+            upload = self.uploads[upload_id]
+            upload.group_id = group_id
+            upload.chunks[chunk.index] = replace(
+                staged, size=0, content=None, weighted_sum=weighted_sum
+            )
+            upload.release_spill_file()
+            self._update_usage(staged, -1)
 
     def remove_uploads(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
-        for sum_id in list(filter(is_obsolete, self._sums)):
-            del self._sums[sum_id]
         for upload_id in list(filter(is_obsolete, self.uploads)):
             self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
 
@@ -221,9 +226,30 @@ class Staging:
             moved_indexes = {
                 index
                 for index, staged in upload.chunks.items()
-                if index not in owned_indexes and not staged.is_foreign
+                if index not in owned_indexes and not (staged.is_foreign or staged.weighted_sum)
             }
             self._remove_chunks(upload, moved_indexes.__contains__)
+
+    def _get_chunk(self, upload_id: SequenceId, chunk: Chunk) -> StagedChunk:
+        upload = self.uploads.get(upload_id)
+        if upload is None or chunk.index not in upload.chunks:
+            detail = f"chunk {chunk.index} of upload {upload_id} is not staged"
+            raise RequestError(ErrorCode.MISSING_STATE, detail)
+        return upload.chunks[chunk.index]
+
+    async def _read_payload(self, upload_id: SequenceId, staged: StagedChunk) -> Payload:
+        chunk, upload = staged.chunk, self.uploads.get(upload_id)
+        if staged.content is not None:
+            return Payload(staged.encoding, chunk.value_count, staged.content)
+        if upload and upload.spill_file:
+            read = partial(upload.spill_file.read_upload, chunk, staged.size)
+            with contextlib.suppress(OSError):
+                content = await self._disk.run_access(read, staged.size)
+                if compute_chunk_checksum(chunk.index, content) == staged.checksum:
+                    return Payload(staged.encoding, chunk.value_count, content)
+            self._remove_chunks(upload, lambda index: upload.chunks[index] is staged)
+        detail = f"spilled chunk {chunk.index} of upload {upload_id} is corrupt or unreadable"
+        raise RequestError(ErrorCode.MISSING_STATE, detail)
 
     def _remove_chunks(self, upload: StagedUpload, is_obsolete: Callable[[int], bool]) -> None:
         for index in list(filter(is_obsolete, upload.chunks)):

@@ -34,7 +34,8 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
             return status
         if context.leadership.is_lost:
             raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
-        request = request.replace(completion=None)
+        if status.state is not UpdateState.WAITING:  # else a new leader has yet to record it
+            request = request.replace(completion=None)
         await context.site_signals[site.name].wait(remaining_seconds)
         site = await context.get_enrolled_site(peer)
 
