@@ -7,8 +7,6 @@ import argparse
 import contextlib
 import json
 import os
-import socket
-import socketserver
 import subprocess
 import sys
 import tempfile
@@ -20,14 +18,8 @@ from unittest import mock
 import numpy as np
 from safetensors.numpy import save_file
 
-from benchmarks.link_site import (
-    DELTA_SEED,
-    REQUEST,
-    TIMEOUT_SECONDS,
-    WEIGHT_SEED,
-    generate_values,
-    transfer_bytes,
-)
+from benchmarks.link_bare import BareServer
+from benchmarks.link_site import DELTA_SEED, TIMEOUT_SECONDS, WEIGHT_SEED, generate_values
 from blockfed import Client
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.server.deployment.gateway import render_haproxy_config
@@ -44,19 +36,6 @@ min_contributors = 1
 name = "model"
 tensors = ["*"]
 """
-
-
-class BareHandler(socketserver.BaseRequestHandler):
-    def handle(self) -> None:
-        request = self.request.recv(REQUEST.size, socket.MSG_WAITALL)
-        is_upload, byte_count, algorithm = REQUEST.unpack(request)
-        self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
-        transfer_bytes(self.request, not is_upload, byte_count)
-
-
-class BareServer(socketserver.ThreadingTCPServer):
-    daemon_threads = True
-    request_queue_size = 128
 
 
 @contextlib.contextmanager
@@ -102,7 +81,7 @@ def measure_rates(arguments: argparse.Namespace, directory: Path) -> dict[str, f
     with (
         mock.patch("blockfed.testing.cluster.HOST", host),
         LocalCluster(*paths, 1, arguments.workers, partitionable=False) as cluster,
-        BareServer((host, 0), BareHandler) as server,
+        BareServer((host, 0)) as server,
     ):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         with Client(cluster.enroll_site("observer")) as observer:
