@@ -9,7 +9,7 @@ from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator import early_vote
 from blockfed.server.coordinator.schedule import Schedule
-from blockfed.server.coordinator.uploads import UploadTable
+from blockfed.server.coordinator.uploads import PendingUpload, UploadTable
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.workload import load_workload
 from tests.deterministic.schedule import run_schedule
@@ -54,7 +54,7 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
             layout=layout,
             state_store=state_store,
             schedule=Schedule(0, 600, 600),
-            uploads=UploadTable(),
+            uploads=(uploads := UploadTable()),
         )
     )
     assert voter.select_heads(now=100) == {}
@@ -63,6 +63,13 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
     open_round.contributor_counts = {rare: 14, "fusion": 14}
 
     assert voter.select_heads(now=100) == {rare: second}
+    assert voter.select_heads(now=590) == open_round.heads
+
+    # An upload without a grant defers only its own blocks, and only while others are left.
+    declaration = SimpleNamespace(example_counts={"fusion": 1})
+    uploads.add_upload(PendingUpload("waiting", declaration, active_at=590))
+    assert voter.select_heads(now=590) == {rare: second}
+    declaration.example_counts[rare] = 1
     assert voter.select_heads(now=590) == open_round.heads
 
 

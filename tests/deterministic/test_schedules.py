@@ -17,6 +17,7 @@ from tests.deterministic.schedule import run_schedule
 SCHEDULE_COUNT = 200
 SEEDS_PER_TEST = 20
 MAX_SCHEDULES_PER_MUTATION = 150
+MAX_COMBINED_SCHEDULES = 40
 
 
 @pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, SEEDS_PER_TEST))
@@ -41,8 +42,15 @@ def test_schedules_keep_every_promise_if_replicas_vote_without_old_records(monke
 def test_combined_schedules_keep_every_promise(first_seed):
     results = [run_combined_schedule(seed) for seed in range(first_seed, first_seed + 8)]
 
+    def list_absent_events():
+        return [name for name in results[0].counts if not any(r.counts[name] for r in results)]
+
+    # Any new message changes every schedule, and a voided round occurs in about one of four.
+    while list_absent_events() and len(results) < MAX_COMBINED_SCHEDULES:
+        results.append(run_combined_schedule(first_seed + len(results)))
+
     assert {result.seed: result.failures for result in results if result.failures} == {}
-    assert [name for name in results[0].counts if not any(r.counts[name] for r in results)] == []
+    assert list_absent_events() == []
 
 
 @pytest.mark.parametrize("name", MUTATIONS)

@@ -1,4 +1,6 @@
 import errno
+import fcntl
+import random
 import sys
 from unittest import mock
 
@@ -6,6 +8,7 @@ import pytest
 
 from blockfed.model.record import compute_digest
 from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.storage.direct_io import ALIGNMENT_BYTES, DIRECT_FLAG
 
 
 def test_chunk_names_are_not_interned(tmp_path):
@@ -58,3 +61,23 @@ def test_failed_batch_of_small_chunks_leaves_no_file_and_can_be_repeated(tmp_pat
     store.write_small_chunks(payloads)
 
     assert {digest: store.read_chunk(digest) for digest in store.list_digests()} == payloads
+
+
+@pytest.mark.parametrize("has_direct_io", [True, False])
+@pytest.mark.parametrize("size", [0, 512, ALIGNMENT_BYTES, (2 << 20) + 512])
+def test_chunk_of_any_size_and_alignment_is_read_back(tmp_path, monkeypatch, size, has_direct_io):
+    store, payload = ChunkStore(tmp_path), memoryview(random.Random(0).randbytes(size + 1))[1:]
+    digest, control_file = compute_digest(payload), fcntl.fcntl
+
+    def refuse_direct_io(descriptor, command, flags=0):
+        if flags & DIRECT_FLAG:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return control_file(descriptor, command, flags)
+
+    if not has_direct_io:
+        monkeypatch.setattr(fcntl, "fcntl", refuse_direct_io)
+    store.write_chunk(digest, payload)
+    store.write_chunk(digest, store.read_base(digest))  # an aligned buffer
+
+    assert (tmp_path / digest).read_bytes() == payload
+    assert store.read_chunk(digest, bypass_cache=True) == payload

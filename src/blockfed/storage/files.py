@@ -6,6 +6,8 @@ import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
+from blockfed.storage.direct_io import write_directly
+
 TEMPORARY_SUFFIX = ".tmp"
 # A larger write takes huge pages for the page cache. A virtual machine may have returned those to
 # its host, and they then cost up to 4 s per GB. See journal/site-throughput.md.
@@ -45,8 +47,11 @@ def replace_file(
     )
     try:
         with open(descriptor, "wb") as file:
-            file.write(content)
-            file.flush()
+            if keep_cached:
+                file.write(content)
+                file.flush()
+            else:
+                write_directly(descriptor, content)
             os.fsync(descriptor)
             if not keep_cached:
                 drop_cached_pages(descriptor)

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import os
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -31,6 +33,9 @@ from blockfed.transport.runtime import tune_process
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
+# Most of them wait for the disk. The default on 2 cores is 6, of which a vote's read-back takes 4.
+DISK_THREAD_COUNT = min((os.cpu_count() or 1) + 12, 32)
+
 logger = logging.getLogger(__name__)
 
 
@@ -47,6 +52,7 @@ def run_replica(directory: Path, data_directory: Path | None = None) -> None:
 async def _serve_replica(
     directory: Path, data_directory: Path, config: ReplicaConfig, etcd_binary: Path | None
 ) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT))
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
     credentials = Credentials(directory)
     etcd_credentials_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME

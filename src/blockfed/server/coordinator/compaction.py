@@ -27,7 +27,9 @@ async def run_compactions(context: LeaderContext) -> NoReturn:
     backoff = Backoff()
     while True:
         # An upload that misses a closing round has other weights in the next one.
-        is_enabled = context.state_store.state.feature_level >= 2 and not context.is_closing
+        is_enabled = (
+            context.state_store.state.feature_level >= 2 and not context.schedule.has_cutoff
+        )
         uploads = context.uploads.select_compaction() if is_enabled else []
         if not uploads or context.assignment is None:
             await context.driver_signal.wait(TICK_SECONDS)

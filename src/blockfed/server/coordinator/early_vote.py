@@ -5,6 +5,7 @@ The votes are discarded. The commit's own vote then copies only the blocks that 
 
 import asyncio
 import logging
+from collections.abc import Container
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.model.version import VersionRecord
@@ -44,21 +45,26 @@ class EarlyVoter:
     def select_heads(self, now: float) -> LastBatchIds:
         """Return the blocks of the next early candidate, or none if no vote is due.
 
-        A block is ready once every site that may train it is accepted, or the deadline is near.
+        A block is ready once every site that may train it is accepted. Near the deadline all are,
+        and those go first that no pending upload is about to change.
         """
-        state_store = self._context.state_store
+        state_store, uploads = self._context.state_store, self._context.uploads.by_site.values()
         if self._copy_seconds < MIN_COPY_SECONDS or self.is_voting or state_store.state.is_paused:
             return {}
-        # An upload without a grant waits for a batch, which a vote for every block would delay.
-        is_all_ready = self.is_deadline_near(now) and all(
-            upload.grant for upload in self._context.uploads.by_site.values()
-        )
+        counts = state_store.round.contributor_counts
+        if not self.is_deadline_near(now):
+            return self._extend_heads(
+                {b for b in counts if counts[b] >= state_store.site_counts[b]}
+            )
+        stable_blocks = set(counts).difference(*(u.declaration.example_counts for u in uploads))
+        return self._extend_heads(stable_blocks) or self._extend_heads(counts)
+
+    def _extend_heads(self, ready_blocks: Container[str]) -> LastBatchIds:
+        """Return the heads of the unchanged and the ready blocks, if the latter add enough."""
         heads = {
             block: head
-            for block, head in state_store.round.heads.items()
-            if is_all_ready
-            or head == self._heads.get(block)
-            or state_store.round.contributor_counts[block] >= state_store.site_counts[block]
+            for block, head in self._context.state_store.round.heads.items()
+            if block in ready_blocks or head == self._heads.get(block)
         }
         new_bytes = sum(
             self._block_sizes[block] for block, _ in heads.items() - self._heads.items()

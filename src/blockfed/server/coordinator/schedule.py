@@ -21,6 +21,10 @@ class Schedule:
         self.due_at: float | None = None
         self._cutoff: float | None = None
 
+    @property
+    def has_cutoff(self) -> bool:
+        return self._cutoff is not None
+
     def extend_for_sites(
         self, sites: Iterable[str], now: float, seconds: float | None = None
     ) -> None:

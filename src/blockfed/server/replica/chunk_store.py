@@ -6,10 +6,8 @@ import os
 from collections.abc import Container, Iterable, Mapping
 from pathlib import Path
 
-import numpy as np
-
-from blockfed.model.layout import Chunk
 from blockfed.model.record import Digest, compute_digest
+from blockfed.storage.direct_io import read_directly
 from blockfed.storage.files import (
     TEMPORARY_SUFFIX,
     create_directory,
@@ -33,7 +31,6 @@ class ChunkStore:
 
     def write_chunk(self, digest: Digest, payload: memoryview) -> None:
         """Store a chunk. It is durable after the next `sync_chunks`."""
-        # The next write reuses these pages. In a virtual machine, new ones cost up to 4 s per GB.
         replace_file(self._get_path(digest), payload, keep_cached=False)
         self._unreadable_digests.discard(digest)
 
@@ -50,11 +47,7 @@ class ChunkStore:
         path = self._get_path(digest)
         try:
             with open(path, "rb") as file:
-                if bypass_cache:
-                    drop_cached_pages(file.fileno())
-                payload = memoryview(file.read())
-                if bypass_cache:  # as in `write_chunk`
-                    drop_cached_pages(file.fileno())
+                payload = _read_uncached(file.fileno()) if bypass_cache else memoryview(file.read())
         except FileNotFoundError:
             return None
         except OSError as error:
@@ -70,13 +63,10 @@ class ChunkStore:
         self.corrupt_count += 1
         return None
 
-    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
+    def read_base(self, digest: Digest) -> memoryview | None:
         """Return a writable copy. The digest of the rebuilt chunk verifies it."""
         with contextlib.suppress(OSError), open(self._get_path(digest), "rb", 0) as file:
-            content = np.empty(chunk.size, np.uint8).data
-            size = file.readinto(content)
-            drop_cached_pages(file.fileno())  # as in `write_chunk`
-            return content[:size]
+            return _read_uncached(file.fileno())
         return None
 
     def list_digests(self) -> list[Digest]:
@@ -99,3 +89,11 @@ class ChunkStore:
     def _get_path(self, digest: Digest) -> str:
         """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
         return os.path.join(self.directory, digest)
+
+
+def _read_uncached(descriptor: int) -> memoryview:
+    drop_cached_pages(descriptor)
+    content = read_directly(descriptor)
+    # The next read reuses any pages. In a virtual machine, new ones cost up to 4 s per GB.
+    drop_cached_pages(descriptor)
+    return content

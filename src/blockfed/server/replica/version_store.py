@@ -60,7 +60,7 @@ class _StoredBases:
         return digest in self.digests
 
     def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
-        return self.chunks.read_base(chunk, digest)
+        return self.chunks.read_base(digest)
 
 
 class VersionStore:
