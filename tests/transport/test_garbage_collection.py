@@ -36,6 +36,40 @@ is_idle.set()
 assert is_collected.wait(30), "a frozen cycle was never collected"
 """
 
+# The clock advances only in `sleep`, and each collection takes `sys.argv[1]` CPU seconds.
+INTERVAL_PROGRAM = """
+import gc, itertools, sys, threading, types
+from blockfed.transport import garbage_collection
+
+now, collection_times, is_stopped = 0, [], threading.Event()
+
+def advance_clock(seconds):
+    global now
+    now += seconds
+    gc.collect()  # freezes the survivors
+    if len(collection_times) == 2:
+        is_stopped.set()
+        threading.Event().wait()
+
+garbage_collection.time = types.SimpleNamespace(
+    sleep=advance_clock,
+    monotonic=lambda: now,
+    thread_time=itertools.count(0, float(sys.argv[1])).__next__,
+)
+garbage_collection.sys = types.SimpleNamespace(getallocatedblocks=lambda: 1024)
+garbage_collection._wait_until_idle = lambda: collection_times.append(now)
+garbage_collection.defer_full_collections()
+assert is_stopped.wait(60)
+print(collection_times[1] - collection_times[0])
+"""
+
+
+@pytest.mark.parametrize(("pause_seconds", "interval_seconds"), [(0.01, 10), (0.25, 130), (4, 900)])
+def test_interval_between_collections_grows_with_their_duration(pause_seconds, interval_seconds):
+    command = [sys.executable, "-c", INTERVAL_PROGRAM, str(pause_seconds)]
+
+    assert int(subprocess.check_output(command)) == interval_seconds
+
 
 def test_survivors_are_examined_again_only_when_the_process_is_idle():
     subprocess.run([sys.executable, "-c", PROGRAM], check=True)

@@ -1,6 +1,6 @@
 """Makes full garbage collections rare in a process with many objects. See journal/many-sites.md.
 
-One takes about a second with 8,000 connections, and a burst of requests triggers one after another.
+One takes over a second with 8,000 connections, and a burst of requests triggers one after another.
 """
 
 import gc
@@ -14,8 +14,8 @@ OLDEST_GENERATION = 2
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
 MIN_INTERVAL_SECONDS = 10
-MAX_PAUSE_FRACTION = 0.005  # of the time, unless the object count grows by the following factor
-MAX_GROWTH_FACTOR = 1.5
+MAX_INTERVAL_SECONDS = 900  # over a default round, so that it includes a phase with few objects
+MAX_PAUSE_FRACTION = 0.002  # of the time since the last collection
 MAX_DELAY_SECONDS = 20  # if the process is never idle; more garbage would lengthen the pause
 
 
@@ -32,18 +32,19 @@ def defer_full_collections() -> None:
 
     def collect_frozen_objects() -> None:
         nonlocal has_frozen_objects
-        due_at = max_block_count = 0.0
+        collected_at, seconds_per_block = time.monotonic(), 0.0
         while True:
             time.sleep(MIN_INTERVAL_SECONDS)
-            is_due = time.monotonic() >= due_at or sys.getallocatedblocks() > max_block_count
-            if has_frozen_objects and is_due:
+            pause_seconds = seconds_per_block * sys.getallocatedblocks()
+            interval_seconds = min(pause_seconds / MAX_PAUSE_FRACTION, MAX_INTERVAL_SECONDS)
+            if has_frozen_objects and time.monotonic() - collected_at >= interval_seconds:
                 _wait_until_idle()
                 started_at = time.thread_time()
                 gc.unfreeze()
                 gc.collect()
-                has_frozen_objects = False
-                due_at = time.monotonic() + (time.thread_time() - started_at) / MAX_PAUSE_FRACTION
-                max_block_count = sys.getallocatedblocks() * MAX_GROWTH_FACTOR
+                has_frozen_objects, collected_at = False, time.monotonic()
+                block_count = max(sys.getallocatedblocks(), 1)  # 0 with PYTHONMALLOC=malloc
+                seconds_per_block = (time.thread_time() - started_at) / block_count
 
     gc.callbacks.append(freeze_survivors)
     threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
