@@ -94,6 +94,22 @@ def test_read_fails_over_and_fails_without_quorum(tmp_path):
     run_scenario(tmp_path, "abc", scenario)
 
 
+def test_reads_continue_while_the_member_has_lost_its_read_index(tmp_path, monkeypatch):
+    async def fail_read(gateway, request):
+        raise StoreUnavailableError("timed out waiting for read index response")
+
+    async def scenario(cluster):
+        values = {f"prefix/{index:03}": b"value" for index in range(100)}
+        async with cluster.open_store("a") as writer, cluster.open_store("b") as reader:
+            await retry_until_available(lambda: writer.transact(Transaction(puts=values)))
+            monkeypatch.setattr(EtcdGateway, "read_range", fail_read)
+
+            assert await retry_until_available(lambda: reader.get_prefix("prefix/")) == values
+            assert await retry_until_available(lambda: reader.get("absent")) is None
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
 def test_store_refuses_lower_revision(tmp_path):
     async def scenario(cluster):
         async with cluster.open_store("a") as store:

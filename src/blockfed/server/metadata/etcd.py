@@ -12,6 +12,7 @@ from blockfed.server.metadata.messages import (
     RangeRequest,
     TransactionReply,
     build_key_request,
+    build_logged_read_request,
     build_page_request,
     build_transaction_request,
 )
@@ -21,6 +22,8 @@ Reply = TypeVar("Reply", RangeReply, TransactionReply)
 
 ALARM_CHECK_INTERVAL_SECONDS = 1.0
 BARRIER_KEY = "barrier"  # never written
+# After an election, etcd 3.4 may block a member's reads for 8 s. See journal/leader-election.md.
+LOGGED_READ_SECONDS = 10
 FIRST_PAGE_KEY_COUNT = 32
 MAX_PAGE_KEY_COUNT = 4096
 TARGET_PAGE_BYTES = 2 << 20
@@ -40,6 +43,7 @@ class EtcdStore:
         self._endpoint_index = 0
         self._highest_revision = 0
         self._alarm_check_time = -math.inf
+        self._failed_at = -math.inf
 
     async def __aenter__(self) -> Self:
         self._session = create_session(self._credentials_directory)
@@ -82,15 +86,20 @@ class EtcdStore:
             await self.get(BARRIER_KEY)
         if reply.succeeded:
             return TransactionResult(succeeded=True)
-        ranges = [item.response_range for item in reply.responses if item.response_range]
-        values = [key_range.first_value for key_range in ranges]
+        values = [key_range.first_value for key_range in reply.ranges]
         return TransactionResult(False, dict(zip(transaction.expected, values, strict=True)))
 
     async def _read_range(self, request: RangeRequest) -> RangeReply:
+        async def read_range(gateway: EtcdGateway) -> RangeReply:
+            if get_monotonic_time() - self._failed_at > LOGGED_READ_SECONDS:
+                return await gateway.read_range(request)
+            reply = await gateway.transact(build_logged_read_request(request, BARRIER_KEY))
+            return reply.ranges[0]
+
         remaining_attempt_count = len(self._endpoints)
         while True:
             try:
-                return await self._send_request(lambda gateway: gateway.read_range(request))
+                return await self._send_request(read_range)
             except StoreUnavailableError as error:
                 remaining_attempt_count -= 1
                 if not remaining_attempt_count or isinstance(error, ReplyTooLargeError):
@@ -106,7 +115,9 @@ class EtcdStore:
             if (revision := reply.header.revision) < min_revision:
                 detail = f"reply has {revision=}, but revision {min_revision} was seen before"
                 raise StoreUnavailableError(f"{gateway.url}: {detail}")
-        except StoreUnavailableError:
+        except StoreUnavailableError as error:
+            if not (self._is_single_member or isinstance(error, ReplyTooLargeError)):
+                self._failed_at = get_monotonic_time()
             self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
             raise
         self._highest_revision = max(self._highest_revision, revision)

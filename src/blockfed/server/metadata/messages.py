@@ -94,6 +94,14 @@ def build_transaction_request(transaction: Transaction) -> TransactionRequest:
     )
 
 
+def build_logged_read_request(request: RangeRequest, absent_key: str) -> TransactionRequest:
+    """The deletion of `absent_key` changes nothing, but sends `request` through the Raft log."""
+    deletion = Operation(request_delete_range=build_key_request(absent_key))
+    return TransactionRequest(
+        compare=[], success=[Operation(request_range=request), deletion], failure=[]
+    )
+
+
 def _build_comparison(key: str, value: bytes | None) -> Comparison:
     if value is None:
         return Comparison(
@@ -158,6 +166,10 @@ class TransactionReply(GatewayReply):
     header: Header
     succeeded: bool = False
     responses: list[OperationReply] = []
+
+    @property
+    def ranges(self) -> list[RangeReply]:
+        return [item.response_range for item in self.responses if item.response_range]
 
 
 class StatusReply(GatewayReply):
