@@ -36,7 +36,7 @@ def run_site(directory, site_index):
 
     with Client(directory) as client, ThreadPoolExecutor() as executor:
         version, timeline = client.fetch_version(), Timeline()
-        # Like a trainer, the site has its own model. Changing `version` would copy it page by page.
+        # Like a trainer, the site has its own model.
         model = {name: np.empty_like(tensor) for name, tensor in version.tensors.items()}
         while version.number < settings.round_count:
             for name, tensor in model.items():
@@ -50,7 +50,8 @@ def run_site(directory, site_index):
             workload.record_event(settings, "timeline", base=version.number, times=timeline.times)
             recording, timeline = executor.submit(record_commit, submission), Timeline()
             on_progress = partial(timeline.record_progress, "received")
-            version = client.wait_for_version(after=version.number, on_progress=on_progress)
+            base_number, version = version.number, None  # lets the cache reuse its file
+            version = client.wait_for_version(after=base_number, on_progress=on_progress)
             timeline.record_step("fetched")
             recording.result()
     if site_index == 0:

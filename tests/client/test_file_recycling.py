@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from blockfed.site.file_recycling import claim_spare_file, open_locked_file, recycle_file
+from blockfed.client.file_recycling import claim_spare_file, open_locked_file, recycle_file
 
 
 @pytest.fixture

@@ -278,12 +278,21 @@ class VersionFetcher:
                 revisions.append(Revision(stored.digest, source, chunk, stored.list_steps(chunk)))
             chunks_by_digest[stored.digest].append(chunk)
 
+        has_ended = False  # afterwards, a retry may select another version in `sink`
+
         async def store_chunks(digest: Digest, payload: memoryview) -> None:
-            for chunk in chunks_by_digest[digest]:
+            for chunk in () if has_ended else chunks_by_digest[digest]:
                 await sink.store_chunk(chunk, payload)
                 progress.add_bytes(chunk.size)
 
-        with short_switch_interval:
-            await self._downloader.download_revisions(
-                revisions, sink, store_chunks, use_replicas=sources.use_replicas, routing=routing
-            )
+        try:
+            with short_switch_interval:
+                await self._downloader.download_revisions(
+                    revisions,
+                    sink,
+                    store_chunks,
+                    use_replicas=sources.use_replicas,
+                    routing=routing,
+                )
+        finally:
+            has_ended = True

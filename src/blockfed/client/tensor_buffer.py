@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.client import chunk_io
 from blockfed.codec.kernels import view_values
-from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
@@ -44,25 +44,23 @@ class TensorBuffer:
                 mapping.request_huge_pages(values)
             self.tensors[name] = values.reshape(tensor.shape)
 
-    def load_payload(self, chunk: Chunk, payload: memoryview) -> None:
+    def reserve_content(self, chunk: Chunk) -> memoryview:
+        """Return memory for a chunk that is not loaded. If possible, it is that of its tensors."""
         if _is_rounded(chunk):
-            for piece in chunk.slices:
-                values = self.tensors[piece.name].reshape(-1)
-                values[piece.start : piece.stop] = view_values(payload)[piece.chunk_range]
-        else:
-            self._view_chunk(chunk)[:] = np.frombuffer(payload, np.uint8)
-        self.checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+            return np.empty(chunk.size, np.uint8).data
+        return self._content[chunk.byte_range].data
 
-    def load_from_file(self, file: ChunkFile, chunk: Chunk) -> None:
-        if _is_rounded(chunk):
-            file.read_into(chunk, payload := np.empty(chunk.size, np.uint8).data)
-            self.load_payload(chunk, payload)
-        else:
-            file.read_into(chunk, payload := self._view_chunk(chunk).data)
-            self.checksums[chunk.index] = compute_chunk_checksum(chunk.index, payload)
+    def store_payload(self, file: ChunkFile, chunk: Chunk, payload: memoryview) -> None:
+        """Load `payload`, which may come from `reserve_content`, and write it to `file`."""
+        copy = None if _is_rounded(chunk) else self.reserve_content(chunk)
+        self.finish_chunk(chunk, payload, chunk_io.write_chunk(file, chunk, payload, copy))
 
-    def _view_chunk(self, chunk: Chunk) -> NDArray[np.uint8]:
-        return self._content[chunk.offset : chunk.offset + chunk.size]
+    def finish_chunk(self, chunk: Chunk, payload: memoryview, checksum: int) -> None:
+        """Load `payload`, which is the filled result of `reserve_content`."""
+        for piece in chunk.slices if _is_rounded(chunk) else ():
+            values = self.tensors[piece.name].reshape(-1)
+            values[piece.start : piece.stop] = view_values(payload)[piece.chunk_range]
+        self.checksums[chunk.index] = checksum
 
 
 def _is_rounded(chunk: Chunk) -> bool:

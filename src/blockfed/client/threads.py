@@ -11,8 +11,8 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-THREAD_COUNT = 4
-BATCH_BYTES = 4 << 20  # for one thread; less work than this starts no thread
+THREAD_COUNT = 8
+BATCH_BYTES = 12 << 20  # for one thread; less work than this starts no thread
 SWITCH_INTERVAL_SECONDS = 1e-4
 
 

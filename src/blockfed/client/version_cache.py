@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import itertools
 import os
 import threading
 from collections.abc import Callable, Iterable, Sequence
@@ -15,10 +14,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.client import chunk_io
+from blockfed.client.file_recycling import close_descriptor, move_unused_file, open_locked_file
 from blockfed.client.tensor_buffer import TensorBuffer
-from blockfed.client.threads import map_chunks
+from blockfed.client.threads import map_chunks, short_switch_interval
 from blockfed.codec.kernels import Values, view_bytes
-from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
@@ -54,19 +54,43 @@ class Version:
         """Return the stored float32 values of a trainable chunk, or raise `CorruptBaseError`."""
         assert self.file is not None
         values = np.empty(chunk.size // 4, np.float32)
-        with contextlib.suppress(OSError):  # the file is truncated or unreadable
-            self.file.read_into(chunk, view_bytes(values))
-            checksum = compute_chunk_checksum(chunk.index, view_bytes(values))
-            if checksum == self.checksums.get(chunk.index, checksum):
+        with contextlib.suppress(OSError):  # the file is unreadable
+            if self._is_intact(chunk, chunk_io.read_chunk(self.file, chunk, view_bytes(values))):
                 return values
+        raise self._create_corruption_error(chunk)
+
+    def subtract_values(
+        self, chunk: Chunk, parts: Sequence[Values], output: Values
+    ) -> chunk_io.Subtraction:
+        """Set `output` to `parts` minus the result of `read_values`, and raise as that does."""
+        assert self.file is not None
+        with contextlib.suppress(OSError):
+            subtraction = chunk_io.subtract_base(self.file, chunk, parts, output)
+            if self._is_intact(chunk, subtraction.base_checksum):
+                return subtraction
+        raise self._create_corruption_error(chunk)
+
+    def _is_intact(self, chunk: Chunk, checksum: int | None) -> bool:
+        return checksum is not None and checksum == self.checksums.get(chunk.index, checksum)
+
+    def _create_corruption_error(self, chunk: Chunk) -> CorruptBaseError:
         detail = f"chunk {chunk.index} of version {self.number} is corrupt in the site's cache"
-        raise CorruptBaseError(errno.EIO, detail)
+        return CorruptBaseError(errno.EIO, detail)
 
 
 class VersionCache:
-    """The sink of one fetch. It reuses equal chunks of earlier, even unfinished, fetches."""
+    """The sink of one fetch. It reuses equal chunks of earlier, even unfinished, fetches.
 
-    def __init__(self, directory: Path, layout: Layout) -> None:
+    If no `Version` uses the previous version's file, that file is updated in place.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        layout: Layout,
+        on_version: Callable[[VersionId], None] = lambda _: None,
+    ) -> None:
+        self._on_version = on_version  # called before the first chunk of each version
         self._directory = create_directory(directory)
         self._layout = layout
         self._version: VersionId | None = None
@@ -78,17 +102,16 @@ class VersionCache:
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         if version != self._version:
-            missing = await asyncio.to_thread(self._open_file, version, manifest, chunks)
+            self._on_version(version)
+            with short_switch_interval:
+                missing = await asyncio.to_thread(self._open_file, version, manifest, chunks)
             self._version, self._missing = version, {chunk.index: chunk for chunk in missing}
         return self._missing.values()
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        buffer = self._buffer  # `close_files` may run while the write blocks
-        self._write_chunk(chunk, payload)
-        if chunk.index not in buffer.checksums:
-            buffer.load_payload(chunk, payload)
+        self._write_with_eviction(partial(self._buffer.store_payload, self._file, chunk, payload))
         self._step_bases.pop(chunk.index, None)
-        self._missing.pop(chunk.index, None)  # a cancelled stream may have stored it too
+        del self._missing[chunk.index]
 
     def has_base(self, chunk: Chunk, digest: Digest) -> bool:
         return digest in self._step_bases.get(chunk.index, ())
@@ -97,7 +120,7 @@ class VersionCache:
         """A chunk's bases are offered once, so that a retry does not repeat a corrupt one."""
         with contextlib.suppress(KeyError, OSError):  # evicted, or unreadable
             file = self._step_bases.pop(chunk.index)[digest]
-            file.read_into(chunk, content := np.empty(chunk.size, np.uint8).data)
+            file.read_into(chunk, content := self._buffer.reserve_content(chunk))
             return content
         return None
 
@@ -109,8 +132,6 @@ class VersionCache:
             _delete_in_background(path)
         blocks = [self._layout.blocks[name] for name in block_names]
         buffer, checksums = self._buffer, self._buffer.checksums
-        cached_chunks = [c for block in blocks for c in block.chunks if c.index not in checksums]
-        map_chunks(partial(buffer.load_from_file, self._file), cached_chunks)
         tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
         revisions = {name: manifest.blocks[name].revision for name in block_names}
         return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
@@ -137,21 +158,25 @@ class VersionCache:
         self._step_bases = {}
         missing = list(chunks)
         self._path = path = self._directory / f"{version.digest}.chunks"
-        is_new = not path.exists()
         self._required_bytes = sum(chunk.size for chunk in chunks)
         manifest_path = path.with_suffix(".manifest")
         self._write_with_eviction(lambda: manifest_path.write_bytes(manifest.encode()))
-        self._file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
+        # A complete fetch deletes all other versions, so only the oldest one can be complete.
+        other_paths, is_new = self._list_other_manifests(), not path.exists()
+        is_moved = is_new and any(
+            move_unused_file(other.with_suffix(".chunks"), path) for other in other_paths[-1:]
+        )
+        self._file = open_locked_file(path, os.O_RDWR | os.O_CREAT)
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
         self._buffer = TensorBuffer(self._layout, chunks)
-        if not is_new:
-            missing = self._list_corrupt_chunks(missing)
-        # A complete fetch deletes all other versions, so only the oldest one can be complete.
-        other_paths = self._list_other_manifests()
+        # After an unfinished update in place, no manifest tells which revision a chunk has.
+        is_own_file = is_moved and len(other_paths) == 1
+        if not is_new or (is_moved and not is_own_file):
+            missing = self._load_chunks(self._file, missing)
         for other_path in reversed(other_paths):
             if missing:
                 with contextlib.suppress(OSError, ValueError, KeyError):  # the rest is downloaded
-                    missing = self._reuse_chunks(other_path, missing)
+                    missing = self._reuse_chunks(other_path, missing, is_own_file)
             if other_path != other_paths[0]:
                 other_path.with_suffix(".chunks").unlink(missing_ok=True)
                 other_path.unlink(missing_ok=True)
@@ -171,9 +196,6 @@ class VersionCache:
                     write_times[path] = path.stat().st_mtime_ns
         return sorted(write_times, key=write_times.__getitem__)
 
-    def _write_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        self._write_with_eviction(lambda: self._file.write_chunk(chunk, payload))
-
     def _write_with_eviction(self, write: Callable[[], object]) -> None:
         """If the disk is full, delete the other versions, which only save downloads, and retry."""
         for is_retry in (False, True):
@@ -192,38 +214,47 @@ class VersionCache:
                 for path in self._list_other_files(self._path.stem):
                     path.unlink(missing_ok=True)
 
-    def _reuse_chunks(self, manifest_path: Path, chunks: list[Chunk]) -> list[Chunk]:
-        """Copy another version's equal chunks, note its bases of steps, and return the rest."""
+    def _reuse_chunks(
+        self, manifest_path: Path, chunks: list[Chunk], is_own_file: bool
+    ) -> list[Chunk]:
+        """Load another version's equal chunks, note its bases of steps, and return the rest."""
         available = ReceivedManifest.decode(manifest_path.read_bytes()).index_chunks(self._layout)
-        file = ChunkFile(os.open(manifest_path.with_suffix(".chunks"), os.O_RDONLY))
+        path = manifest_path.with_suffix(".chunks")
+        file = self._file if is_own_file else ChunkFile(os.open(path, os.O_RDONLY))
         equal_chunks = []
         for chunk in chunks:
-            stored, digest = self._expected[chunk.index], available[chunk.index].digest
-            if digest == stored.digest:
+            digest = available[chunk.index].digest
+            if digest == self._expected[chunk.index].digest:
                 equal_chunks.append(chunk)
-            elif any(step.base_digest == digest for step in stored.list_steps(chunk)) and (
-                _is_written(file, chunk, digest)
-            ):
+            elif self._is_step_base(chunk, digest) and _is_written(file, chunk, digest):
                 self._step_bases.setdefault(chunk.index, {})[digest] = file
+        self._load_chunks(file, equal_chunks)
+        return self._list_unloaded_chunks(chunks)
 
-        def copy_chunk(chunk: Chunk) -> int | None:
-            if (payload := self._read_verified_chunk(file, chunk)) is None:
-                return None
-            self._file.write_chunk(chunk, payload)
-            return chunk.index
+    def _load_chunks(self, file: ChunkFile, chunks: list[Chunk]) -> list[Chunk]:
+        """Load those of `chunks` that have the expected digest in `file`, and return the rest."""
 
-        copied_indexes = set(map_chunks(copy_chunk, equal_chunks))
-        return [chunk for chunk in chunks if chunk.index not in copied_indexes]
+        def load_chunk(chunk: Chunk) -> None:
+            content = self._buffer.reserve_content(chunk)
+            if (checksum := chunk_io.read_chunk(file, chunk, content)) is None:
+                return
+            if (digest := compute_digest(content)) != self._expected[chunk.index].digest:
+                if self._is_step_base(chunk, digest):
+                    self._step_bases.setdefault(chunk.index, {})[digest] = file
+            elif file is self._file:
+                self._buffer.finish_chunk(chunk, content, checksum)
+            else:
+                self._buffer.store_payload(self._file, chunk, content)
 
-    def _list_corrupt_chunks(self, chunks: list[Chunk]) -> list[Chunk]:
-        results = map_chunks(
-            lambda chunk: self._read_verified_chunk(self._file, chunk) is None, chunks
-        )
-        return list(itertools.compress(chunks, results))
+        map_chunks(load_chunk, chunks)
+        return self._list_unloaded_chunks(chunks)
 
-    def _read_verified_chunk(self, file: ChunkFile, chunk: Chunk) -> memoryview | None:
-        payload = file.read_chunk(chunk)
-        return payload if compute_digest(payload) == self._expected[chunk.index].digest else None
+    def _list_unloaded_chunks(self, chunks: list[Chunk]) -> list[Chunk]:
+        return [chunk for chunk in chunks if chunk.index not in self._buffer.checksums]
+
+    def _is_step_base(self, chunk: Chunk, digest: Digest) -> bool:
+        steps = self._expected[chunk.index].list_steps(chunk)
+        return any(step.base_digest == digest for step in steps)
 
 
 def _is_written(file: ChunkFile, chunk: Chunk, digest: Digest) -> bool:
@@ -233,8 +264,6 @@ def _is_written(file: ChunkFile, chunk: Chunk, digest: Digest) -> bool:
 
 
 def _delete_in_background(path: Path) -> None:
-    """The name is removed at once. The last close frees the pages, at about 3 GB/s."""
-    with contextlib.suppress(FileNotFoundError):
-        file = path.open("rb")
-        path.unlink(missing_ok=True)
-        threading.Thread(target=file.close, name="blockfed-delete").start()
+    with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:
+        stack.callback(close_descriptor, os.open(path, os.O_RDONLY))
+        path.unlink()

@@ -13,7 +13,7 @@ from typing import Any
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
-from blockfed.client.threads import THREAD_COUNT
+from blockfed.client.threads import short_switch_interval
 from blockfed.client.version_cache import Version
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
@@ -26,6 +26,7 @@ from blockfed.site.exit_hook import exit_handlers
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import PendingUpdate, Site
 
+TRANSFER_THREAD_COUNT = 4
 # Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.
 MIN_THREADED_BYTES = 32 << 20
 MIN_THREADED_CHUNK_BYTES = 256 << 10
@@ -235,7 +236,8 @@ class Client(Session):
             await update.wait_until_accepted()
             return update
 
-        return Submission(self, self.run_coroutine(submit_and_wait(), timeout))
+        with short_switch_interval:
+            return Submission(self, self.run_coroutine(submit_and_wait(), timeout))
 
     def start_update(
         self,
@@ -290,7 +292,7 @@ class Client(Session):
 
     def _start_threads(self, layout: Layout) -> None:
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):
-            self._network.start_threads(THREAD_COUNT)
+            self._network.start_threads(TRANSFER_THREAD_COUNT)
 
     def _describe_wait(self) -> str | None:
         return self._site.describe_wait()

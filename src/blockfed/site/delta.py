@@ -3,8 +3,9 @@
 import functools
 import math
 import operator
+import threading
 from collections.abc import Callable, Collection, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,15 +18,32 @@ from blockfed.codec.kernels import (
     encode_values,
     select_upload_encoding,
 )
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
-from blockfed.site.rounding import round_base
+from blockfed.site.rounding import may_be_rounded, round_base
 
 _ChunkInput = tuple[Chunk, list[NDArray[Any]]]  # the trained values of each slice
+
+
+class _ChunkValues(NamedTuple):
+    values: Values  # parameters' deltas, or buffers' values
+    checksum: int | None = None  # given only if `values` are known to be finite
+
+
+class _ScratchBuffer(threading.local):
+    """Allocating one for each chunk would make malloc return its pages to the system each time."""
+
+    values: Values = np.empty(0, np.float32)
+
+    def reserve_values(self, value_count: int) -> Values:
+        if len(self.values) < value_count:
+            self.values = np.empty(value_count, np.float32)
+        return self.values[:value_count]
 
 
 class DeltaEncoder:
@@ -60,20 +78,26 @@ class DeltaEncoder:
             detail = f"the model has no tensor {format_names(unknown_names)}"
             self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
 
-    def encode_chunks(self, consume: Callable[[Chunk, Payload, Payload], None]) -> None:
+    def encode_chunks(self, consume: Callable[[Chunk, Payload, int], None]) -> None:
         """Pass each chunk's payload to `consume`, from several threads and in any order.
 
-        The last argument is the payload in the schema's encoding, which identifies the update.
+        A payload is valid only during that call. The last argument is the checksum of the payload
+        in the schema's encoding, which identifies the update.
         """
+        scratch = _ScratchBuffer()
 
         def encode_chunk(item: _ChunkInput) -> str | None:
-            chunk, values = item[0], self._compute_values(*item)
-            payload = encode_values(values, chunk.select_encoding(self._precision))
-            is_same = payload.encoding is chunk.upload_encoding
-            consume(
-                chunk, payload, payload if is_same else encode_values(values, chunk.upload_encoding)
+            chunk = item[0]
+            values, checksum = self._subtract_float32(*item, scratch) or self._compute_values(*item)
+            payload = identity = encode_values(values, chunk.select_encoding(self._precision))
+            is_finite = (checksum is not None and payload.encoding.is_exact) or math.isfinite(
+                compute_payload_squared_norm(payload)
             )
-            is_finite = math.isfinite(compute_payload_squared_norm(payload))
+            if checksum is None or chunk.upload_encoding is not Encoding.FLOAT32:
+                if payload.encoding is not chunk.upload_encoding:
+                    identity = encode_values(values, chunk.upload_encoding)
+                checksum = compute_chunk_checksum(chunk.index, identity.content)
+            consume(chunk, payload, checksum)
             return None if is_finite else _describe_values(chunk, values, payload.encoding)
 
         # Each tensor is read once, on this thread: the mapping may convert it on access.
@@ -100,8 +124,28 @@ class DeltaEncoder:
         )
         return f"{mask:0{len(tensors) // 4 + 1}x}" if mask or is_size_fixed else ""
 
+    def _subtract_float32(
+        self, chunk: Chunk, parts: list[NDArray[Any]], scratch: _ScratchBuffer
+    ) -> _ChunkValues | None:
+        """Return what `_compute_values` would, from one pass, unless the base may need rounding."""
+        if not (
+            chunk.kind is TensorKind.PARAMETER
+            and chunk.dtype == "F32"
+            and all(part.dtype == np.float32 and part.flags.c_contiguous for part in parts)
+            and not may_be_rounded(int(max(parts, key=len).view(np.uint32)[-1]))
+        ):
+            return None
+        values = scratch.reserve_values(chunk.value_count)
+        _, checksum, summaries = self._base.subtract_values(chunk, parts, values)
+        if any(summary.is_changed and may_be_rounded(summary.used_bits) for summary in summaries):
+            return None
+        for piece, summary in zip(chunk.slices, summaries, strict=True):
+            if summary.is_changed:
+                self.changed_tensors.add(piece.name)
+        return _ChunkValues(values, checksum if all(s.is_finite for s in summaries) else None)
+
     @np.errstate(all="ignore")
-    def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> Values:
+    def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> _ChunkValues:
         """Return parameters' deltas or buffers' values, without the rounding of the base."""
         values = self._base.read_values(chunk)
         fetched = values.astype(get_dtype(chunk.dtype), copy=False).astype(np.float32, copy=False)
@@ -114,7 +158,7 @@ class DeltaEncoder:
                     self.changed_tensors.add(piece.name)
             else:
                 np.copyto(window, part, casting="unsafe", where=part != untrained)
-        return values
+        return _ChunkValues(values)
 
     def _convert_count(self, block_name: str, count: Any) -> int:
         if hasattr(count, "__index__") and not isinstance(count, bool):

@@ -14,18 +14,10 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Literal
 
-from blockfed.client.threads import short_switch_interval
-from blockfed.codec.kernels import compress_payload
-from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.model.checksum import compute_chunk_checksum
-from blockfed.model.codec import Encoding, Payload
-from blockfed.model.layout import Chunk, Layout
-from blockfed.model.manifest import VersionId
-from blockfed.model.record import Record, compute_digest
-from blockfed.model.schema import TensorKind
-from blockfed.protocol.sites import Declaration
-from blockfed.site.delta import DeltaEncoder
-from blockfed.site.file_recycling import (
+import numpy as np
+
+from blockfed.client import chunk_io
+from blockfed.client.file_recycling import (
     SPARE_FILE_NAME,
     claim_spare_file,
     is_file_locked,
@@ -33,6 +25,16 @@ from blockfed.site.file_recycling import (
     recycle_file,
     unlock_file,
 )
+from blockfed.client.threads import short_switch_interval
+from blockfed.codec.kernels import compress_payload
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.codec import Encoding, Payload
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Record, compute_digest
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.sites import Declaration
+from blockfed.site.delta import DeltaEncoder
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, sync_directory
 from blockfed.storage.records import read_record
@@ -67,8 +69,11 @@ class OutboxEntry:
         return sum(min(self.record.sizes.get(i, limit), limit) for i, limit in limits.items())
 
     async def read_payload(self, chunk: Chunk) -> Payload:
-        content = self.file.read_upload(chunk, self.record.sizes.get(chunk.index))
-        if compute_chunk_checksum(chunk.index, content) != self.record.checksums[chunk.index]:
+        # Release 0.1.0 recorded no sizes, because its payloads have the largest one.
+        content = np.empty(
+            self.record.sizes.get(chunk.index, chunk.max_upload_bytes), np.uint8
+        ).data
+        if chunk_io.read_chunk(self.file, chunk, content) != self.record.checksums[chunk.index]:
             detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
             raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
         encoding = self.record.encodings.get(chunk.index)
@@ -103,19 +108,15 @@ class Outbox:
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
-        def write_chunk(chunk: Chunk, payload: Payload, schema_payload: Payload) -> None:
-            index, content = chunk.index, schema_payload.content
-            checksum = uncompressed_checksums[index] = compute_chunk_checksum(index, content)
-            if chunk.block in omitted_blocks:
+        def write_chunk(chunk: Chunk, payload: Payload, uncompressed_checksum: int) -> None:
+            index = chunk.index
+            uncompressed_checksums[index] = uncompressed_checksum
+            if chunk.block in omitted_blocks or encoder.faults:
                 return
             if chunk.kind is TensorKind.PARAMETER and not is_size_fixed:
                 payload = compress_payload(payload, is_legacy=trained_counts is None)
-            if payload.content is not content:
-                checksum = compute_chunk_checksum(index, content := payload.content)
-            checksums[index], sizes[index] = checksum, len(content)
-            encodings[index] = payload.encoding
-            if not encoder.faults:
-                file.write_chunk(chunk, content)
+            checksums[index] = chunk_io.write_chunk(file, chunk, payload.content)
+            sizes[index], encodings[index] = len(payload.content), payload.encoding
 
         try:
             with short_switch_interval:

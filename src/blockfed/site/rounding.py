@@ -25,7 +25,7 @@ def round_base(base: Values, trained: NDArray[Any]) -> Values:
         return _round_values(base, trained.dtype)
     values = trained.astype(np.float32, copy=False)
     bits = values.view(np.uint32)
-    if not values.size or int(bits[-1]) & UNUSED_BITS["F16"]:  # true of most float32 input
+    if not values.size or not may_be_rounded(int(bits[-1])):  # true of most float32 input
         return base
     used_bits = int(np.bitwise_or.reduce(bits))
     dtypes = [get_dtype(name) for name, mask in UNUSED_BITS.items() if not used_bits & mask]
@@ -37,6 +37,11 @@ def round_base(base: Values, trained: NDArray[Any]) -> Values:
         if dtype == trained.dtype or _is_trained_from(values, candidate, dtype):
             return candidate
     return base
+
+
+def may_be_rounded(used_bits: int) -> bool:
+    """Return whether float32 values whose bits have this union can come from a 16-bit dtype."""
+    return not used_bits & UNUSED_BITS["F16"]
 
 
 def _round_values(values: Values, dtype: np.dtype[Any]) -> Values:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
@@ -33,15 +32,15 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     select_refusal,
 )
-from blockfed.site.attestation import read_attestation, store_attestation
+from blockfed.site.attestation import read_attestation
 from blockfed.site.counts import validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
+from blockfed.site.highest_version import HighestVersionStore
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
 from blockfed.site.policy import check_lookup_tables, read_policy
 from blockfed.site.precision import PrecisionSelector, RateSample, list_precisions
 from blockfed.site.upload import UpdateSender
-from blockfed.storage.records import read_record, write_record
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5
@@ -84,6 +83,7 @@ class Site:
         leader.attestation = read_attestation(directory)
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
+        self._highest_version = HighestVersionStore(directory)
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
         self._selector = PrecisionSelector(leader)
@@ -119,12 +119,20 @@ class Site:
         profile = await self.get_profile()
         layout = profile.layout
         self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
+        preparations: list[asyncio.Future[None]] = []
+
+        def prepare_version(version: VersionId) -> None:
+            prepare, loop = self._highest_version.prepare_version, asyncio.get_running_loop()
+            preparations.append(
+                loop.run_in_executor(None, prepare, version, self._leader.attestation)
+            )
+
         while True:
             block_names = list(layout.blocks)
             if site_blocks_only:
                 block_names = layout.get_permitted_blocks(profile.modalities)
-            fetcher.highest_seen = self._read_highest_seen()
-            cache = VersionCache(self._directory / "cache", layout)
+            fetcher.highest_seen = self._highest_version.read_version()
+            cache = VersionCache(self._directory / "cache", layout, prepare_version)
             try:
                 version, manifest = await fetcher.fetch_version(
                     cache, block_names, number=number, after=after, on_progress=on_progress
@@ -141,15 +149,17 @@ class Site:
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
+            await run_all(preparations)
+            record_version = self._highest_version.record_version
             # A concurrent fetch, even by another process, may have exposed a higher version.
-            if await asyncio.to_thread(self._update_highest_seen, version):
+            if await asyncio.to_thread(record_version, version, self._leader.attestation):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def reopen_version(
         self, version: VersionId, on_progress: ProgressCallback | None = None
     ) -> Version:
         """Return the site's blocks of a version that it fetched earlier, as an update's base."""
-        seen = self._read_highest_seen()
+        seen = self._highest_version.read_version()
         unknown_base = UpdateRefusedError(
             RefusalReason.UNKNOWN_BASE_VERSION,
             f"this site never fetched version {version.number} with digest {version.digest}",
@@ -352,20 +362,6 @@ class Site:
                 if refusal and refusal != report:
                     return refusal
         return fault
-
-    def _read_highest_seen(self) -> VersionId | None:
-        path = self._directory / "highest-version.json"
-        return read_record(path, VersionId) if path.exists() else None
-
-    def _update_highest_seen(self, version: VersionId) -> bool:
-        """Record `version` as seen. Returns False if a higher one was seen."""
-        with (self._directory / "highest-version.lock").open("ab") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            seen = self._read_highest_seen()
-            if seen is None or version.number > seen.number:
-                write_record(self._directory / "highest-version.json", version)
-                store_attestation(self._directory, self._leader.attestation)
-            return seen is None or version.number >= seen.number
 
 
 _METRICS_ADAPTER: TypeAdapter[dict[str, float]] = TypeAdapter(Metrics)

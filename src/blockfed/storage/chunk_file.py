@@ -5,6 +5,7 @@ import os
 import sys
 import tempfile
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
@@ -15,9 +16,9 @@ from blockfed.storage.files import WRITE_BYTES
 class ChunkFile:
     """Closed with its last reference, so a thread that is still using it is always safe."""
 
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, close: Callable[[int], None] = os.close) -> None:
         self.descriptor = descriptor
-        weakref.finalize(self, os.close, descriptor)
+        weakref.finalize(self, close, descriptor)
 
     @classmethod
     def create_anonymous(cls, directory: Path) -> Self:

@@ -8,9 +8,11 @@
 #include <Python.h>
 
 #include <errno.h>
+#include <poll.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <time.h>
 
 #ifndef MSG_NOSIGNAL /* sockets.py sets SO_NOSIGPIPE instead */
 #define MSG_NOSIGNAL 0
@@ -42,7 +44,24 @@ static struct {
 typedef struct {
     void *ssl, *outgoing_bio;
     int descriptor;
+    double wait_seconds; /* for which this call may still wait for the socket, in all */
 } Connection;
+
+static double get_monotonic_time(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (double)now.tv_sec + (double)now.tv_nsec / 1e9;
+}
+
+/* Returns whether the socket became ready for `event` within `wait_seconds`. */
+static int wait_for_socket(Connection *connection, short event) {
+    if (connection->wait_seconds <= 0) return 0;
+    struct pollfd request = {.fd = connection->descriptor, .events = event};
+    double started_at = get_monotonic_time();
+    int ready_count = poll(&request, 1, (int)(1000 * connection->wait_seconds));
+    connection->wait_seconds -= get_monotonic_time() - started_at;
+    return ready_count > 0;
+}
 
 /* Moves the unread input out of the memory that `borrowing_bio` reads. Returns 0 on failure. */
 static int copy_unread_input(Connection connection, void *borrowing_bio) {
@@ -64,6 +83,7 @@ static Reception receive_records(Connection connection, Py_buffer output, char *
     Reception reception = {.ssl_result = 1};
     void *bio = NULL;
     Py_ssize_t ciphertext_size = 0;
+    int may_wait = output.len > RECORD_BYTES; /* a smaller buffer may be a read-ahead, which never fills */
     while (reception.size < output.len) {
         int limit = (int)Py_MIN(output.len - reception.size, IO_BYTES);
         int result = openssl.SSL_read(connection.ssl, (char *)output.buf + reception.size, limit);
@@ -84,7 +104,9 @@ static Reception receive_records(Connection connection, Py_buffer output, char *
         limit = Py_MIN(limit + MAX_ENCRYPTED_RECORD_BYTES, IO_BYTES);
         ssize_t size = recv(connection.descriptor, scratch, (size_t)limit, 0);
         if (size <= 0) {
-            reception.socket_error = size ? errno : -1;
+            int error = size ? errno : -1;
+            if (error == EAGAIN && may_wait && wait_for_socket(&connection, POLLIN)) continue;
+            reception.socket_error = error;
             break;
         }
         ciphertext_size += size;
@@ -119,13 +141,14 @@ static Transmission send_records(Connection connection, Py_buffer prefix, Py_buf
         }
         if (!state.batch_size) return state;
         /* The caller retries the unsent ciphertext, and so finds the cause of a failure. */
-        ssize_t sent_size =
-            send(connection.descriptor, scratch, (size_t)state.batch_size, MSG_NOSIGNAL);
-        if (sent_size < state.batch_size) {
-            state.sent_size = (int)Py_MAX(sent_size, 0);
-            return state;
-        }
-        state.batch_size = 0;
+        do {
+            ssize_t sent_size = send(connection.descriptor, scratch + state.sent_size,
+                                     (size_t)(state.batch_size - state.sent_size), MSG_NOSIGNAL);
+            if (sent_size < 0 && errno != EAGAIN) return state;
+            state.sent_size += (int)Py_MAX(sent_size, 0);
+        } while (state.sent_size < state.batch_size && wait_for_socket(&connection, POLLOUT));
+        if (state.sent_size < state.batch_size) return state;
+        state.sent_size = state.batch_size = 0;
     }
 }
 
@@ -149,8 +172,9 @@ static PyObject *bind_functions(PyObject *module, PyObject *arguments) {
 static PyObject *receive_into(PyObject *module, PyObject *arguments) {
     Connection connection;
     Py_buffer output;
-    if (!PyArg_ParseTuple(arguments, "O&O&iw*", parse_pointer, &connection.ssl, parse_pointer,
-                          &connection.outgoing_bio, &connection.descriptor, &output))
+    if (!PyArg_ParseTuple(arguments, "O&O&idw*", parse_pointer, &connection.ssl, parse_pointer,
+                          &connection.outgoing_bio, &connection.descriptor, &connection.wait_seconds,
+                          &output))
         return NULL;
     Reception reception = {0, 1, ENOMEM};
     Py_BEGIN_ALLOW_THREADS
@@ -165,8 +189,9 @@ static PyObject *receive_into(PyObject *module, PyObject *arguments) {
 static PyObject *send_payload(PyObject *module, PyObject *arguments) {
     Connection connection;
     Py_buffer prefix, payload;
-    if (!PyArg_ParseTuple(arguments, "O&O&iy*y*", parse_pointer, &connection.ssl, parse_pointer,
-                          &connection.outgoing_bio, &connection.descriptor, &prefix, &payload))
+    if (!PyArg_ParseTuple(arguments, "O&O&idy*y*", parse_pointer, &connection.ssl, parse_pointer,
+                          &connection.outgoing_bio, &connection.descriptor, &connection.wait_seconds,
+                          &prefix, &payload))
         return NULL;
     PyObject *result = NULL;
     char *scratch = NULL;

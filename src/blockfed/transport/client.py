@@ -141,8 +141,8 @@ class HttpNetwork:
         )
         body = None
         try:
-            is_site = self.credentials.peer.role == Role.SITE
-            stream.is_low_priority = is_site and not isinstance(endpoint, Call)
+            if not isinstance(endpoint, Call):
+                self._configure_transfer(stream)
             is_sent = upload is None
             if upload and isinstance(head, h11.InformationalResponse):
                 is_sent = await upload.send_remainder(stream)
@@ -184,6 +184,9 @@ class HttpNetwork:
                     raise
         stream = await self.pool.open_stream(address, timeout, policy.priority)
         return await self._send_head(stream, address, endpoint, content, policy)
+
+    def _configure_transfer(self, stream: TlsStream) -> None:
+        stream.is_low_priority = self.credentials.peer.role is Role.SITE
 
     async def _open_stream(self, address: Address, timeout: float) -> TlsStream:
         return await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)

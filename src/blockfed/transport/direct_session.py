@@ -67,7 +67,9 @@ class DirectTlsSession(TlsSession):
         if not _records:
             return super().receive_into(connection, buffer)
         ssl, bio = self._pointers
-        size, result, error = _records.receive_into(ssl, bio, connection.fileno(), buffer)
+        size, result, error = _records.receive_into(
+            ssl, bio, connection.fileno(), self.wait_seconds, buffer
+        )
         if result <= 0:
             self._check_failure(result, size)
         elif error == errno.EPROTO:
@@ -80,7 +82,9 @@ class DirectTlsSession(TlsSession):
         if not _records:
             return super()._send_records(connection, prefix, payload)
         ssl, bio = self._pointers
-        size, ciphertext = _records.send_payload(ssl, bio, connection.fileno(), prefix, payload)
+        size, ciphertext = _records.send_payload(
+            ssl, bio, connection.fileno(), self.wait_seconds, prefix, payload
+        )
         if size < 0:
             _clear_errors()
             raise TlsError(FAILED_SESSION_MESSAGE)

@@ -43,6 +43,7 @@ class TlsSession:
     def __init__(self, context: SSL.Context, server_name: str | None) -> None:
         self.context = context
         self.unsent_ciphertext = b""
+        self.wait_seconds = 0.0  # for which a native read or write may wait for the socket
         self._connection = SSL.Connection(context)
         if server_name is None:
             self._connection.set_accept_state()

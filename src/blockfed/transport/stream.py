@@ -154,6 +154,10 @@ class TlsStream:
             await (TRANSFER_QUEUE.acquire_slot() if self.is_low_priority else asyncio.sleep(0))
             self._turn_start_bytes = self.transferred_bytes
 
+    def allow_blocking(self, seconds: float) -> None:
+        """Let each native read or write block the event loop for `seconds`, without the GIL."""
+        self._session.wait_seconds = seconds
+
     def read_statistics(self) -> TcpStatistics | None:
         return read_tcp_statistics(self._socket)
 

@@ -13,8 +13,20 @@ from typing import Any, TypeVar
 
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.stream import TlsStream
 
 Result = TypeVar("Result")
+
+BLOCKING_SECONDS = 0.005  # in which a datacenter moves a whole frame
+
+
+class _ThreadNetwork(HttpNetwork):
+    def _configure_transfer(self, stream: TlsStream) -> None:
+        """Each return to the event loop releases the GIL four times, and a busy thread takes it."""
+        if self.has_long_path():
+            super()._configure_transfer(stream)
+        else:
+            stream.allow_blocking(BLOCKING_SECONDS)
 
 
 class TransferThread(threading.Thread):
@@ -86,7 +98,7 @@ class ThreadedNetwork(HttpNetwork):
         await super().close()
 
     def _copy_settings(self) -> HttpNetwork:
-        copy = HttpNetwork(self.credentials, gateway=self._gateway)
+        copy = _ThreadNetwork(self.credentials, gateway=self._gateway)
         copy._proxy = self._proxy
         copy.pool.limiter, copy.pool.path = self.pool.limiter, self.pool.path
         return copy
