@@ -1,67 +1,84 @@
 """Measures the CPU time that `join_continuously` adds to a training step, between its exchanges.
 
-    python -m benchmarks.step_overhead
+    python -m benchmarks.step_overhead [WIDTH] [STEP_COUNT]
 
-The model has more matrices than the site samples. A process without a site runs the same loop at
-the same time on the same core, so that other load affects both alike.
+The model has more matrices than the site samples. A process with a site and one without alternate
+single steps on one core, so that other load affects both alike. The times include every thread.
 """
 
 import multiprocessing
 import os
+import sys
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 import torch
 from torch import nn
 
 from benchmarks.duty_cycle import COUNTS, start_cluster
 from blockfed.torch import join_continuously
 
-STEP_COUNT = 64
 PAIR_COUNT = 3
-WIDTH = 384
 
 
-def build_model():
+def build_model(width):
     return nn.Sequential(
-        *(nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.LayerNorm(WIDTH), nn.Tanh()) for _ in range(24))
+        *(nn.Sequential(nn.Linear(width, width), nn.LayerNorm(width), nn.Tanh()) for _ in range(24))
     )
 
 
-def measure_step_milliseconds(model, finish_step):
+def serve_steps(connection, width, site_directory):
+    """Answer each request with the CPU time of the process after one more step."""
     torch.set_num_threads(1)
+    model = build_model(width)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    for index in range(STEP_COUNT + 1):
-        if index == 1:  # the first step of a round also reads every gradient
-            started_at = time.thread_time()
-        inputs = torch.randn(64, WIDTH)
-        optimizer.zero_grad()
-        (model(inputs) - inputs).square().mean().backward()
-        optimizer.step()
-        finish_step()
-    return (time.thread_time() - started_at) / STEP_COUNT * 1e3
+    with (
+        join_continuously(model, site_directory, COUNTS) if site_directory else ExitStack() as site
+    ):
+        while connection.recv():
+            inputs = torch.randn(64, width)
+            optimizer.zero_grad()
+            (model(inputs) - inputs).square().mean().backward()
+            optimizer.step()
+            if site_directory:
+                site.finish_step(example_count=len(inputs))
+            connection.send(time.process_time())
 
 
-def measure_baseline_milliseconds():
-    return measure_step_milliseconds(build_model(), lambda: None)
+def measure_step_milliseconds(width, step_count, site_directory):
+    """Return the mean without and with a site."""
+    context, processes, times = multiprocessing.get_context("spawn"), {}, []
+    for directory in (None, site_directory):
+        connection, child_connection = context.Pipe()
+        arguments = child_connection, width, directory
+        processes[connection] = context.Process(target=serve_steps, args=arguments)
+        processes[connection].start()
+    for _ in range(step_count + 2):
+        for connection in processes:
+            connection.send(True)
+            times.append(connection.recv())
+    for connection, process in processes.items():
+        connection.send(False)
+        process.join()
+    return np.subtract(times[-2:], times[2:4]) / step_count * 1e3
 
 
-def main():
-    model = build_model()
-    with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = stack.enter_context(start_cluster(model, directory, round_seconds=86400))
+def main(width=384, step_count=150):
+    # Otherwise the heap's layout decides how many page faults each process has in a step.
+    os.environ |= {"MALLOC_TRIM_THRESHOLD_": str(1 << 30), "MALLOC_MMAP_THRESHOLD_": str(1 << 25)}
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        start_cluster(build_model(width), Path(directory), round_seconds=86400) as cluster,
+    ):
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-        pool = stack.enter_context(multiprocessing.get_context("spawn").Pool(1))
-        pool.apply(os.getpid)  # waits for its imports
-        site = stack.enter_context(join_continuously(model, cluster.enroll_site("site"), COUNTS))
-        for _ in range(PAIR_COUNT):
-            result = pool.apply_async(measure_baseline_milliseconds)
-            joined, baseline = measure_step_milliseconds(model, site.finish_step), result.get()
-            print(f"{baseline:.1f} ms alone, {joined:.1f} ms in a site: {baseline / joined:.1%}")
+        for index in range(PAIR_COUNT):
+            site_directory = cluster.enroll_site(f"site-{index}")
+            baseline, joined = measure_step_milliseconds(width, step_count, site_directory)
+            print(f"{baseline:.2f} ms alone, {joined:.2f} ms in a site: {baseline / joined:.1%}")
 
 
 if __name__ == "__main__":
-    main()
+    main(*map(int, sys.argv[1:]))

@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch import nn
 from torch._dynamo.testing import CompileCounter
+from torch.nn.modules.module import _global_forward_hooks
 from torch.utils.checkpoint import checkpoint
 
 from blockfed.torch import AmbiguousTrainingError, inputs
@@ -345,3 +346,16 @@ def test_hooks_do_not_change_the_compiled_graphs(selector, has_graph_break):
 
     assert observe_round(model, train_compiled, ONE_BLOCK_CONFIG, selector=selector) == {"all"}
     assert results[0] == results[1] > (0, 0)
+
+
+def test_forward_hooks_last_until_every_block_has_read_data(declare_blocks):
+    model, hook_counts = build_model("xray", "head"), []
+
+    def compute_outputs():
+        hook_counts.append(len(_global_forward_hooks.keys() - other_hooks))
+        return model.head(model.xray(generate_batch() * (len(hook_counts) > 1)))
+
+    other_hooks = set(_global_forward_hooks)
+    for _ in range(2):
+        assert declare_blocks(model, compute_outputs) == set(model)
+    assert hook_counts == [1, 1, 0, 0, 1, 0, 0, 0]

@@ -60,6 +60,10 @@ class BlockCalls:
     def has_read_data(self) -> bool:
         return self.has_data and max(self.input_kinds, default=0) >= InputKind.ACTIVATION
 
+    def is_settled(self, is_trainable: bool) -> bool:
+        """Return whether no further call of this round can exclude the block."""
+        return self.has_read_data and (self.has_gradient or not is_trainable)
+
     @unserializable_hook  # type: ignore[untyped-decorator]
     def record_gradient(self, gradient: Tensor | None) -> None:
         if gradient is not None and not self.has_gradient:
@@ -80,6 +84,7 @@ class InputLog:
         self._modules: dict[int, nn.Module] = {}  # by key
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
         self._compiled_calls: dict[object, tuple[int, Any, Any]] = {}  # one of each signature
+        self._observed_blocks: dict[str, bool] = {}  # with whether each is trainable
         self._compiled_call_count = 0
         self._has_fixed_argument = False
         self._output_kinds = WeakIdKeyDictionary()
@@ -120,7 +125,10 @@ class InputLog:
         is_distributed = distributed.is_available() and distributed.is_initialized()
         self._has_unrecorded_step, self._compiled_calls = False, {}
         self.has_other_ranks = is_distributed and distributed.get_world_size() > 1
-        # New hooks in each round could force recompilations.
+        self._observed_blocks = {
+            name: any(tensor.requires_grad for tensor in binding.block_tensors[name].values())
+            for name in self.blocks.keys() & binding.permitted_blocks
+        }
         self._remove_hooks = self._remove_hooks or observe_calls(self)
 
     def replay_compiled_calls(self, binding: ModelBinding) -> "InputLog":
@@ -138,7 +146,7 @@ class InputLog:
                     self._has_unrecorded_step = True
             return copy.copy(self)
         finally:
-            vars(self).update(round_state)
+            vars(self).update(round_state, _remove_hooks=self._remove_hooks)
 
     def record_graph(self, graph: fx.Graph) -> None:
         self.has_compiled_calls = True
@@ -147,15 +155,20 @@ class InputLog:
     def close(self) -> None:
         if self._remove_hooks:
             self._remove_hooks()
+            self._remove_hooks = None
 
     def record_step(self, optimizer: Optimizer) -> None:
         """Any optimizer counts, because one with master weights has no parameter of the model."""
-        if threading.get_ident() == self._thread_id:
+        if threading.get_ident() == self._thread_id and self._remove_hooks:
             self._step_count += 1
             if self._stepped_ids is None or id(optimizer) in self._stepped_ids:
                 self._has_unrecorded_step = True
             else:
                 self._stepped_ids.add(id(optimizer))
+            # Global hooks slow every call. In compiled code, new ones could force a recompilation.
+            blocks = self._observed_blocks.items()
+            if not self.has_compiled_calls and all(self.blocks[k].is_settled(x) for k, x in blocks):
+                self.close()
 
     def start_call(self, module: nn.Module) -> None:
         if (calls := self._module_calls.get(_get_key(module))) and calls.active_module is None:

@@ -9,6 +9,7 @@ from lightning.pytorch.utilities.exceptions import MisconfigurationException
 
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
+from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
 from blockfed.torch.weight_copies import link_average
 
@@ -33,11 +34,14 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
             if (average := getattr(callback, "_average_model", None)) is not None:
                 link_average(pl_module, average)
         self.start_training(pl_module, trainer.train_dataloader)
+        self._frozen_buffers = list_frozen_buffers(pl_module)
 
     def on_train_batch_start(
         self, trainer: Trainer, pl_module: LightningModule, batch: Any, *_: Any
     ) -> None:
         self.batch_counter.add_batch(_get_batch_size(trainer, batch) * trainer.world_size)
+        for layer, name, buffer in self._frozen_buffers:
+            layer._buffers[name] = buffer  # StochasticWeightAveraging replaces it in its last epoch
         if pl_module.trainer is not trainer:
             raise BlockfedError(NESTED_RUN_MESSAGE)
 

@@ -40,6 +40,8 @@ class TrainingLimiter:
         self._session = session
         self._example_counts: Counts = {}
         self._block_counts: Counts = {}
+        self._sizes: Counts = {}  # by modality
+        self._count_arguments: object = None  # from which those two were computed
         self._copies: _TensorFile | None = None
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
         self._step_samples: dict[str, Tensor] = {}  # of those blocks
@@ -65,9 +67,13 @@ class TrainingLimiter:
         """Return the blocks that the last step brought to a limit, with that limit's setting."""
         if not (self.max_epochs or reached_step_limit):
             return {}
-        self._block_counts = self._session.compute_block_counts(self._example_counts)
-        due_blocks = {}
-        for block in self._session.binding.schema.blocks:
+        session, due_blocks = self._session, {}
+        arguments = self._example_counts, session.binding, session.frozen_blocks
+        if arguments != self._count_arguments:
+            self._block_counts = session.compute_block_counts(self._example_counts)
+            self._sizes = add_modality_counts(session.binding.schema, self._example_counts)
+            self._count_arguments = arguments
+        for block in session.binding.schema.blocks:
             if block.name in self._block_counts and block.name not in self.limited_blocks:
                 max_epochs = self.max_epochs.get(block.name, math.inf)
                 if reached_step_limit:
@@ -142,7 +148,7 @@ class TrainingLimiter:
         schema, seen = self._session.binding.schema, self.examples.get_total_counts(block.name)
         if block.name in seen and block.name in list_explicit_blocks(schema, seen):
             return seen[block.name] / self._block_counts[block.name]
-        sizes = add_modality_counts(schema, self._example_counts)
+        sizes = self._sizes
         if block.modalities:
             key = min(block.modalities, key=sizes.__getitem__)
         else:

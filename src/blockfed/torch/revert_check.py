@@ -34,7 +34,7 @@ from blockfed.torch.steps import list_parameters, observe_step_starts, observe_s
 from blockfed.torch.trajectory import Interval, Trajectory
 from blockfed.torch.weight_copies import has_load_hook
 
-SAMPLED_TENSOR_COUNT = 24  # of all blocks together, but at least one of each
+SAMPLED_TENSOR_COUNT = 12  # of all blocks together, but at least one of each
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 MASTER_TOLERANCE = 2**-6  # two units in the last place of bfloat16
 
@@ -64,6 +64,7 @@ class RevertCheck:
         self._masters: dict[int, list[WeightCopy]] = {}  # as of the last load
         self._stepped_master_ids: set[int] = set()  # the others may belong to an earlier run
         self._version_number = 0
+        self._has_optimizer_step = False  # since the last `finish_step`
         observe_steps(self)
         observe_step_starts(self)
 
@@ -108,11 +109,13 @@ class RevertCheck:
     def record_step(self, optimizer: Optimizer, is_finished: bool = True) -> None:
         parameter_ids = set(map(id, list_parameters(optimizer)))
         self._stepped_master_ids |= self._masters.keys() & parameter_ids
+        self._has_optimizer_step = True
         has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
         is_gradient_step = is_builtin_optimizer(optimizer) and not has_hooks
         for sampler in self._samplers.values():
             if not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
                 sampler.record_step(is_gradient_step and is_finished)
+                sampler.follows_gradient_step = is_gradient_step and is_finished
                 sampler.is_in_gradient_step = isinstance(optimizer, LBFGS) and not is_finished
             sampler.may_have_trained = True  # perhaps in a copy of the module
 
@@ -122,9 +125,11 @@ class RevertCheck:
             self._samplers[block].record_step(is_gradient_step=True)
 
     def finish_step(self) -> None:
+        has_step, self._has_optimizer_step = self._has_optimizer_step, False
         for sampler in self._samplers.values():
             sampler.may_have_trained = True
-            sampler.record_step()
+            if not (has_step and sampler.follows_gradient_step):
+                sampler.record_step()
 
     def verify(self, binding: ModelBinding) -> None:
         """Raise `StaleWeightsError` unless the module has kept the last load."""
@@ -172,6 +177,7 @@ class _BlockSampler:
         self.trajectory = Trajectory(self.read_sample(tensors).cpu())
         self.may_have_trained = False  # since the load
         self.is_in_gradient_step = False  # L-BFGS computes several gradients in one step
+        self.follows_gradient_step = False  # then the next step's first sample shows any change
         self._are_steps_visible = False
         self._pending: list[tuple[Tensor, Interval, Tensor | None]] = []
         self._gradient: Tensor | None = None  # the last one of the first tensor
@@ -183,9 +189,9 @@ class _BlockSampler:
     def read_sample(self, tensors: Mapping[str, Tensor]) -> Tensor:
         samples: list[Tensor] = []
         for name, sampler in self._samplers.items():
-            sample = sampler.read_elements(get_local_values(tensors[name]))
+            sample = sampler.read_elements(tensors[name])
             samples.append(sample.to(samples[0].device) if samples else sample)
-        return torch.cat(samples).float()
+        return (torch.cat(samples) if len(samples) > 1 else samples[0]).float()
 
     def record_load(
         self, tensors: Mapping[str, Tensor], version: Version, history: list[Tensor]
@@ -195,7 +201,7 @@ class _BlockSampler:
         after = self.read_sample(tensors).cpu()
         self.trajectory.record_load(after, self.read_sample(values), history)
         self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
-        self.may_have_trained = self._are_steps_visible = False
+        self.may_have_trained = self._are_steps_visible = self.follows_gradient_step = False
         self._write_count = self._count_writes()
         self._hook.close()
         reference, tensor = weakref.WeakMethod(self._record_gradient), self._get_first_tensor()
@@ -230,22 +236,28 @@ class _BlockSampler:
         self._read_pending_samples()
 
     def _record_gradient(self, gradient: Tensor | None) -> None:
-        self.record_step(self.is_in_gradient_step)
-        self._gradient = None
+        is_routine = self.follows_gradient_step and not is_capturing_graph()
+        if not is_routine:
+            self.record_step(self.is_in_gradient_step)
+        self._gradient, self.follows_gradient_step = None, False
+        if is_routine and not self.trajectory.has_other_changes:
+            return  # only those are compared with the gradient
         if self._are_steps_visible and gradient is not None and not gradient.is_sparse:
             self._gradient = self._sample_first_tensor(gradient)
 
     def _sample_first_tensor(self, tensor: Tensor) -> Tensor:
-        return next(iter(self._samplers.values())).read_elements(get_local_values(tensor))
+        return next(iter(self._samplers.values())).read_elements(tensor)
 
     def _get_first_tensor(self) -> Any:
         return next(iter(self.tensors.values()))
 
     def _take_sample(self, interval: Interval) -> None:
         with self._lock:
-            self._pending.append((self.read_sample(self.tensors), interval, self._gradient))
+            self._pending.append(
+                (sample := self.read_sample(self.tensors), interval, self._gradient)
+            )
         self._write_count = self._count_writes()
-        if len(self._pending) >= MAX_PENDING_SAMPLES:
+        if sample.is_cpu or len(self._pending) >= MAX_PENDING_SAMPLES:
             self._read_pending_samples()
 
     def _read_pending_samples(self) -> None:

@@ -6,7 +6,7 @@ See journal/overtraining.md.
 import contextlib
 from collections.abc import Collection, Iterable, Iterator
 
-from torch import nn
+from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
 from blockfed.errors import ConfigurationError
@@ -27,6 +27,11 @@ def find_frozen_layers(binding: ModelBinding) -> list[str]:
         for name, buffer in module.named_buffers(recurse=False)
         if name == "running_var" and id(buffer) in constant_ids
     ]
+
+
+def list_frozen_buffers(model: nn.Module) -> list[tuple[nn.Module, str, Tensor]]:
+    layers = (layer for layer in model.modules() if isinstance(layer.train, _TrainOverride))
+    return [(layer, *item) for layer in layers for item in layer.named_buffers(recurse=False)]
 
 
 def validate_frozen_statistics(changed_constants: Collection[str]) -> None:

@@ -75,6 +75,7 @@ class Trajectory:
         self._discarded_states: list[Tensor] = []
         self._is_first_version = True
         self._change_count = 0
+        self.has_other_changes = False  # than gradient steps
         self._last_norms: deque[float] = deque(maxlen=ADJACENT_CHANGE_COUNT)
         self._first_changes: list[tuple[Interval, bool]] = []  # with: replaced the values
         self._jumps: list[_Jump] = []
@@ -85,7 +86,7 @@ class Trajectory:
         self._states = [self._initial, *(state for stack in stale_stacks for state in stack)]
         self._is_first_version &= self._version is None or torch.equal(version, self._version)
         self._version, self._loaded, self._current = version, after, after
-        self._first_changes, self._jumps, self._range = [], [], (after, after)
+        self._first_changes, self._jumps, self._range = [], [], (after.clone(), after.clone())
         self._discarded_states, self._pull = [], torch.zeros_like(after)
         self._last_step = None
 
@@ -103,16 +104,20 @@ class Trajectory:
     def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
         """`gradient` is the last one of the first elements of `sample`, on any device."""
         previous, self._current = self._current, sample
-        norm = float(torch.dist(sample, previous))
-        if not 0 < norm < math.inf or not (
-            changed_share := _compute_changed_share(previous, sample)
+        if (
+            torch.equal(sample, previous)
+            or not 0 < (norm := float(torch.dist(sample, previous))) < math.inf
         ):
+            return
+        is_routine = interval is Interval.GRADIENT_STEP and len(self._first_changes) == 3
+        if not (changed_share := is_routine or _compute_changed_share(previous, sample)):
             return
         if len(self._first_changes) < 3:
             is_descent = _compute_descent_cosine(sample - previous, gradient) >= MIN_COSINE
             is_replaced = changed_share >= MIN_REPLACED_SHARE and not is_descent
             self._first_changes.append((interval, is_replaced))
         self._change_count += 1
+        self.has_other_changes |= interval is not Interval.GRADIENT_STEP
         self._jumps = [
             jump
             for jump in self._jumps[-MAX_JUMP_COUNT:]
@@ -132,7 +137,10 @@ class Trajectory:
                     if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
                 ] or self._find_stale_averages(previous, norm, excess)[:1]
                 jumps = [jump for jump in jumps if not _is_shrinkage(previous, sample, jump.state)]
-        if not jumps:
+        if interval is Interval.GRADIENT_STEP:
+            self._range[0].clamp_max_(sample)
+            self._range[1].clamp_min_(sample)
+        elif not jumps:  # `_last_step` keeps the old range
             self._range = sample.minimum(self._range[0]), sample.maximum(self._range[1])
         self._jumps += jumps
         self._last_norms.append(norm)
