@@ -57,3 +57,19 @@ def test_cluster_with_faulty_sites_equals_aggregation_of_the_honest_ones():
     for result, expected_tensors in zip(results, server.versions[1:], strict=True):
         for name, expected_values in expected_tensors.items():
             np.testing.assert_allclose(result.tensors[name], expected_values, atol=2e-3)
+
+
+def test_continuous_sites_equal_the_stacked_ones():
+    federation = create_reference_federation(0, 20, Schedule(round_count=3, late_fraction=0))
+    sites = sorted(federation.sites, key=lambda site: "pathology" not in site.modalities)[:6]
+    federation = replace(federation, sites=sites, exchange_step_count=5)
+    server = InMemoryServer(federation)
+    list(train_in_memory(federation, server))
+
+    results = list(train_on_cluster(federation, process_count=2))
+
+    # Only `join_continuously` reports its carried steps.
+    updates = results[-1].ledger.updates
+    assert sum(update.step_count > sites[0].step_count for update in updates) == 2
+    for name, expected_values in server.versions[-1].items():
+        np.testing.assert_allclose(results[-1].tensors[name], expected_values, atol=2e-3)

@@ -14,6 +14,7 @@ from safetensors.numpy import save_file
 
 from blockfed import Client
 from blockfed.demo.child_process import ChildProcess
+from blockfed.demo.continuous_site import select_continuous_sites
 from blockfed.demo.dataset import Arrays, Site
 from blockfed.demo.evaluation import TaskAucs, evaluate_version
 from blockfed.demo.federation import Federation
@@ -51,6 +52,7 @@ def train_on_cluster(
         trainer = SiteTrainer(federation)
         for number in range(1, federation.schedule.round_count + 1):
             plan = RoundPlan(
+                number,
                 starting_jobs=[job for job in federation.jobs if job.start_round == number],
                 submitting_jobs=[job for job in federation.jobs if job.submit_round == number],
             )
@@ -89,12 +91,20 @@ def _assign_sites(
     federation: Federation, cluster: LocalCluster, hosts: Sequence[HostProcess]
 ) -> None:
     directories = _enroll_sites(cluster, federation.sites)
+    continuous_sites = select_continuous_sites(federation, max_count=len(hosts))
+    continuous_indexes = {site.index for site in continuous_sites}
     # Sites with equal modalities train as one stack, so they share a process.
-    sites = sorted(federation.sites, key=lambda site: site.modalities)
-    for host, positions in zip(hosts, np.array_split(range(len(sites)), len(hosts)), strict=True):
-        hosted_sites = [replace(sites[position], test_examples=None) for position in positions]
+    sites = [site for site in federation.sites if site.index not in continuous_indexes]
+    sites.sort(key=lambda site: site.modalities)
+    for index, positions in enumerate(np.array_split(range(len(sites)), len(hosts))):
+        hosted_sites = [sites[position] for position in positions] + continuous_sites[
+            index : index + 1
+        ]
+        hosted_sites = [replace(site, test_examples=None) for site in hosted_sites]
         paths = {site.index: directories[site.name] for site in hosted_sites}
-        host.set_handler(partial(SiteHost, replace(federation, sites=hosted_sites), paths))
+        hosts[index].set_handler(
+            partial(SiteHost, replace(federation, sites=hosted_sites), paths, continuous_indexes)
+        )
 
 
 def _enroll_sites(cluster: LocalCluster, sites: Sequence[Site]) -> dict[str, Path]:

@@ -37,7 +37,8 @@ need slides. An AUC of 0.5 is chance.
 {seed}). One in ten was slow or offline. Each task's AUC is the mean over held-out patients at 14 or
 more sites, or at every site that has the task if there are fewer.
 <p>With both methods, a site trained on after it sent its update. It carried half of that training
-to the next version, and kept all its progress on a held block.
+to the next version, and kept all its progress on a held block. On the cluster, one pathology site
+in each process called <code>join_continuously</code>, and the others applied its rule in batches.
 <p><b>Block-wise</b> versions came from a local cluster of three replicas and two workers, over
 mutual TLS. Each block is averaged over the sites that trained it. {thresholds}
 <p><b>Whole-model FedAvg</b> was computed in memory from the same initial model, batches, late sites

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
@@ -12,6 +12,7 @@ from blockfed.client.connection import open_network
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.concurrency import run_all
+from blockfed.demo.continuous_site import ContinuousHospital
 from blockfed.demo.federation import Federation
 from blockfed.demo.schedule import TrainingJob
 from blockfed.demo.training import SiteTrainer, Update
@@ -25,6 +26,7 @@ DISK_THREAD_COUNT = 4  # more threads only contend for the interpreter lock
 
 @dataclass(frozen=True)
 class RoundPlan:
+    number: int
     starting_jobs: Sequence[TrainingJob]
     submitting_jobs: Sequence[TrainingJob]
 
@@ -91,9 +93,23 @@ class Hospital:
 class SiteHost:
     """Handles one `RoundPlan` per call. Between calls, the clients keep resending on request."""
 
-    def __init__(self, federation: Federation, directories: Mapping[int, Path]) -> None:
+    def __init__(
+        self,
+        federation: Federation,
+        directories: Mapping[int, Path],
+        continuous_indexes: Collection[int],
+    ) -> None:
         self._trainer = SiteTrainer(federation)
-        self._hospitals = {index: Hospital(path) for index, path in directories.items()}
+        self._hospitals = {
+            index: Hospital(path)
+            for index, path in directories.items()
+            if index not in continuous_indexes
+        }
+        self._continuous_hospitals = [
+            ContinuousHospital(federation, site, directories[site.index], ROUND_TIMEOUT_SECONDS)
+            for site in federation.sites
+            if site.index in continuous_indexes
+        ]
         self._loop = asyncio.new_event_loop()
         self._loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT))
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
@@ -104,6 +120,8 @@ class SiteHost:
         hospitals = self._hospitals
         starting_jobs = [job for job in plan.starting_jobs if job.site_index in hospitals]
         self._run_all(hospitals[job.site_index].fetch_base() for job in starting_jobs)
+        for hospital in self._continuous_hospitals:
+            hospital.train_round(plan.number)
         updates = self._trainer.run_jobs(
             starting_jobs, lambda job: hospitals[job.site_index].base.tensors
         )
@@ -115,6 +133,8 @@ class SiteHost:
         self._run_all(hospitals[index].submit_update() for index in indexes)
         refusals = {i: reason for i in indexes if (reason := hospitals[i].refusal_reason)}
         self._trainer.drop_progress(refusals)
+        for hospital in self._continuous_hospitals:
+            hospital.loop.wait_for_upload()
         return refusals
 
     def _run_all(self, operations: Iterable[Awaitable[None]]) -> None:

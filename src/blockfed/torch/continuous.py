@@ -160,6 +160,10 @@ class ContinuousSite:
         """Set training metrics of the next update, without counting a step."""
         self._metrics.update(metrics)
 
+    def wait_for_upload(self) -> None:
+        """Wait until the last update is accepted, for as long as the exit would."""
+        self._ranks.wait_on_owner(lambda: self._merger.wait_for_uploads(self._timeout))
+
     def report_evaluation(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:

@@ -252,7 +252,7 @@ class TrainingRound:
         self._get_base()  # raises after the round
         step_counts = convert_step_examples(example_count, example_counts)
         self._limiter.count_step(example_counts, step_counts)
-        self._limiter.sample_exceeded_blocks()
+        self._limiter.record_checksums()
         self._reported_step_count = self._step_counter.step_count
         return self._limiter.find_due_blocks()
 

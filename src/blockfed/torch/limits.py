@@ -17,14 +17,12 @@ from torch import Tensor
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.counts import add_modality_counts, list_explicit_blocks
-from blockfed.torch.arrays import get_local_values
+from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.examples import Counts, ExampleCounter
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.weight_copies import copy_tensors
-
-COMPARED_ELEMENT_COUNT = 1024  # of each parameter, to find an edit after the last step
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +42,7 @@ class TrainingLimiter:
         self._count_arguments: object = None  # from which those two were computed
         self._copies: _TensorFile | None = None
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
-        self._step_samples: dict[str, Tensor] = {}  # of those blocks
+        self._checksums: dict[str, list[Tensor]] = {}  # of those blocks, after the last step
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
         self._has_warned_without_examples = False
 
@@ -90,14 +88,14 @@ class TrainingLimiter:
         self.limited_blocks.update(due_blocks)
         self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
 
-    def sample_exceeded_blocks(self) -> None:
+    def record_checksums(self) -> None:
         """Call it after each step, for `release_edited_blocks`."""
-        self._step_samples = {block: self._read_sample(block) for block in self._exceeded_blocks}
+        self._checksums = {block: self._compute_checksums(block) for block in self._exceeded_blocks}
 
     def release_edited_blocks(self) -> None:
         """Keep what the program did after its last step, such as adding noise or an adapter."""
         for block in sorted(self._exceeded_blocks):
-            if not torch.equal(self._step_samples[block], self._read_sample(block)):
+            if self._checksums[block] != self._compute_checksums(block):
                 self._exceeded_blocks.remove(block)
                 logger.warning(
                     "block %r was edited after its last step, so it is submitted as it is, with "
@@ -131,13 +129,9 @@ class TrainingLimiter:
         self.limited_blocks, self._exceeded_blocks, self._copies = {}, set(), None
         self.is_complete = False
 
-    def _read_sample(self, block: str) -> Tensor:
-        samples: list[Tensor] = []
-        for tensor in select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values():
-            values = get_local_values(get_trained_tensor(tensor))
-            sample = (values[:1] if values.ndim > 1 else values).flatten()[:COMPARED_ELEMENT_COUNT]
-            samples.append(sample.to(samples[0].device) if samples else sample)
-        return torch.cat(samples).nan_to_num_() if samples else torch.empty(0)
+    def _compute_checksums(self, block: str) -> list[Tensor]:
+        tensors = select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values()
+        return [compute_checksum(get_local_values(get_trained_tensor(x))) for x in tensors]
 
     def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
         kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)

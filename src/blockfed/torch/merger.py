@@ -252,7 +252,7 @@ class Merger:
             for report in self._reports:
                 report.result(limit_wait(EXIT_SILENCE_SECONDS))
         except TimeoutError as error:
-            logger.warning("exiting; the next start resends an update from the outbox: %s", error)
+            logger.warning("%s; the next start resends an update from the outbox", error)
         if transfer and (transfer.error or transfer.is_refused):
             self._session.progress_store.delete_progress()
             self.log_dropped_steps("the update before them failed")
