@@ -12,6 +12,7 @@ from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.transport.coalescing import ReadCoalescer
 from blockfed.transport.cpu_budget import CpuBudget
 from blockfed.transport.polling import Attempt, SocketWaiter
 from blockfed.transport.scheduling import (
@@ -66,6 +67,7 @@ class TlsStream:
         self._loop = asyncio.get_running_loop()
         self._reader = SocketWaiter(connection.fileno(), EVENT_READ)
         self._writer = SocketWaiter(connection.fileno(), EVENT_WRITE)
+        self._coalescer = ReadCoalescer(connection)
         self._plaintext = bytearray()
         self._turn_start_bytes = 0
         self._read_count = 0  # since the last wait
@@ -101,7 +103,9 @@ class TlsStream:
 
         def receive_payload() -> bool:
             nonlocal offset
-            offset += self._receive_into(buffer[offset:])
+            offset += (size := self._receive_into(buffer[offset:]))
+            if not self._session.wait_seconds:  # a blocking read cannot lower the watermark
+                self._coalescer.record_read(size, len(buffer) - offset)
             return offset == len(buffer)
 
         if offset < len(buffer) and (
@@ -195,6 +199,7 @@ class TlsStream:
     def close(self) -> None:
         if self._socket.fileno() >= 0:
             self.stop_watching()
+            self._coalescer.reset_watermark()
             self._reader.close()
             self._writer.close()
             self.shut_down()  # a process that was forked without Python's hooks has a copy
