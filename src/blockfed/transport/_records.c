@@ -17,6 +17,9 @@
 #ifndef MSG_NOSIGNAL /* sockets.py sets SO_NOSIGPIPE instead */
 #define MSG_NOSIGNAL 0
 #endif
+#ifndef MSG_MORE
+#define MSG_MORE 0
+#endif
 
 enum {
     RECORD_BYTES = 16 << 10,
@@ -140,10 +143,11 @@ static Transmission send_records(Connection connection, Py_buffer prefix, Py_buf
             continue;
         }
         if (!state.batch_size) return state;
+        int flags = MSG_NOSIGNAL | (size ? MSG_MORE : 0); /* no short packet inside a payload */
         /* The caller retries the unsent ciphertext, and so finds the cause of a failure. */
         do {
             ssize_t sent_size = send(connection.descriptor, scratch + state.sent_size,
-                                     (size_t)(state.batch_size - state.sent_size), MSG_NOSIGNAL);
+                                     (size_t)(state.batch_size - state.sent_size), flags);
             if (sent_size < 0 && errno != EAGAIN) return state;
             state.sent_size += (int)Py_MAX(sent_size, 0);
         } while (state.sent_size < state.batch_size && wait_for_socket(&connection, POLLOUT));
@@ -153,6 +157,9 @@ static Transmission send_records(Connection connection, Py_buffer prefix, Py_buf
 }
 
 /* The Python interface; see _records.pyi. */
+
+/* Shared by a thread's connections, so that it stays in the CPU's cache. */
+static _Thread_local char thread_scratch[IO_BYTES];
 
 static int parse_pointer(PyObject *address, void **pointer) {
     *pointer = PyLong_AsVoidPtr(address);
@@ -176,11 +183,9 @@ static PyObject *receive_into(PyObject *module, PyObject *arguments) {
                           &connection.outgoing_bio, &connection.descriptor, &connection.wait_seconds,
                           &output))
         return NULL;
-    Reception reception = {0, 1, ENOMEM};
+    Reception reception;
     Py_BEGIN_ALLOW_THREADS
-    char *scratch = malloc(IO_BYTES);
-    if (scratch) reception = receive_records(connection, output, scratch);
-    free(scratch);
+    reception = receive_records(connection, output, thread_scratch);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&output);
     return Py_BuildValue("nii", reception.size, reception.ssl_result, reception.socket_error);
@@ -194,20 +199,18 @@ static PyObject *send_payload(PyObject *module, PyObject *arguments) {
                           &prefix, &payload))
         return NULL;
     PyObject *result = NULL;
-    char *scratch = NULL;
     if (prefix.len > IO_BYTES / 2) {
         PyErr_Format(PyExc_ValueError, "a prefix of %zd bytes is too large", prefix.len);
-    } else if (!(scratch = malloc(IO_BYTES))) {
-        PyErr_NoMemory();
     } else {
         Transmission state;
         Py_BEGIN_ALLOW_THREADS
-        state = send_records(connection, prefix, payload, scratch);
+        state = send_records(connection, prefix, payload, thread_scratch);
         Py_END_ALLOW_THREADS
-        result = Py_BuildValue("ny#", state.size, scratch + state.sent_size,
-                               (Py_ssize_t)(state.batch_size - state.sent_size));
+        /* The tuple's allocation may run a finalizer that sends, so the copy precedes it. */
+        PyObject *unsent = PyBytes_FromStringAndSize(thread_scratch + state.sent_size,
+                                                     state.batch_size - state.sent_size);
+        result = Py_BuildValue("nN", state.size, unsent);
     }
-    free(scratch);
     PyBuffer_Release(&prefix);
     PyBuffer_Release(&payload);
     return result;
