@@ -59,6 +59,7 @@ KERNEL const uint8_t *NAME(decode_group)(const Header *header, const uint8_t *cu
     }
     FOR_EACH_ROW(row) {
         __builtin_prefetch((const void *)((uintptr_t)cursor + PREFETCH_BYTES));
+        if (!is_squared) __builtin_prefetch((const void *)((uintptr_t)addends + row * ROW_BYTES + PREFETCH_BYTES));
         FOR_EACH_VECTOR(v) {
             NAME(RowFormats) format = formats[row % 2][v];
             Words widths = COPY_BYTE(format.widths, row / 2, LOW_BYTE), remaining = counts[v] - widths;
