@@ -1,0 +1,81 @@
+"""What the coordinator has told a worker, and the checks of requests against it."""
+
+import math
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.sites import Grant, SequenceId
+from blockfed.protocol.witnesses import Attestation
+from blockfed.protocol.workers import Command, Reconcile, ShardCommand, WorkerInfo
+from blockfed.security.grants import is_grant_authentic
+from blockfed.security.revocation import check_revocation
+from blockfed.server.worker.shard import Shard
+
+RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, after which the worker registers again
+
+
+class WorkerState:
+    def __init__(self, info: WorkerInfo) -> None:
+        self.info = info
+        self.shard: Shard | None = None
+        self.mirror: WorkerInfo | None = None
+        self.reconcile: Reconcile | None = None  # the newest one
+        self.attestation: Attestation | None = None  # of the highest version
+        self._epoch = 0
+        self._reconciled_at = -math.inf
+        # A grant below this stamp is valid only if it is among the live IDs.
+        self._live_stamp = SequenceId(0, 0)
+        self._live_upload_ids: frozenset[SequenceId] = frozenset()
+
+    def record_reconcile(self, command: Reconcile) -> bool:
+        """Return False, and change nothing, unless `command` is the newest one."""
+        if self.reconcile and command.stamp <= self.reconcile.stamp:
+            return False
+        self.reconcile, self._reconciled_at = command, get_monotonic_time()
+        if command.attestation.supersedes(self.attestation):
+            self.attestation = command.attestation
+        if command.live_upload_ids is not None:
+            self._live_stamp = command.stamp
+            self._live_upload_ids = frozenset(command.live_upload_ids)
+        return True
+
+    def has_leader(self) -> bool:
+        return get_monotonic_time() - self._reconciled_at < RECONCILE_TIMEOUT_SECONDS
+
+    def check_peer(self, peer: Peer) -> None:
+        revoked_credentials = self.reconcile.revoked_credentials if self.reconcile else None
+        check_revocation(peer, revoked_credentials, get_monotonic_time() - self._reconciled_at)
+
+    def check_grant(self, peer: Peer, grant: Grant) -> None:
+        is_authentic = self.reconcile and is_grant_authentic(grant, self.reconcile.grant_key)
+        if not is_authentic or (peer.role is Role.SITE and grant.site != peer.name):
+            raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
+
+    def get_grant_key(self) -> str:
+        if self.reconcile is None:
+            raise RequestError(ErrorCode.UNAVAILABLE, "this worker has not reached the cluster yet")
+        return self.reconcile.grant_key
+
+    def is_upload_obsolete(self, upload_id: SequenceId) -> bool:
+        return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
+
+    def is_persisted_obsolete(self, persisted_id: SequenceId) -> bool:
+        if self.reconcile is None or persisted_id > self.reconcile.stamp:
+            return False
+        return persisted_id not in self.reconcile.persisted_id_set
+
+    def fence_command(self, command: Command) -> None:
+        if command.worker_id != self.info.worker_id:
+            raise RequestError(ErrorCode.STALE_COMMAND, "the command is for an earlier process")
+        if command.stamp.epoch < self._epoch:
+            detail = f"epoch {command.stamp.epoch} is older than epoch {self._epoch}"
+            raise RequestError(ErrorCode.STALE_COMMAND, detail)
+        self._epoch = command.stamp.epoch
+
+    def get_shard(self, command: ShardCommand) -> Shard:
+        self.fence_command(command)
+        if self.shard is None or self.shard.id != command.assignment_id:
+            detail = f"assignment {command.assignment_id} is not the current one"
+            raise RequestError(ErrorCode.MISSING_STATE, detail)
+        return self.shard

@@ -1,0 +1,85 @@
+"""A worker's handlers for the chunks that sites upload."""
+
+from blockfed.model.codec import Encoding, Payload
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty, FrameHeader, FrameReader, Peer
+from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
+from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
+from blockfed.server.worker.state import WorkerState
+
+MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
+
+
+class UploadHandlers:
+    def __init__(self, layout: Layout, state: WorkerState, staging: Staging) -> None:
+        # The worker resets these two with each report.
+        self.active_upload_ids: set[SequenceId] = set()
+        self.ingested_bytes = 0
+        self._layout = layout
+        self._state = state
+        self._staging = staging
+
+    async def stage_chunks(self, peer: Peer, grant: Grant, frames: FrameReader) -> Empty:
+        upload = self.open_upload(peer, grant)
+        if upload.stream_count >= MAX_STREAMS_PER_UPLOAD:
+            detail = f"an upload may use {MAX_STREAMS_PER_UPLOAD} streams for each worker"
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
+        upload.stream_count += 1
+        try:
+            for _ in range(len(self._layout.chunks) + 1):
+                if not (header := await frames.read_header()):
+                    return Empty()
+                await self.stage_chunk(upload, header, frames)
+        finally:
+            upload.stream_count -= 1
+        raise RequestError(ErrorCode.TOO_LARGE, "the request has more chunks than the model")
+
+    async def list_staged_chunks(self, peer: Peer, grant: Grant) -> ChunkIndexes:
+        return ChunkIndexes(chunk_indexes=tuple(self.open_upload(peer, grant).chunks))
+
+    def open_upload(self, peer: Peer, grant: Grant) -> StagedUpload:
+        self._state.check_grant(peer, grant)
+        if self._state.is_upload_obsolete(grant.upload_id):
+            raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
+        return self._staging.open_upload(grant)
+
+    async def stage_chunk(
+        self, upload: StagedUpload, header: FrameHeader, frames: FrameReader
+    ) -> None:
+        chunk, encoding = self.validate_header(upload.grant, header)
+        upload_id = upload.grant.upload_id
+
+        def is_foreign() -> bool:
+            return self._state.shard is None or chunk.index not in self._state.shard.chunks
+
+        def check_ownership() -> None:
+            if self._staging.uploads.get(upload_id) is not upload:
+                raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
+            if is_foreign() and not self._staging.has_foreign_space(header.size):
+                detail = f"{self._state.info.address} does not own chunk {chunk.index}"
+                raise RequestError(ErrorCode.STALE_GRANT, detail)
+
+        check_ownership()
+        payload = Payload(encoding, chunk.value_count, await frames.read_payload())
+        if chunk.index not in upload.chunks:
+            self.active_upload_ids.add(upload_id)
+            self.ingested_bytes += header.size
+        await self._staging.add_chunk(
+            upload, chunk, payload, check_ownership, is_foreign=is_foreign()
+        )
+
+    def validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
+        if header.index >= len(self._layout.chunks):
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no chunk {header.index}")
+        chunk = self._layout.chunks[header.index]
+        if chunk.block not in grant.declaration.example_counts:
+            detail = f"chunk {chunk.index} belongs to the undeclared block {chunk.block!r}"
+        elif chunk.is_parameter_of(grant.declaration.buffer_only_blocks):
+            detail = f"chunk {chunk.index} holds parameters of a block declared with buffers only"
+        elif chunk.kind is TensorKind.CONSTANT:
+            detail = f"chunk {chunk.index} holds constants, which are never uploaded"
+        else:
+            return chunk, check_encoding(chunk, grant.declaration.encoding, header)
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
