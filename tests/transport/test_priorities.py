@@ -6,6 +6,7 @@ from blockfed.concurrency import run_all
 from blockfed.protocol.rpc import Address, Call, Peer, Role
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
+from blockfed.transport.session_factory import create_session
 from tests.transport.harness import WORKER, Text, issue_credentials, make_router
 
 SITE_COUNT = 200
@@ -36,6 +37,33 @@ def test_node_connection_overtakes_the_handshakes_of_sites(tmp_path):
     asyncio.run(serve_and_call(tmp_path, record_role, run_clients))
 
     assert roles.index(Role.WORKER) < SITE_COUNT / 10
+
+
+def test_started_handshake_completes_before_the_queued_ones_start(tmp_path, monkeypatch):
+    started_counts, started_sessions = [], set()
+
+    def create_tracked_session(context, server_name):
+        session = create_session(context, server_name)
+        advance_handshake = session.advance_handshake
+
+        def record_step():
+            started_sessions.add(session)
+            return advance_handshake()
+
+        session.advance_handshake = record_step
+        return session
+
+    async def record_count(peer, request):
+        started_counts.append(len(started_sessions))
+        return request
+
+    async def run_clients(address, _):
+        await run_all(call_once(site, address) for site in issue_site_credentials(tmp_path))
+
+    monkeypatch.setattr("blockfed.transport.server.create_session", create_tracked_session)
+    asyncio.run(serve_and_call(tmp_path, record_count, run_clients))
+
+    assert started_counts[0] < SITE_COUNT
 
 
 def test_long_polls_that_end_together_are_answered_over_many_iterations(tmp_path):

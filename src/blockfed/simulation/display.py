@@ -66,7 +66,8 @@ class ProgressDisplay:
         )
         self._console.print(
             f"Round {report.version_number} counted {report.counted_site_count} sites, with "
-            f"{error_count} verification errors so far: {figures}",
+            f"{error_count} verification errors so far: {figures}, "
+            f"stream timeouts {report.stream_timeout_count}",
             highlight=False,
             soft_wrap=True,
         )

@@ -87,7 +87,7 @@ class LeaderClient:
     async def _call_replicas(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
-        backoff = Backoff(max_seconds=1)
+        backoff = Backoff(max_seconds=self.load_factor)
         while True:
             for _ in self.replicas:
                 address = self.presumed_leader

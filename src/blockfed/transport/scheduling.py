@@ -41,5 +41,7 @@ class FifoScheduler:
 TRANSFER_QUEUE = FifoScheduler()
 CALL_QUEUE = FifoScheduler()
 HANDSHAKE_QUEUE = FifoScheduler()
+# Behind new handshakes, a started one would time out in a long queue, and none would complete.
+STARTED_HANDSHAKE_QUEUE = FifoScheduler()
 # Anyone can request priority, so these handshakes take turns too.
 PRIORITY_HANDSHAKE_QUEUE = FifoScheduler()

@@ -18,6 +18,7 @@ from blockfed.transport.polling import Attempt, SocketWaiter
 from blockfed.transport.scheduling import (
     HANDSHAKE_QUEUE,
     PRIORITY_HANDSHAKE_QUEUE,
+    STARTED_HANDSHAKE_QUEUE,
     TRANSFER_QUEUE,
     FifoScheduler,
 )
@@ -89,6 +90,7 @@ class TlsStream:
                     break
                 await self.write()
                 await self._receive_handshake()
+                queue = STARTED_HANDSHAKE_QUEUE if queue is HANDSHAKE_QUEUE else queue
         except TlsError as error:
             await self.write()  # the alert
             raise self._create_error(error) from None
