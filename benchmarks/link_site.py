@@ -69,6 +69,9 @@ def main() -> None:
                 addresses = [(host, int(port))] * int(stream_count)
                 seconds = measure_bare_seconds(addresses, direction == "up", byte_count, algorithm)
                 rates[f"{setting} {direction}"] = round(byte_count * 8e-6 / seconds, 1)
+    for operation, direction in (("fetch", " down"), ("submit", " up")):
+        if bare_rates := [rate for key, rate in rates.items() if key.endswith(direction)]:
+            rates[f"{operation}_share"] = round(rates[operation] / max(bare_rates), 3)
     print(json.dumps(rates))
 
 

@@ -1,3 +1,4 @@
+import contextlib
 import socket
 import sys
 from pathlib import Path
@@ -78,7 +79,13 @@ def test_statistics_count_the_delivered_bytes():
         server.sendall(bytes(300))
         client.recv(300, socket.MSG_WAITALL)
         statistics = sockets.read_tcp_statistics(client)
+        client.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                client.send(bytes(1 << 20))
+        unsent_bytes = sockets.read_tcp_statistics(client).unsent_bytes
 
+    assert statistics.unsent_bytes == 0 < unsent_bytes
     assert statistics.delivered_bytes == 1301  # the SYN counts as one
     assert statistics.sent_bytes - statistics.retransmitted_bytes == 1000
     assert 0 <= statistics.round_trip_seconds < 1

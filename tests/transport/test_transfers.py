@@ -1,5 +1,7 @@
 import asyncio
+import math
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -8,7 +10,7 @@ from blockfed.protocol.rpc import Address
 from blockfed.transport import stream_count
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.transfers import run_transfers
-from tests.transport.harness import SITE, issue_credentials
+from tests.transport.harness import SITE, Relay, issue_credentials, send_request, start_pair
 
 each_mode = pytest.mark.parametrize("is_streamed", [False, True])
 
@@ -16,8 +18,9 @@ each_mode = pytest.mark.parametrize("is_streamed", [False, True])
 class Recorder:
     """A transfer that records its items, and whose `check_stream` may fail a stream."""
 
-    def __init__(self, directory, worker_count, round_trip_seconds=0.06):
-        self.network = HttpNetwork(issue_credentials(directory, SITE))
+    def __init__(self, directory, worker_count, round_trip_seconds=0.06, **network_options):
+        self.network = HttpNetwork(issue_credentials(directory, SITE), **network_options)
+        self.network.pool.measure_queue_seconds = AsyncMock(return_value=math.inf)
         self.network.pool.path.round_trip_seconds = round_trip_seconds
         self.groups = {
             Address(node=f"worker-{i}", host="127.0.0.1", port=1): range(i, 128, worker_count)
@@ -49,7 +52,10 @@ class Recorder:
 
 @each_mode
 @pytest.mark.parametrize("worker_count", [1, 3, 64])
-def test_stream_count_is_independent_of_the_worker_count(tmp_path, worker_count, is_streamed):
+def test_stream_count_is_independent_of_the_worker_count(
+    tmp_path, monkeypatch, worker_count, is_streamed
+):
+    monkeypatch.setattr(stream_count, "MIN_INTERVAL_SECONDS", 60)
     recorder = Recorder(tmp_path, worker_count)
 
     assert recorder.run(is_streamed) == {}
@@ -82,6 +88,55 @@ def test_stream_count_grows_while_the_throughput_does(
     assert recorder.run(True) == {}
     assert sorted(recorder.items) == sorted([*range(2000)] * 4)
     assert (path.uploads.stream_count, recorder.peak_count) == (expected_count, expected_peak)
+
+
+@each_mode
+@pytest.mark.parametrize("round_trip_seconds", [0.06, 0.3])
+@pytest.mark.parametrize("relay", ["gateway", "proxy", "excluded proxy"])
+def test_relay_sends_over_fewer_streams_unless_the_round_trip_is_long(
+    tmp_path, monkeypatch, relay, round_trip_seconds, is_streamed
+):
+    monkeypatch.setenv("https_proxy", "proxy.invalid" if "proxy" in relay else "")
+    monkeypatch.setenv("no_proxy", "*" if relay == "excluded proxy" else "")
+    monkeypatch.setattr(stream_count, "MIN_INTERVAL_SECONDS", 60)
+    gateway = ("gateway.invalid", 1) if relay == "gateway" else None
+    recorder = Recorder(tmp_path, 4, gateway=gateway, use_environment_proxy=True)
+    recorder.network.pool.path.handshake_seconds = 2 * round_trip_seconds
+    is_reduced = relay == ("proxy" if is_streamed else "gateway") and round_trip_seconds == 0.06
+
+    assert recorder.run(is_streamed) == {}
+    assert sorted(recorder.items) == list(range(128))
+    assert recorder.peak_count == (4 if is_reduced else 8)
+
+
+@pytest.mark.parametrize(("probed_seconds", "expected_counts"), [(0, [8, 4]), (0.05, [])])
+def test_probed_queue_prevents_further_streams(monkeypatch, probed_seconds, expected_counts):
+    monkeypatch.setattr(stream_count, "MIN_INTERVAL_SECONDS", 0.001)
+    controller, counts = stream_count.StreamCountController(), []
+    controller.reset_count(0, is_sent_by_relay=True)
+    probe = AsyncMock(side_effect=[probed_seconds, EOFError])
+    meter = stream_count.TrafficMeter()
+
+    with pytest.raises(EOFError):
+        asyncio.run(controller.run(meter, 0, probe, lambda: counts.append(controller.stream_count)))
+
+    assert counts == expected_counts
+
+
+def test_handshake_measures_a_queue_unless_connections_are_limited(tmp_path):
+    async def run():
+        async with start_pair(tmp_path) as pair, Relay(pair.address) as relay:
+            pool = pair.network.pool
+            await send_request(pair.network, relay.address, "call")
+            pool.path.handshake_seconds, relay.delay_seconds = 0, 0.1
+            assert await pool.measure_queue_seconds(relay.address) >= 0.05
+            assert len(relay.first_messages) == 2
+
+            pool.limiter.set_limit(4)
+            assert await pool.measure_queue_seconds(relay.address) == math.inf
+            assert len(relay.first_messages) == 2
+
+    asyncio.run(run())
 
 
 def test_short_path_has_one_stream_for_each_worker(tmp_path):

@@ -27,7 +27,7 @@ from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, VersionRequest
 from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, Head, read_head
 from blockfed.transport.connection_limit import Priority
-from blockfed.transport.connector import open_stream, read_environment_proxy
+from blockfed.transport.connector import open_stream, read_environment_proxy, select_proxy
 from blockfed.transport.pool import ConnectionPool, PollEvictedError
 from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
 from blockfed.transport.stream import ConnectionLostError, TlsStream
@@ -86,6 +86,11 @@ class HttpNetwork:
         return self._proxy is not None or (
             seconds is not None and seconds > LONG_ROUND_TRIP_SECONDS
         )
+
+    def is_sent_by_relay(self, address: Address, is_upload: bool) -> bool:
+        """Return whether a proxy or a gateway is the sender on the site's link."""
+        host, port = self._gateway or (address.host, address.port)
+        return (select_proxy(self._proxy, host, port) if is_upload else self._gateway) is not None
 
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float

@@ -140,6 +140,13 @@ class ConnectionPool:
             raise
         return stream
 
+    async def measure_queue_seconds(self, address: Address) -> float:
+        """Return the queueing delay that a handshake shows, or infinity if none is possible."""
+        started_at = time.monotonic()
+        if math.isfinite(self.limiter.get_limit()) or not await self._can_connect(address):
+            return math.inf
+        return (time.monotonic() - started_at - self.path.handshake_seconds) / 2
+
     async def _open_within_limit(
         self, address: Address, timeout: float, priority: Priority
     ) -> TlsStream:

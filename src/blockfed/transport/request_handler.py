@@ -15,6 +15,7 @@ from blockfed.transport import framing
 from blockfed.transport.body import BodyReader, BodyWriter, read_head
 from blockfed.transport.scheduling import CALL_QUEUE
 from blockfed.transport.stream import TlsStream
+from blockfed.transport.tail_probing import restart_probing_on_drain
 from blockfed.transport.versioning import VERSION_HEADER, check_caller_version
 
 logger = logging.getLogger(__name__)
@@ -115,7 +116,8 @@ class RequestHandler:
         request = framing.decode_message(endpoint.request_type, content)
         self._stream.is_low_priority = is_site and not is_site_call
         if isinstance(endpoint, Download):
-            await self._send_frames(endpoint, handler(self._peer, request))
+            with restart_probing_on_drain(self._stream):
+                await self._send_frames(endpoint, handler(self._peer, request))
             return None
         reader = framing.BodyFrameReader(body, is_download=False)
         reply = await handler(self._peer, request, *([reader] if is_upload else []))

@@ -34,8 +34,8 @@ SOCK_RCVBUF_LOCK = 2
 TCP_CA_NAME_MAX = 16
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 # tcpi_last_data_sent, last_data_recv, last_ack_recv, rtt, rcv_rtt, bytes_acked, bytes_received,
-# min_rtt, bytes_sent and bytes_retrans, from Linux 4.19.
-TCP_INFO_STATISTICS = struct.Struct("44xI4xII8xI20xI24xQQ12xI48xQQ")
+# notsent_bytes, min_rtt, bytes_sent and bytes_retrans, from Linux 4.19.
+TCP_INFO_STATISTICS = struct.Struct("44xI4xII8xI20xI24xQQ8xII48xQQ")
 ACTIVE_MILLISECONDS = 500
 
 _process_sockets: WeakSet[socket.socket] = WeakSet()
@@ -85,6 +85,7 @@ class TcpStatistics(NamedTuple):
     delivered_bytes: int  # acknowledged or received
     sent_bytes: int
     retransmitted_bytes: int
+    unsent_bytes: int = 0  # in the send buffer
 
 
 def read_tcp_statistics(connection: socket.socket) -> TcpStatistics | None:
@@ -97,7 +98,8 @@ def read_tcp_statistics(connection: socket.socket) -> TcpStatistics | None:
     except (OSError, struct.error):
         return None
     send_age_ms, receive_age_ms, ack_age_ms, sender_rtt_us, receiver_rtt_us = fields[:5]
-    acked_bytes, received_bytes, min_rtt_us, sent_bytes, retransmitted_bytes = fields[5:]
+    acked_bytes, received_bytes, unsent_bytes = fields[5:8]
+    min_rtt_us, sent_bytes, retransmitted_bytes = fields[8:]
     if min_rtt_us == 0xFFFFFFFF:  # no sample yet
         return None
     rtt_us = sender_rtt_us if send_age_ms <= receive_age_ms else receiver_rtt_us
@@ -109,6 +111,7 @@ def read_tcp_statistics(connection: socket.socket) -> TcpStatistics | None:
         delivered_bytes=acked_bytes + received_bytes,
         sent_bytes=sent_bytes,
         retransmitted_bytes=retransmitted_bytes,
+        unsent_bytes=unsent_bytes,
     )
 
 

@@ -12,7 +12,7 @@ from blockfed.protocol.errors import RequestError, RequestTimeoutError
 from blockfed.protocol.limits import MAX_PARALLEL_READS
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.client import HttpNetwork
-from blockfed.transport.stream_count import StreamCountController
+from blockfed.transport.stream_count import MAX_STREAM_COUNT, StreamCountController
 from blockfed.transport.threaded import run_transfer
 from blockfed.transport.work_queue import Batch, Item, ListAlternates, WorkerQueue, WorkStealer
 
@@ -46,22 +46,33 @@ async def run_transfers(
     """Pass every item to `transfer`, in batches, and return the error of each failed address.
 
     The streams of an address share one queue. With `is_streamed`, a permanent error is raised.
-    With it or a single stream, a batch takes items on demand; else its size is fixed, and shrinks
-    towards the end. If a stream is refused or broken while another to its address runs, that one
-    repeats the batch. With `list_alternates`, other workers take over a straggler's last items.
+    With it and no proxy, or with a single stream, a batch takes items on demand; else its size is
+    fixed, and shrinks towards the end. If a stream is refused or broken while another to its
+    address runs, that one repeats the batch.
+    With `list_alternates`, other workers take over a straggler's last items.
     `transfer` runs on several threads, and on none once this has returned.
     On a site's long path, a count that adapts to the throughput replaces `stream_count`.
     """
     controller: StreamCountController | None = None
     is_long_path = isinstance(network, HttpNetwork) and network.has_long_path()
     streams_per_worker = min(streams_per_worker, MAX_PARALLEL_READS if is_long_path else 1)
+    is_fixed = not is_streamed and streams_per_worker > 1
     if (
         isinstance(network, HttpNetwork)
         and network.credentials.peer.is_external
         and streams_per_worker > 1
+        and (first_address := next(iter(items_by_address), None))
     ):
         path = network.pool.path
         controller = path.uploads if is_streamed else path.downloads
+        round_trip_seconds = path.scale_handshake_seconds(0.5)  # also beyond a proxy
+        is_sent_by_relay = network.is_sent_by_relay(first_address, is_upload=is_streamed)
+        controller.reset_count(round_trip_seconds, is_sent_by_relay)
+        probe_queue = None
+        if is_sent_by_relay or not is_streamed:  # only the link's sender has exact round trips
+            probe_queue = partial(network.pool.measure_queue_seconds, first_address)
+        # A proxy buffers megabytes, so only replies show which stream is ready for more.
+        is_fixed |= is_sent_by_relay
     queues = [WorkerQueue(*entry, streams_per_worker) for entry in items_by_address.items()]
     random.shuffle(queues)  # spreads simultaneous transfers evenly over the workers
     batches: dict[asyncio.Task[None], Batch[Item]] = {}
@@ -85,9 +96,11 @@ async def run_transfers(
                 return
             queue.started_at = min(queue.started_at, get_monotonic_time())
             max_count = MAX_LIMITED_BATCH_ITEMS if math.isfinite(limit) else math.inf
-            if is_fixed := not is_streamed and streams_per_worker > 1:
+            if is_fixed:
                 item_count = sum(len(queue.items) for queue in queues)
-                max_count = min(max_count, math.ceil(item_count / (2 * allowed_count)))
+                # Without a limit, the count may still grow.
+                batch_count = max(2 * allowed_count, MAX_STREAM_COUNT if math.isinf(limit) else 0)
+                max_count = min(max_count, math.ceil(item_count / batch_count))
             batch = Batch(queue, len(queue.items) if is_fixed else 1, max_count)
             if batch.items:
                 queue.stream_indexes.add(batch.stream_index)
@@ -125,8 +138,7 @@ async def run_transfers(
     changed = asyncio.Event()
     tasks: list[asyncio.Task[None]] = []
     if controller:
-        round_trip_seconds = path.scale_handshake_seconds(0.5)  # also beyond a proxy
-        adaptation = controller.run(path.meter, round_trip_seconds, changed.set)
+        adaptation = controller.run(path.meter, round_trip_seconds, probe_queue, changed.set)
         tasks.append(asyncio.create_task(adaptation))
     if stealer:
         tasks.append(asyncio.create_task(_set_periodically(changed, STRAGGLER_CHECK_SECONDS)))
