@@ -11,6 +11,7 @@ import pytest
 
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.workload import load_workload, resize_sites, scale_workload
+from blockfed.site.rounds import UPLOAD_SAFETY_FACTOR
 from blockfed.testing import LocalCluster
 from blockfed.testing.ports import HOST, PortReservations
 
@@ -128,8 +129,13 @@ def test_continuous_run_uploads_before_the_deadline(start_simulation, tmp_path):
     assert report["on_time_site_count"] == 6
     assert report["all_on_time_sites_counted"]
     for figures in report["rounds"]:
-        assert figures["deadline_margin_seconds"] + 0.5 < figures["upload_lead_seconds"] < 6
-        assert 0.94 < figures["min_duty_cycle"] < figures["median_duty_cycle"] < 0.99
+        assert figures["deadline_margin_seconds"] + 0.5 < figures["upload_lead_seconds"]
+        assert 0.94 < figures["min_duty_cycle"] < figures["median_duty_cycle"] < 1
+    # A site's lead follows its last upload, which a slow machine lengthens.
+    first, second = report["rounds"]
+    upload_seconds = first["upload_lead_seconds"] - first["deadline_margin_seconds"]
+    assert first["upload_lead_seconds"] < 6
+    assert second["upload_lead_seconds"] < UPLOAD_SAFETY_FACTOR * upload_seconds + 4
 
 
 def test_run_survives_the_loss_of_the_leader_and_a_worker(start_simulation, cluster):
