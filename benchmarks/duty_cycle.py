@@ -31,6 +31,11 @@ name = "duty-cycle"
 rounds = {{ duration_seconds = {}, min_contributors = 1 }}
 blocks = [{{ name = "all", tensors = ["*"] }}]
 """
+# Otherwise the heap's layout decides how many page faults each process has in a step.
+ALLOCATOR_SETTINGS = {
+    "MALLOC_TRIM_THRESHOLD_": f"{1 << 30}",
+    "MALLOC_MMAP_THRESHOLD_": f"{1 << 25}",
+}
 COUNTS = {"examples": 1000}
 LINK_MBIT_S = (600, 300, 100)
 ROUND_TRIP_SECONDS = 0.04
@@ -93,6 +98,7 @@ def start_cluster(model, directory, round_seconds):
 
 
 def main(round_seconds=60, round_count=3):
+    os.environ |= ALLOCATOR_SETTINGS
     round_seconds, round_count = float(round_seconds), int(round_count)
     sites = {f"{loop}-{mbit_s}": (loop, mbit_s) for loop in LOOPS for mbit_s in LINK_MBIT_S}
     with (

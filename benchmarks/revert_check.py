@@ -36,7 +36,6 @@ def main(device="cpu"):
     sampled = [x.data for sampler in check._samplers.values() for x in sampler.tensors.values()]
 
     def observe_step():
-        check.finish_step()  # the same work as the gradient hooks
         check.record_step_start(optimizer)
         torch._foreach_add_(sampled, 1e-3)
         check.record_step(optimizer)

@@ -18,7 +18,7 @@ import numpy as np
 import torch
 from torch import nn
 
-from benchmarks.duty_cycle import COUNTS, start_cluster
+from benchmarks.duty_cycle import ALLOCATOR_SETTINGS, COUNTS, start_cluster
 from blockfed.torch import join_continuously
 
 PAIR_COUNT = 3
@@ -67,8 +67,7 @@ def measure_step_milliseconds(width, step_count, site_directory):
 
 
 def main(width=384, step_count=150):
-    # Otherwise the heap's layout decides how many page faults each process has in a step.
-    os.environ |= {"MALLOC_TRIM_THRESHOLD_": str(1 << 30), "MALLOC_MMAP_THRESHOLD_": str(1 << 25)}
+    os.environ |= ALLOCATOR_SETTINGS
     with (
         tempfile.TemporaryDirectory() as directory,
         start_cluster(build_model(width), Path(directory), round_seconds=86400) as cluster,

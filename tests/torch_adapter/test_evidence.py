@@ -19,6 +19,7 @@ PLACEHOLDER = torch.full((16, 8), -2.1)
 
 @pytest.fixture
 def selector():
+    torch.compiler.reset()  # the compiler runs a function eagerly after 8 recompilations
     selector = BlockSelector()
     yield selector
     selector.close()
@@ -248,6 +249,16 @@ def test_fixed_argument_of_a_compiled_model_excludes_its_block(declare_blocks, p
         assert declare_images(padded, padded, torch.randn(16, 16), padded) == set(model)
     else:
         assert declare_images(*[placeholder] * 2, generate_batch(), placeholder) == set(model)
+
+
+def test_reused_argument_of_a_compiled_model_excludes_nothing(declare_blocks):
+    model, image, scales = FrozenStemModel(), generate_batch(), iter([0, 1, 0, 0])
+    compiled_model = torch.compile(model, backend="eager")
+
+    def compute_outputs():
+        return compiled_model(generate_batch(), image.normal_().mul_(next(scales)))
+
+    assert declare_blocks(model, compute_outputs) == set(model)
 
 
 def test_data_on_another_rank_beside_a_zero_side_input_is_declared(declare_blocks, monkeypatch):

@@ -10,6 +10,7 @@ from torch import nn
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
+from blockfed.torch.snapshot import carry_change
 
 CONFIG = """
 name = "memory"
@@ -52,6 +53,17 @@ def measure_peak_memory(site_directory, dtype, is_continuous):
             train_model()
             assert training_round.submit({"examples": 1})
     return read_memory_bytes("VmHWM") - training_bytes
+
+
+@pytest.mark.parametrize("shape", [(), (0, 3), (1, 40), (23, 5)])
+def test_merge_in_chunks_equals_the_formula(monkeypatch, shape):
+    monkeypatch.setattr("blockfed.torch.snapshot.CHUNK_ELEMENT_COUNT", 16)
+    start, live, snapshot = torch.randn(3, *shape)
+    expected = start + (live - snapshot) / 2
+
+    carry_change(start, live, snapshot, 0.5)
+
+    assert torch.equal(snapshot, expected)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")

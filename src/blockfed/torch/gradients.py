@@ -11,7 +11,7 @@ from torch.optim.optimizer import Optimizer
 
 from blockfed.site.block_changes import Gradient
 from blockfed.torch.arrays import compute_checksum
-from blockfed.torch.steps import observe_steps, observer_lock
+from blockfed.torch.steps import list_parameters, observe_steps, observer_lock
 
 
 class GradientLog:
@@ -46,15 +46,13 @@ class GradientLog:
         self.step_count += 1
         # Reading a flag blocks on its device, so only steps 1, 2, 4, 8 and so on do.
         is_flag_read = self.step_count.bit_count() == 1
-        for group in optimizer.param_groups:
-            for parameter in group["params"]:
-                key, gradient = id(parameter), parameter.grad
-                flag = self._flags.get(key, False)
-                if key in self._parameters and flag is not True and type(gradient) is Tensor:
-                    flag = is_nonzero(gradient) | flag
-                    self._flags[key] = flag = bool(flag) if is_flag_read else flag
-                    if flag is not True:
-                        self._checksums[key] = compute_checksum(parameter)
+        for parameter in list_parameters(optimizer):
+            flag = self._flags.get(key := id(parameter), False)
+            if flag is not True and key in self._parameters and type(parameter.grad) is Tensor:
+                flag = is_nonzero(parameter.grad) | flag
+                self._flags[key] = flag = bool(flag) if is_flag_read else flag
+                if flag is not True:
+                    self._checksums[key] = compute_checksum(parameter)
 
 
 def is_capturing_graph() -> bool:

@@ -17,7 +17,7 @@ from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.progress import KeptBlock
 from blockfed.torch.session import SiteSession, Update
 from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
-from blockfed.torch.steps import observe_steps
+from blockfed.torch.steps import list_parameters, observe_steps
 from blockfed.torch.weight_copies import copy_tensors
 
 CARRY_FACTOR = 0.5  # of the training after a snapshot, when it moves to the next version
@@ -135,7 +135,7 @@ class DeferredProgress:
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():
             return  # each replay would add the progress again
-        parameters = (value for group in optimizer.param_groups for value in group["params"])
+        parameters = list_parameters(optimizer)
         if self._snapshot.tensors and not self._parameter_ids.isdisjoint(map(id, parameters)):
             self._revert_check.record_step(optimizer)  # observers run in any order
             self.restore_progress(skip_changed_blocks=False)

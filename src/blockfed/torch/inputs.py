@@ -21,6 +21,14 @@ from torch.utils.hooks import unserializable_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from blockfed.site.tensor_names import COMPILED_COMPONENT
+from blockfed.torch.arguments import (
+    describe_structure,
+    flatten_values,
+    get_base,
+    is_data,
+    is_readable,
+    is_uniform,
+)
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.calls import observe_calls, replay_call
 from blockfed.torch.data_flow import DataFlow
@@ -67,7 +75,7 @@ class BlockCalls:
     @unserializable_hook  # type: ignore[untyped-decorator]
     def record_gradient(self, gradient: Tensor | None) -> None:
         if gradient is not None and not self.has_gradient:
-            is_unknown = is_capturing_graph() or not _is_readable(gradient)
+            is_unknown = is_capturing_graph() or not is_readable(gradient)
             self.has_gradient = is_unknown or bool(is_nonzero(gradient))
             self.has_zero_gradient |= not (self.has_gradient or gradient.any())
 
@@ -134,12 +142,16 @@ class InputLog:
     def replay_compiled_calls(self, binding: ModelBinding) -> "InputLog":
         """Repeat the kept calls of compiled modules eagerly, and return their log as one step."""
         # With other ranks, a collective in the call would never return.
-        calls = [] if self.has_other_ranks else list(self._compiled_calls.values())
+        calls = {} if self.has_other_ranks else self._compiled_calls
         round_state = vars(self).copy()
         try:
             self.start_round(binding)
             self._step_count = 1
-            for key, args, kwargs in calls:
+            for signature, (key, args, kwargs) in calls.items():
+                # A loader may have reused a batch's memory.
+                self._has_unrecorded_step |= (
+                    self._read_signature(key, args, kwargs, True) != signature
+                )
                 try:
                     replay_call(self._modules[key], args, kwargs)
                 except Exception:
@@ -196,12 +208,12 @@ class InputLog:
                     id(self._modules[key]._parameters.get("weight"))
                 )
             return
-        outputs = list(_flatten_values(output))
+        outputs = list(flatten_values(output))
         for value in outputs:
-            calls.has_gradient |= not _is_readable(value)
+            calls.has_gradient |= not is_readable(value)
             if not calls.has_gradient and value.grad_fn is not None:
                 value.register_hook(calls.record_gradient)
-        inputs = list(_flatten_values([args, kwargs]))
+        inputs = list(flatten_values([args, kwargs]))
         if is_input_read:
             self._record_input(calls, key, inputs, outputs)
         if self.has_other_ranks and _is_entry_layer(module, args) and not args[0].any():
@@ -209,27 +221,32 @@ class InputLog:
         # A block may receive a whole batch, and select only a placeholder from it.
         may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
         if may_have_data and module._parameters and not (module._modules or calls.has_data):
-            calls.has_data = any(map(_is_data, inputs))
+            calls.has_data = any(map(is_data, inputs))
 
     def _record_compiled_call(self, key: int, args: Any, kwargs: Any) -> None:
         """Keep a batch for `replay_compiled_calls`, but no activation, which holds its graph."""
         self.has_compiled_calls = True
         if key not in self._modules or len(self._compiled_calls) >= MAX_REPLAYED_CALLS:
             return
-        tensors = [value for value in _flatten_values([args, kwargs]) if isinstance(value, Tensor)]
+        tensors = [value for value in flatten_values([args, kwargs]) if isinstance(value, Tensor)]
         if self.has_other_ranks or any(value.requires_grad for value in tensors):
             return
-        signature: list[object] = [key]
         self._has_seen_capture |= is_capturing_graph()
-        if self.reads_compiled_arguments and not self._has_seen_capture:
-            self._compiled_call_count += 1
-            signature.append(_describe_structure([args, kwargs]))
-            for index, value in enumerate(filter(_is_readable, tensors)):
-                signature.append(kind := self._read_kind(value, (key, -1 - index)))
-                if kind <= InputKind.PLACEHOLDER and _get_base(value).numel() <= value.numel():
-                    self._has_fixed_argument = True
-                    self._output_kinds[_get_base(value)] = kind, value._version
-        self._compiled_calls.setdefault(tuple(signature), (key, args, kwargs))
+        is_read = self.reads_compiled_arguments and not self._has_seen_capture
+        self._compiled_call_count += is_read
+        signature = self._read_signature(key, args, kwargs) if is_read else key
+        self._compiled_calls.setdefault(signature, (key, args, kwargs))
+
+    def _read_signature(self, key: int, args: Any, kwargs: Any, is_replay: bool = False) -> object:
+        """Return the structure of a call's arguments, and the kind of each tensor."""
+        kinds = []
+        for index, value in enumerate(filter(is_readable, flatten_values([args, kwargs]))):
+            kinds.append(kind := self._read_kind(value, (key, -1 - index)))
+            if kind <= InputKind.PLACEHOLDER and get_base(value).numel() <= value.numel():
+                self._has_fixed_argument = True
+                if is_replay:
+                    self._output_kinds[get_base(value)] = kind, value._version
+        return key, describe_structure([args, kwargs]), tuple(kinds)
 
     def _index_modules(self, module: nn.Module, owners: Mapping[int, str]) -> set[str]:
         """Return the blocks of the tensors of `module` and its submodules."""
@@ -252,16 +269,16 @@ class InputLog:
         calls.input_kinds.add(kind)
         calls.has_data |= InputKind.ACTIVATION in kinds
         if kind < InputKind.ACTIVATION:
-            for value in filter(_is_readable, outputs):
-                calls.adds_noise |= not _is_uniform(value)
-                self._output_kinds[_get_base(value)] = kind, value._version
+            for value in filter(is_readable, outputs):
+                calls.adds_noise |= not is_uniform(value)
+                self._output_kinds[get_base(value)] = kind, value._version
 
     def _get_recorded_kind(self, value: Tensor) -> InputKind | None:
-        kind, version = self._output_kinds.get(_get_base(value), (None, None))  # type: ignore[no-untyped-call]
+        kind, version = self._output_kinds.get(get_base(value), (None, None))  # type: ignore[no-untyped-call]
         return InputKind(kind) if kind is not None and version == value._version else None
 
     def _classify_value(self, value: Any, key: tuple[int, int]) -> InputKind:
-        if not _is_readable(value):
+        if not is_readable(value):
             return InputKind.DATA
         if (kind := self._get_recorded_kind(value)) is not None:
             return kind
@@ -269,10 +286,10 @@ class InputLog:
 
     def _read_kind(self, value: Tensor, key: tuple[int, int]) -> InputKind:
         if value.requires_grad:
-            return InputKind.UNIFORM_ACTIVATION if _is_uniform(value) else InputKind.ACTIVATION
+            return InputKind.UNIFORM_ACTIVATION if is_uniform(value) else InputKind.ACTIVATION
         if not value.any():
             return InputKind.ZERO if value.is_floating_point() else InputKind.ZERO_INDEXES
-        if not _is_uniform(value):
+        if not is_uniform(value):
             return InputKind.DATA
         first_example = self._first_examples.setdefault(key, value[0].clone())
         is_fixed = torch.equal(first_example.to(value), value[0])
@@ -288,45 +305,3 @@ def _get_key(module: nn.Module) -> int:
 def _is_entry_layer(module: nn.Module, args: Any) -> bool:
     """Return whether `module` multiplies its weight by an input that no trained layer computed."""
     return isinstance(module, nn.Linear | _ConvNd) and bool(args) and not args[0].requires_grad
-
-
-def _is_data(value: Any) -> bool:
-    return not _is_readable(value) or not (
-        value.requires_grad or _is_uniform(value) or not value.any()
-    )
-
-
-def _get_base(value: Tensor) -> Tensor:
-    return value if value._base is None else value._base
-
-
-def _is_uniform(value: Tensor) -> bool:
-    return value.ndim > 0 and len(value) > 1 and torch.equal(value, value[:1].expand_as(value))
-
-
-def _is_readable(value: Any) -> bool:
-    """Return whether `value` is a dense tensor with values, outside `vmap` and tracing."""
-    return (
-        isinstance(value, Tensor)
-        and not (torch._C._are_functorch_transforms_active() or torch.jit.is_tracing())  # type: ignore[attr-defined,no-untyped-call]
-        and type(value).__torch_dispatch__ is Tensor.__torch_dispatch__
-        and value.layout == torch.strided
-        and not (value.is_nested or value.is_meta or value.is_quantized)
-    )
-
-
-def _describe_structure(value: Any) -> object:
-    """Return the keys, lengths and options in `value`, which may select a module's branches."""
-    if isinstance(value, Mapping | list | tuple):
-        items = value.items() if isinstance(value, Mapping) else value
-        return tuple(map(_describe_structure, items))
-    return value if isinstance(value, int | str) else type(value)
-
-
-def _flatten_values(value: Any) -> Iterator[Any]:
-    """Yield the leaves of `value`, except flags and omitted arguments."""
-    if isinstance(value, Mapping | list | tuple):
-        for item in value.values() if isinstance(value, Mapping) else value:
-            yield from _flatten_values(item)
-    elif not isinstance(value, bool | None):
-        yield value

@@ -27,7 +27,7 @@ from blockfed.torch.limits import TrainingLimiter
 from blockfed.torch.progress import ProgressRecord, SavedProgress
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession, convert_metrics
-from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
+from blockfed.torch.snapshot import Snapshot, carry_change, select_tensors
 from blockfed.torch.termination import termination
 from blockfed.torch.transfer import BackgroundTransfer
 
@@ -322,7 +322,7 @@ class Merger:
                 values[name].copy_(live.detach())
         for name, live in carried.items():
             start = convert_to_tensor(self.base.tensors[name])
-            values[name].copy_(add_change(start, live, values[name], CARRY_FACTOR))
+            carry_change(start, live, values[name], CARRY_FACTOR)
         self._merged_arrays = {name: convert_to_array(values[name]) for name in kept | carried}
         self._progress_blocks = carried_blocks.union(kept_blocks)
         self._example_counter.record_merge(kept_blocks, carried_blocks)

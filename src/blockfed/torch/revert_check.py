@@ -34,7 +34,7 @@ from blockfed.torch.steps import list_parameters, observe_step_starts, observe_s
 from blockfed.torch.trajectory import Interval, Trajectory
 from blockfed.torch.weight_copies import has_load_hook
 
-SAMPLED_TENSOR_COUNT = 12  # of all blocks together, but at least one of each
+SAMPLED_TENSOR_COUNT = 8  # of all blocks together, but at least one of each
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 MASTER_TOLERANCE = 2**-6  # two units in the last place of bfloat16
 

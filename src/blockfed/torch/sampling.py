@@ -7,7 +7,7 @@ from torch import Tensor, nn
 from blockfed.torch.arrays import get_local_values
 
 SAMPLED_ELEMENT_COUNT = 4096
-RUN_LENGTH = 16  # adjacent elements, which cost one cache miss
+RUN_LENGTH = 32  # adjacent elements, which one prefetch loads
 
 
 class ElementSampler:

@@ -15,6 +15,7 @@ from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import ModelBinding
 
 ALIGNMENT_BYTES = 64
+CHUNK_ELEMENT_COUNT = 1 << 21
 CUDA_HOST_REGISTER_PORTABLE = 1  # page-locked for every device
 
 logger = logging.getLogger(__name__)
@@ -76,6 +77,14 @@ def add_change(start: Tensor, live: Tensor, reference: Tensor, factor: float) ->
     result = live.to(torch.promote_types(live.dtype, torch.float32), copy=True)
     result.sub_(reference.to(live.device).to(live.dtype))  # a load rounds the reference too
     return result.mul_(factor).add_(start.to(live.device))
+
+
+def carry_change(start: Tensor, live: Tensor, snapshot: Tensor, factor: float) -> None:
+    """Overwrite `snapshot` with the result of `add_change`, in chunks that need little memory."""
+    chunk_count = 1 + live.numel() // CHUNK_ELEMENT_COUNT
+    chunks = (torch.atleast_1d(x.detach()).chunk(chunk_count) for x in (start, live, snapshot))
+    for start_chunk, live_chunk, target in zip(*chunks, strict=True):
+        target.copy_(add_change(start_chunk, live_chunk, target, factor))
 
 
 @torch.inference_mode(False)

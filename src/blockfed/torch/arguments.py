@@ -1,0 +1,49 @@
+"""Predicates on the arguments and results of module calls."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import torch
+from torch import Tensor
+
+
+def is_data(value: Any) -> bool:
+    return not is_readable(value) or not (
+        value.requires_grad or is_uniform(value) or not value.any()
+    )
+
+
+def get_base(value: Tensor) -> Tensor:
+    return value if value._base is None else value._base
+
+
+def is_uniform(value: Tensor) -> bool:
+    return value.ndim > 0 and len(value) > 1 and torch.equal(value, value[:1].expand_as(value))
+
+
+def is_readable(value: Any) -> bool:
+    """Return whether `value` is a dense tensor with values, outside `vmap` and tracing."""
+    return (
+        isinstance(value, Tensor)
+        and not (torch._C._are_functorch_transforms_active() or torch.jit.is_tracing())  # type: ignore[attr-defined,no-untyped-call]
+        and type(value).__torch_dispatch__ is Tensor.__torch_dispatch__
+        and value.layout == torch.strided
+        and not (value.is_nested or value.is_meta or value.is_quantized)
+    )
+
+
+def describe_structure(value: Any) -> object:
+    """Return the keys, lengths and options in `value`, which may select a module's branches."""
+    if isinstance(value, Mapping | list | tuple):
+        items = value.items() if isinstance(value, Mapping) else value
+        return tuple(map(describe_structure, items))
+    return value if isinstance(value, int | str) else type(value)
+
+
+def flatten_values(value: Any) -> Iterator[Any]:
+    """Yield the leaves of `value`, except flags and omitted arguments."""
+    if isinstance(value, Mapping | list | tuple):
+        for item in value.values() if isinstance(value, Mapping) else value:
+            yield from flatten_values(item)
+    elif not isinstance(value, bool | None):
+        yield value
