@@ -79,10 +79,11 @@ def add_change(start: Tensor, live: Tensor, reference: Tensor, factor: float) ->
     return result.mul_(factor).add_(start.to(live.device))
 
 
+@torch.no_grad()
 def carry_change(start: Tensor, live: Tensor, snapshot: Tensor, factor: float) -> None:
     """Overwrite `snapshot` with the result of `add_change`, in chunks that need little memory."""
     chunk_count = 1 + live.numel() // CHUNK_ELEMENT_COUNT
-    chunks = (torch.atleast_1d(x.detach()).chunk(chunk_count) for x in (start, live, snapshot))
+    chunks = (x.chunk(chunk_count) if x.ndim else [x] for x in (start, live, snapshot))
     for start_chunk, live_chunk, target in zip(*chunks, strict=True):
         target.copy_(add_change(start_chunk, live_chunk, target, factor))
 
