@@ -1,118 +1,94 @@
 """The reference task with slow pathology sites, which all run `join_continuously` on a cluster.
 
-    python -m benchmarks.learning.slow_sites [SEED] [ROUND_COUNT] [MAX_LOCAL_EPOCHS]
+    python -m benchmarks.learning.slow_sites [--reachable-share 0.2 --round-seconds 6]
 
-K is 5, and rounds of 3 s close at their deadlines. The 14 pathology sites take 4 to 7 steps in a
-round, and 50 others take at most 20. The result is the mean AUC of the last three versions.
+K is 5, and rounds close at their deadlines. The 14 pathology sites take 4 to 7 steps in a round,
+and 50 others take at most 20. The result is the mean AUC of the last three versions.
+A site needs up to 2 s to reconnect, so rounds with unreachable sites must be longer than that.
 """
 
-import copy
+import argparse
 import multiprocessing
-import sys
-import tempfile
-import time
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
-from pathlib import Path
+from functools import partial
+from itertools import islice
 from statistics import fmean
 
 import numpy as np
-import torch
 from safetensors.numpy import load_file
 
-from blockfed import Client
+from benchmarks.learning.real_sites import SiteLoop, create_federation, start_federation
+from benchmarks.site_links import set_network_wrapper
 from blockfed.demo.evaluation import evaluate_version, get_common_auc, get_pathology_auc
-from blockfed.demo.federation import create_reference_federation
-from blockfed.demo.generator import FULL_SITE_COUNT
-from blockfed.demo.on_cluster import start_cluster
-from blockfed.demo.schedule import RARE_MODALITY, Schedule
-from blockfed.demo.training import BATCH_SIZE, SiteTrainer, compute_loss
-from blockfed.torch import join_continuously
+from blockfed.demo.schedule import RARE_MODALITY
+from blockfed.demo.training import SiteTrainer
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.simulation.links import LinkNetwork
 
-ROUND_SECONDS = 3
-PROCESS_COUNT = 16  # with 16 sites on one interpreter lock, most updates miss their round
-COMMON_SITE_COUNT = 50
+REPORT_INTERVAL = 20  # rounds
 
 
-def select_sites(federation):
-    sites = sorted(federation.sites, key=lambda site: RARE_MODALITY not in site.modalities)
-    return sites[: sum(RARE_MODALITY in site.modalities for site in sites) + COMMON_SITE_COUNT]
+class IntermittentNetwork(LinkNetwork):
+    """Loses each request that is sent, and each reply that arrives, unless `is_reachable()`."""
+
+    def __init__(self, is_reachable, network):
+        super().__init__(network, link=None, frame_bytes=0)
+        self._is_reachable = is_reachable
+
+    async def _wait_round_trips(self, round_trips):
+        if not self._is_reachable():
+            raise RequestError(ErrorCode.UNREACHABLE, "the site is offline in this round")
 
 
-def create_step_function(federation, site, model, step_seconds, rng=None):
-    """Return a function that trains `model` on one batch, and takes at least `step_seconds`."""
-    examples = site.training_examples
-    optimizer = federation.create_optimizer(list(model.parameters()))
-    rng = rng or np.random.default_rng([federation.seed, site.index])
-
-    def train_step():
-        ends_at = time.monotonic() + step_seconds
-        rows = rng.integers(len(examples), size=BATCH_SIZE)
-        inputs = {name: torch.tensor(values[rows]) for name, values in examples.inputs.items()}
-        labels = {name: torch.tensor(values[rows]) for name, values in examples.labels.items()}
-        optimizer.zero_grad()
-        compute_loss(model, {}, inputs, labels).backward()
-        optimizer.step()
-        time.sleep(max(ends_at - time.monotonic(), 0))
-
-    return train_step
-
-
-def run_site(federation, site, directory, round_count):
-    model = copy.deepcopy(federation.model)
+def create_loop(options, round_index, federation, site):
+    if RARE_MODALITY not in site.modalities:
+        return SiteLoop(federation, site, options.round_seconds / 20)
     rng = np.random.default_rng([federation.seed, site.index])
-    step_seconds = rng.uniform(80, 140) if RARE_MODALITY in site.modalities else 30
-    step_seconds *= ROUND_SECONDS / 600
-    train_step = create_step_function(federation, site, model, step_seconds, rng)
-    counts = dict.fromkeys(site.modalities, len(site.training_examples))
-    with join_continuously(model, directory, counts) as member:
-        last_version = member.base_version + round_count
-        while member.base_version < last_version:
-            train_step()
-            member.finish_step(example_count=BATCH_SIZE)
-    return last_version
+    step_seconds = rng.uniform(80, 140) * options.round_seconds / 600
+    is_reachable = rng.random(options.rounds + 1) < options.reachable_share
+    set_network_wrapper(partial(IntermittentNetwork, lambda: is_reachable[round_index.value]))
+    return SiteLoop(federation, site, step_seconds)
 
 
-def run_sites(federation, directories, round_count):
-    torch.set_num_threads(1)
-    with ThreadPoolExecutor(len(federation.sites)) as executor:
-        futures = [
-            executor.submit(run_site, federation, site, directories[site.name], round_count)
-            for site in federation.sites
-        ]
-        return min(future.result() for future in futures)
-
-
-def main(seed=0, round_count=60, max_local_epochs=1):
-    federation = create_reference_federation(int(seed), FULL_SITE_COUNT, Schedule(1))
-    sites = select_sites(federation)
-    rounds = {"duration_seconds": ROUND_SECONDS, "min_contributors": 5, "min_table_examples": 0}
-    tables = {"rounds": rounds, "training": {"max_local_epochs": float(max_local_epochs)}}
-    federation = replace(federation, sites=sites, config_tables=tables)
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        start_cluster(federation, Path(directory)) as cluster,
-        multiprocessing.get_context("spawn").Pool(PROCESS_COUNT) as pool,
-    ):
-        directories = {site.name: cluster.enroll_site(site.name, site.modalities) for site in sites}
-        arguments = [
-            (replace(federation, sites=sites[index::PROCESS_COUNT]), directories, int(round_count))
-            for index in range(PROCESS_COUNT)
-        ]
-        last_version = min(pool.starmap(run_sites, arguments))
-        trainer = SiteTrainer(federation)
-        for site in sites:
-            if (path := directories[site.name] / "private.safetensors").exists():
-                trainer._private_tensors[site.index] = load_file(path)
-        with Client(cluster.enroll_site("reader")) as client:
-            versions = [client.fetch_version(last_version - age) for age in (2, 1, 0)]
-    aucs = [evaluate_version(trainer, version.tensors) for version in versions]
+def print_result(federation, directories, versions):
+    trainer = SiteTrainer(federation)
+    for site in federation.sites:
+        if (path := directories[site.name] / "private.safetensors").exists():
+            trainer._private_tensors[site.index] = load_file(path)
+    aucs = [evaluate_version(trainer, version.tensors) for version in versions[-3:]]
     print(
-        f"seed {seed}: pathology AUC {fmean(map(get_pathology_auc, aucs)):.3f}, other tasks "
-        f"{fmean(map(get_common_auc, aucs)):.3f}; the pathology encoder advanced "
-        f"{versions[-1].block_revisions['encoder.pathology']} times in {last_version} versions"
+        f"seed {federation.seed}: pathology AUC {fmean(map(get_pathology_auc, aucs)):.3f}, other "
+        f"tasks {fmean(map(get_common_auc, aucs)):.3f}; the pathology encoder advanced "
+        f"{versions[-1].block_revisions['encoder.pathology']} times in {len(versions)} rounds",
+        flush=True,
     )
 
 
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--rounds", type=int, default=60)
+    parser.add_argument("--round-seconds", type=float, default=3)
+    parser.add_argument("--max-local-epochs", type=float, default=1, help="0: no limit")
+    parser.add_argument("--min-contributors", type=int, default=5)
+    parser.add_argument("--reachable-share", type=float, default=1, help="of the rounds")
+    options = parser.parse_args()
+    federation = create_federation(
+        options.seed,
+        options.max_local_epochs,
+        duration_seconds=options.round_seconds,
+        min_contributors=options.min_contributors,
+    )
+    round_index, versions = multiprocessing.RawValue("i", 0), []
+    create_site_loop = partial(create_loop, options, round_index)
+    with start_federation(federation, create_site_loop) as (directories, results):
+        for version, ledger in islice(results, options.rounds):
+            versions.append(version)
+            round_index.value = len(versions)
+            updates = [u for u in ledger.updates if "encoder.pathology" in u.example_counts]
+            print(f"round {len(versions)}: pathology steps {[u.step_count for u in updates]}")
+            if len(versions) % REPORT_INTERVAL == 0 or len(versions) == options.rounds:
+                print_result(federation, directories, versions)
+
+
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

@@ -1,7 +1,6 @@
 """One run of the benchmark, in a process of its own."""
 
 import json
-import logging
 import time
 from statistics import fmean
 
@@ -15,17 +14,17 @@ ALONE_STEP_COUNT = 600
 
 def run_experiment(method, task, seed, options):
     """`method` is a baseline, or the epochs that the median site could train in a round."""
-    logging.getLogger("blockfed.torch.limits").setLevel(logging.ERROR)
     started_at, sites, model = time.monotonic(), create_sites(task, seed), PretrainedModel(seed)
     if method in BASELINES:
         pooled, is_frozen = pool_sites(sites), not options.batch_statistics
         sites = sites[:RARE_SITE_COUNT] if method == "alone" else [pooled]
         step_count = ALONE_STEP_COUNT if method == "alone" else options.pooled_steps
         accuracies = (train_baseline(model, s, pooled.test, step_count, is_frozen) for s in sites)
-        result = {"best_rare": fmean(accuracies)}
+        results = [{"best_rare": fmean(accuracies)}]
     else:
-        result = train_federation(model, sites, seed, method, options)
-    result["seconds"] = round(time.monotonic() - started_at)
-    values = {key: round(x, 4) if isinstance(x, float) else x for key, x in result.items()}
-    print(json.dumps({"task": task, "method": method, "seed": seed} | values), flush=True)
+        results = train_federation(model, sites, seed, method, options)
+    for result in results:
+        result["seconds"] = round(time.monotonic() - started_at)
+        values = {key: round(value, 4) for key, value in result.items()}
+        print(json.dumps({"task": task, "method": method, "seed": seed} | values), flush=True)
     return result

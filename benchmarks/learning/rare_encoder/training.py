@@ -14,6 +14,7 @@ BATCH_SIZE = 16
 LARGE_SITE_BATCH_SIZE = 64
 LEARNING_RATE = 3e-4
 CHECKPOINT_COUNT = 40
+HAS_BFLOAT16 = torch.cpu._is_avx512_bf16_supported()  # its emulation is slower than float32
 
 
 class PretrainedModel(nn.Module):
@@ -38,7 +39,7 @@ class PretrainedModel(nn.Module):
         self.to(memory_format=torch.channels_last)
 
     def forward(self, modality, inputs):
-        with torch.autocast("cpu"):
+        with torch.autocast("cpu", enabled=HAS_BFLOAT16):
             features = self.encoders[modality](inputs.contiguous(memory_format=torch.channels_last))
         return self.heads[modality](self.trunk(features.float()))
 
