@@ -20,6 +20,7 @@ from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SiteSession
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
+from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
 from blockfed.torch.termination import termination
 from blockfed.torch.weight_copies import TensorWriter
 
@@ -178,6 +179,7 @@ class ContinuousSite:
 
     def _start(self, site_directory: str | Path) -> None:
         frozen_paths: list[str] = []
+        parameter_blocks: dict[str, str] = {}
 
         def connect_to_cluster() -> None:
             client = Client(site_directory)
@@ -187,6 +189,7 @@ class ContinuousSite:
             self._resources.enter_context(session.progress_store.track_job())
             self._resources.callback(session.revert_check.close)
             frozen_paths.extend(find_frozen_layers(session.binding))
+            parameter_blocks.update(find_parameter_blocks(session.binding))
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
             self._resources.callback(session.save_after_interruption)
@@ -196,6 +199,8 @@ class ContinuousSite:
         self._ranks.wait_on_owner(connect_to_cluster)
         paths = self._ranks.run_on_owner(lambda: frozen_paths)
         self._resources.enter_context(freeze_layers(self._model, paths))
+        blocks = self._ranks.run_on_owner(lambda: parameter_blocks)
+        self._resources.enter_context(mask_steps(self._model, blocks, lambda: self.limited_blocks))
         self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
         self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
         self._step_started_at, self._is_ready = time.monotonic(), True
