@@ -8,6 +8,7 @@ import torch
 
 from blockfed import BlockfedError
 from blockfed.model.config import BlockConfig, Settings
+from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
 
@@ -81,7 +82,7 @@ def test_each_block_stops_at_its_limit_which_can_change(federation, set_limits, 
     assert "blocks 'rare' reached max_local_epochs=1," in caplog.text
 
 
-def test_held_block_does_not_get_a_new_limit_in_each_round(federation, set_limits):
+def test_limit_applies_once_for_each_round_that_a_block_is_held(federation, set_limits):
     set_limits(common=2, rare=2, min_contributors=2)
     with join(federation, model := StepModel()) as site:
         train_steps(site, model, range(5))
@@ -90,7 +91,23 @@ def test_held_block_does_not_get_a_new_limit_in_each_round(federation, set_limit
         train_steps(site, model, range(5, 10))
         federation.commit_updates()
 
-    assert federation.fetch_values("rare", 10) == [1, 1, 1, 1, 0, 1, 0, 0, 0, 0]
+    assert federation.fetch_values("rare", 10) == [1, 1, 1, 1, 0, 1, 1, 1, 1, 0]
+
+
+def test_limit_applies_once_for_each_missed_round(federation, set_limits, monkeypatch):
+    set_limits(common=1, rare=1)
+    with join(federation, model := StepModel()) as site:
+        train_steps(site, model, range(3))
+        for start, round_count in ((3, 0.9), (6, 1.1), (9, 2.1), (12, 3.1)):  # max_staleness is 2
+            with monkeypatch.context() as patch:
+                patch.setattr(RoundInfo, "seconds_to_deadline", -round_count * 3600)
+                site.finish_step(example_count=0)
+                train_steps(site, model, range(start, start + 3))
+        wait_for_merge(site, federation.commit_updates())
+        site.finish_step(example_count=0)  # the carried steps are at the limit
+        federation.commit_updates()
+
+    assert federation.fetch_values("rare", 15) == [1, 1, 0, 0, 0, 0, *[0.5, 0.5, 0] * 2, 0, 0, 0]
 
 
 @pytest.mark.parametrize("is_early_exit", [False, True])
@@ -179,14 +196,14 @@ def test_limit_keeps_an_edit_after_the_last_step(federation, set_limits, caplog,
 
 def test_limit_of_a_held_block_lasts_across_loops_of_rounds(federation, set_limits):
     directory = federation.enroll_site()
-    for start, min_contributors in ((0, 2), (2, 1)):
+    for indexes, min_contributors in ((range(2), 2), (range(2, 6), 1)):
         set_limits(common=1, rare=1, min_contributors=min_contributors)
         model = StepModel()
         for training_round in join_federation(model, directory, round_count=1, timeout=TIMEOUT):
-            for index in range(start, start + 2):
+            for index in indexes:
                 train_step(model, index)
                 training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
             training_round.submit(COUNTS)
             federation.commit_updates()
 
-    assert federation.fetch_values("rare", 4) == [1, 1, 1, 0]
+    assert federation.fetch_values("rare", 6) == [1, 1, 1, 1, 0, 0]

@@ -3,7 +3,6 @@
 from functools import partial
 
 import pytest
-import torch
 from torch.optim import LBFGS, SGD, AdamW
 
 from blockfed.torch import join_continuously

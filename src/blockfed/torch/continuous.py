@@ -34,6 +34,7 @@ class _Action(IntEnum):
     MERGE = 2
     EXIT = 3
     LIMIT = 4
+    EXTEND_LIMITS = 5
 
 
 @contextlib.contextmanager
@@ -154,6 +155,9 @@ class ContinuousSite:
             TensorWriter(self._model).restart_copies()
         elif action == _Action.MERGE:
             self._merge_version()
+        elif action == _Action.EXTEND_LIMITS:
+            self._ranks.run_on_owner(lambda: self._merger.extend_limits())
+            self.limited_blocks = frozenset()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
 
@@ -282,7 +286,10 @@ class ContinuousSite:
     def _select_transfer(self, step_seconds: float) -> _Action | None:
         if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
             return _Action.SNAPSHOT
-        return _Action.MERGE if self._merger.is_merge_due else None
+        if self._merger.is_merge_due:
+            return _Action.MERGE
+        is_extension_due = self._merger.is_extension_due(self._steps_per_round)
+        return _Action.EXTEND_LIMITS if is_extension_due else None
 
     def _limit_blocks(self) -> frozenset[str]:
         self._merger.limiter.limit_blocks(self._merger.find_due_blocks(self._steps_per_round))

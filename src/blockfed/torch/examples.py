@@ -69,6 +69,10 @@ class ExampleCounter:
         self.counts |= {block: self.get_block_counts(block) for block in blocks}
         self._stopped_blocks.update(blocks)
 
+    def resume_counting(self) -> None:
+        self.counts = {b.name: self.get_block_counts(b.name) for b in self._schema.blocks}
+        self.step_counts, self._stopped_blocks = {}, set()
+
     def compute_trained_counts(
         self, example_counts: Mapping[str, int], blocks: Mapping[str, int]
     ) -> Counts:

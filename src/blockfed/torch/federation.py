@@ -254,7 +254,7 @@ class TrainingRound:
         self._limiter.count_step(example_counts, step_counts)
         self._limiter.record_checksums()
         self._reported_step_count = self._step_counter.step_count
-        return self._limiter.find_due_blocks()
+        return self._limiter.find_due_blocks(self._kept_blocks.count_held_rounds(self.base_version))
 
     def _restore_limited_blocks(self) -> None:
         if self._step_counter.step_count == self._reported_step_count:

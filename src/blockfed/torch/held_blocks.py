@@ -75,6 +75,9 @@ class KeptBlocks:
         self.blocks = {name: block for name, block in self.blocks.items() if name not in names}
         self.step_count = self.step_count if self.blocks else 0
 
+    def count_held_rounds(self, base_number: int) -> dict[str, int]:
+        return {name: base_number - block.first_base for name, block in self.blocks.items()}
+
     def count_steps(self, carried_blocks: Collection[str], later_step_count: int) -> int:
         """Return the steps of the progress after a merge, given those since the snapshot."""
         factor = 1 if self.blocks else CARRY_FACTOR if carried_blocks else 0

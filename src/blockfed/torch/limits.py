@@ -35,6 +35,7 @@ class TrainingLimiter:
         self.max_epochs: Mapping[str, float] = {}  # by block, from the round's status
         self.limited_blocks: dict[str, str] = {}  # with the setting that limits each
         self.is_complete = False  # every block that may train is limited
+        self.missed_round_count = 0  # whole rounds without a new version
         self._session = session
         self._example_counts: Counts = {}
         self._block_counts: Counts = {}
@@ -61,8 +62,13 @@ class TrainingLimiter:
                 "reports with finish_step(example_count=...)"
             )
 
-    def find_due_blocks(self, reached_step_limit: int | None = None) -> dict[str, str]:
-        """Return the blocks that the last step brought to a limit, with that limit's setting."""
+    def find_due_blocks(
+        self, held_round_counts: Mapping[str, int], reached_step_limit: int | None = None
+    ) -> dict[str, str]:
+        """Return the blocks that the last step brought to a limit, with that limit's setting.
+
+        `max_epochs` applies once for each round that a block's progress covers.
+        """
         if not (self.max_epochs or reached_step_limit):
             return {}
         session, due_blocks = self._session, {}
@@ -74,9 +80,10 @@ class TrainingLimiter:
         for block in session.binding.schema.blocks:
             if block.name in self._block_counts and block.name not in self.limited_blocks:
                 max_epochs = self.max_epochs.get(block.name, math.inf)
+                round_count = 1 + self.missed_round_count + held_round_counts.get(block.name, 0)
                 if reached_step_limit:
                     due_blocks[block.name] = f"steps_per_round={reached_step_limit}"
-                elif self._compute_epochs(block) >= max_epochs:
+                elif self._compute_epochs(block) >= round_count * max_epochs:
                     due_blocks[block.name] = f"max_local_epochs={max_epochs:g}"
         return due_blocks
 
@@ -124,10 +131,10 @@ class TrainingLimiter:
             self._logged_messages |= messages
         self._exceeded_blocks = set()
 
-    def start_round(self) -> None:
+    def start_round(self, missed_round_count: int = 0) -> None:
         """Call it when the module holds no training beyond a limit."""
         self.limited_blocks, self._exceeded_blocks, self._copies = {}, set(), None
-        self.is_complete = False
+        self.is_complete, self.missed_round_count = False, missed_round_count
 
     def _compute_checksums(self, block: str) -> list[Tensor]:
         tensors = select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values()

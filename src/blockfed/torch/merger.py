@@ -4,7 +4,7 @@ B is the base, L the live module, Z the snapshot and G the next version. An upda
 its final outcome, a kept block stays L, and any other becomes G + (L - Z) / 2. No part of Z - B
 remains in a block that may have counted. See journal/continuous-training.md.
 
-The caller restores the limiter's blocks before each snapshot, merge and save.
+The caller restores the limiter's blocks before each snapshot, merge, extension and save.
 """
 
 import logging
@@ -49,7 +49,7 @@ class Merger:
         self.base = session.fetch_version(None, session.timeout)  # B; without tensors in a transfer
         self._download_seconds = time.monotonic() - started_at
         self._timer = UploadTimer(self._download_seconds)
-        self._info = session.client.get_round_info(session.timeout)
+        self._info = self._base_info = session.client.get_round_info(session.timeout)
         self._poll = session.client.start_round_poll(self._info.status.latest_version)
         self._session = session
         self._example_counts = dict(example_counts)  # as of the last snapshot
@@ -93,10 +93,19 @@ class Merger:
             self._reports.pop(0).result()
 
     def find_due_blocks(self, steps_per_round: int | None) -> dict[str, str]:
-        """`steps_per_round` also limits the steps after a snapshot, which the merge carries."""
-        carried_step_count = CARRY_FACTOR * self._step_count if self._transfer else 0
-        is_reached = steps_per_round and carried_step_count >= steps_per_round
-        return self.limiter.find_due_blocks(steps_per_round if is_reached else None)
+        step_limit = steps_per_round if self._is_at_step_limit(steps_per_round) else None
+        held_round_counts = self._kept_blocks.count_held_rounds(self.base.number)
+        return self.limiter.find_due_blocks(held_round_counts, step_limit)
+
+    def is_extension_due(self, steps_per_round: int | None) -> bool:
+        """Return whether `max_local_epochs` permits more steps, because a round was missed."""
+        if not self.limiter.max_epochs or self._is_at_step_limit(steps_per_round):
+            return False
+        return self._count_missed_rounds() > self.limiter.missed_round_count
+
+    def extend_limits(self) -> None:
+        self.limiter.start_round(self._count_missed_rounds())
+        self._example_counter.resume_counting()
 
     def is_snapshot_due(self, step_seconds: float, steps_per_round: int | None) -> bool:
         if self._transfer:
@@ -147,6 +156,7 @@ class Merger:
         transfer, result = self._transfer, self._transfer.result.result()
         base_number, self.base, self._transfer = transfer.base.number, result.version, None
         self._record_info(result.info)
+        self._base_info = self._info
         self.limiter.start_round()
         if transfer.upload_seconds is not None:
             self._timer.record_upload(
@@ -269,11 +279,24 @@ class Merger:
             self._example_counter.restore_counts(resumption.saved.record)
             self._example_counter.record_merge(self._kept_blocks.blocks, resumption.blocks)
 
+    def _is_at_step_limit(self, steps_per_round: int | None) -> bool:
+        """`steps_per_round` also limits the steps after a snapshot, which the merge carries."""
+        carried_step_count = CARRY_FACTOR * self._step_count if self._transfer else 0
+        return steps_per_round is not None and carried_step_count >= steps_per_round
+
+    def _count_missed_rounds(self) -> int:
+        """Count the whole rounds since the deadline of the base's round, by the site's clock."""
+        status = self._info.status
+        round_count = int(-self._base_info.seconds_to_deadline / status.duration_seconds)
+        return 0 if status.is_paused else max(0, min(round_count, status.max_staleness))
+
     def _compute_counts(self) -> dict[str, int]:
         return self._session.compute_block_counts(self._example_counts)
 
     def _record_info(self, info: RoundInfo) -> None:
         self._info = max(self._info, info, key=lambda i: (i.status.latest_version, i.received_at))
+        if self._info.status.latest_version == self.base.number:  # the deadline may have moved
+            self._base_info = self._info
         self.limiter.max_epochs = self._info.status.max_local_epochs
 
     def _take_snapshot(self) -> None:
