@@ -84,13 +84,7 @@ class VersionCache:
     If no `Version` uses the previous version's file, that file is updated in place.
     """
 
-    def __init__(
-        self,
-        directory: Path,
-        layout: Layout,
-        on_version: Callable[[VersionId], None] = lambda _: None,
-    ) -> None:
-        self._on_version = on_version  # called before the first chunk of each version
+    def __init__(self, directory: Path, layout: Layout) -> None:
         self._directory = create_directory(directory)
         self._layout = layout
         self._version: VersionId | None = None
@@ -102,7 +96,6 @@ class VersionCache:
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
         if version != self._version:
-            self._on_version(version)
             with short_switch_interval:
                 missing = await asyncio.to_thread(self._open_file, version, manifest, chunks)
             self._version, self._missing = version, {chunk.index: chunk for chunk in missing}

@@ -35,7 +35,7 @@ from blockfed.protocol.sites import (
 from blockfed.site.attestation import read_attestation
 from blockfed.site.counts import validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
-from blockfed.site.highest_version import HighestVersionStore
+from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
 from blockfed.site.policy import check_lookup_tables, read_policy
@@ -83,7 +83,6 @@ class Site:
         leader.attestation = read_attestation(directory)
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
-        self._highest_version = HighestVersionStore(directory)
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
         self._selector = PrecisionSelector(leader)
@@ -119,20 +118,12 @@ class Site:
         profile = await self.get_profile()
         layout = profile.layout
         self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
-        preparations: list[asyncio.Future[None]] = []
-
-        def prepare_version(version: VersionId) -> None:
-            prepare, loop = self._highest_version.prepare_version, asyncio.get_running_loop()
-            preparations.append(
-                loop.run_in_executor(None, prepare, version, self._leader.attestation)
-            )
-
         while True:
             block_names = list(layout.blocks)
             if site_blocks_only:
                 block_names = layout.get_permitted_blocks(profile.modalities)
-            fetcher.highest_seen = self._highest_version.read_version()
-            cache = VersionCache(self._directory / "cache", layout, prepare_version)
+            fetcher.highest_seen = read_highest_version(self._directory)
+            cache = VersionCache(self._directory / "cache", layout)
             try:
                 version, manifest = await fetcher.fetch_version(
                     cache, block_names, number=number, after=after, on_progress=on_progress
@@ -149,17 +140,16 @@ class Site:
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
-            await run_all(preparations)
-            record_version = self._highest_version.record_version
+            attestation = self._leader.attestation
             # A concurrent fetch, even by another process, may have exposed a higher version.
-            if await asyncio.to_thread(record_version, version, self._leader.attestation):
+            if await asyncio.to_thread(record_version, self._directory, version, attestation):
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def reopen_version(
         self, version: VersionId, on_progress: ProgressCallback | None = None
     ) -> Version:
         """Return the site's blocks of a version that it fetched earlier, as an update's base."""
-        seen = self._highest_version.read_version()
+        seen = read_highest_version(self._directory)
         unknown_base = UpdateRefusedError(
             RefusalReason.UNKNOWN_BASE_VERSION,
             f"this site never fetched version {version.number} with digest {version.digest}",
