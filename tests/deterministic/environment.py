@@ -14,6 +14,8 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
+from blockfed.client import chunk_io
+
 START_UNIX_TIME = 86_400 * 11_000 - 10  # a schedule crosses midnight, which affects retention
 DISK_USAGE = SimpleNamespace(total=1 << 40, used=0, free=1 << 40)
 # tmpfs never reuses an inode number, on which `Disk` relies.
@@ -64,6 +66,7 @@ def simulate_environment(scheduler):
             (tempfile, "_name_sequence", map(str, itertools.count())),
             (os, "listdir", lambda path: sorted(list_directory(path))),
             (os, "pwrite", write_if_space),
+            (chunk_io, "IS_NATIVE", False),  # its C code would bypass replacements and mutations
             (os, "fsync", lambda descriptor: scheduler.running_loop.node.sync_file(descriptor)),
             (os, "fdatasync", lambda descriptor: os.fsync(descriptor)),
             (shutil, "disk_usage", lambda _: DISK_USAGE),
