@@ -1,5 +1,6 @@
 """What the tests of real clusters share."""
 
+import asyncio
 import subprocess
 import sys
 import time
@@ -33,6 +34,12 @@ def wait_until(condition, timeout=30):
     while not condition():
         assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
         time.sleep(0.05)
+
+
+async def wait_until_async(condition, timeout=30):
+    async with asyncio.timeout(timeout):
+        while not condition():
+            await asyncio.sleep(0.005)
 
 
 def edit_grant(grant, **changes):

@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import random
 import shutil
-import socket
 
 import psutil
 
@@ -16,38 +14,22 @@ from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.gateway import EtcdGateway, create_session
 from blockfed.server.metadata.member import MemberSpec, MemberSupervisor
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
+from blockfed.testing.ports import HOST, PortReservations
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
+from tests.support import wait_until_async
 
-HOST = "127.0.0.1"
 OTHER_HOST = "127.0.0.2"
 TIMEOUT_SECONDS = 30
-_allocated_ports = set()
-
-
-def allocate_port():
-    """Return a free port below the ephemeral range, which stays free while its member is down."""
-    while True:
-        port = random.SystemRandom().randrange(10000, 20000)
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind((HOST, port))
-            if port not in _allocated_ports:
-                _allocated_ports.add(port)
-                return port
+PORTS = PortReservations()  # released after each test
 
 
 def create_spec(name, host=HOST):
-    address = Address(node=name, host=host, port=allocate_port())
+    address = Address(node=name, host=host, port=PORTS.reserve_port())
     return MemberSpec(
-        address=address, etcd_peer_port=allocate_port(), etcd_client_port=allocate_port()
+        address=address, etcd_peer_port=PORTS.reserve_port(), etcd_client_port=PORTS.reserve_port()
     )
-
-
-async def wait_until(condition):
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while not condition():
-            await asyncio.sleep(0.01)
 
 
 async def retry_until_available(operation):
@@ -136,7 +118,9 @@ class MemberCluster:
 
     async def wait_for_state(self, names, state="running"):
         try:
-            await wait_until(lambda: all(self.get_state(name).startswith(state) for name in names))
+            await wait_until_async(
+                lambda: all(self.get_state(name).startswith(state) for name in names)
+            )
         except TimeoutError:
             states = {name: self.get_state(name) for name in names}
             raise AssertionError(f"expected {state=}, actual {states=}") from None

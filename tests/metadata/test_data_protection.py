@@ -16,7 +16,8 @@ from blockfed.server.metadata.output import (
     parse_plain_line,
     parse_structured_line,
 )
-from tests.metadata.harness import HOST, run_scenario, wait_until
+from tests.metadata.harness import HOST, run_scenario
+from tests.support import wait_until_async
 
 RAFT_PANIC = "tocommit(9) is out of range [lastIndex(4)]. Was the raft log corrupted?"
 REMOVAL = "the member has been permanently removed from the cluster"
@@ -57,7 +58,7 @@ def test_logged_server_name_does_not_invalidate_the_log(tmp_path, caplog):
                 HOST, port, ssl=context, server_hostname=REMOVAL
             )
             writer.close()
-        await wait_until(lambda: REMOVAL in caplog.text)
+        await wait_until_async(lambda: REMOVAL in caplog.text)
         cluster.find_etcd_processes("a")[0].kill()
         await cluster.wait_for_state("a", "restarting")
 
@@ -87,7 +88,9 @@ def test_crashing_binary_keeps_the_data(tmp_path, monkeypatch, caplog, script):
         cluster.binary.chmod(0o755)
         cluster.start("c")
         exit_count = 2 * member.CORRUPT_DATA_CRASH_COUNT + 1
-        await wait_until(lambda: caplog.text.count("member c exited with status 1") >= exit_count)
+        await wait_until_async(
+            lambda: caplog.text.count("member c exited with status 1") >= exit_count
+        )
         await cluster.kill("c")
         cluster.binary = working_binary
         cluster.start("c")

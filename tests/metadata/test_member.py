@@ -15,8 +15,8 @@ from tests.metadata.harness import (
     create_spec,
     retry_until_available,
     run_scenario,
-    wait_until,
 )
+from tests.support import wait_until_async
 
 
 async def list_voters(cluster, name):
@@ -105,7 +105,7 @@ def test_lost_write_sequence_loses_nothing(tmp_path, is_wiped):
         await cluster.kill()
         cluster.copy_disk("c")
         cluster.start("abc")
-        await wait_until(lambda: all(map(cluster.find_etcd_processes, "ac")))
+        await wait_until_async(lambda: all(map(cluster.find_etcd_processes, "ac")))
         await cluster.kill("b")
         await cluster.write_value("a", b"v2")
         await cluster.kill("ac")
@@ -251,7 +251,7 @@ def test_bootstrap_waits_for_all_members_and_survives_crashes(tmp_path):
         assert not cluster.find_etcd_processes("a")
         cluster.start("c")
         for name in "abc":
-            await wait_until(lambda name=name: cluster.find_etcd_processes(name))
+            await wait_until_async(lambda name=name: cluster.find_etcd_processes(name))
             await cluster.kill()
             cluster.start("abc")
 

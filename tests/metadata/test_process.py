@@ -6,7 +6,8 @@ import psutil
 import pytest
 
 from blockfed.server.metadata.binary import EtcdBinaryError
-from tests.metadata.harness import HOST, MemberCluster, allocate_port, run_scenario, wait_until
+from tests.metadata.harness import HOST, PORTS, MemberCluster, run_scenario
+from tests.support import wait_until_async
 
 
 def has_exited(process):
@@ -33,7 +34,7 @@ def test_etcd_shares_process_group_and_dies_with_its_parent(tmp_path):
         parent.kill()
         parent.join()
 
-    asyncio.run(wait_until(lambda: has_exited(etcd_process)))
+    asyncio.run(wait_until_async(lambda: has_exited(etcd_process)))
 
 
 def test_cancellation_stops_etcd_even_if_it_is_paused(tmp_path):
@@ -49,7 +50,7 @@ def test_cancellation_stops_etcd_even_if_it_is_paused(tmp_path):
 
 def test_member_binds_peer_listen_port_instead_of_advertised_port(tmp_path):
     async def scenario(cluster):
-        listen_port = cluster.peer_listen_ports["a"] = allocate_port()
+        listen_port = cluster.peer_listen_ports["a"] = PORTS.reserve_port()
         cluster.start("a")
         await cluster.wait_for_state("a")
 

@@ -1,25 +1,15 @@
 import asyncio
 import contextlib
-import selectors
 
 import pytest
 
 from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.protocol.sites import GET_PROFILE, READ_CHUNKS, STAGE_CHUNKS
 from blockfed.simulation.links import Link, LinkNetwork
+from tests.virtual_time import VirtualTimeLoop
 
 ADDRESS = Address(node="worker", host="127.0.0.1", port=1)
 PAYLOAD = memoryview(bytes(1000))
-
-
-class SkippingSelector(selectors.SelectSelector):
-    """Advances a virtual clock instead of blocking."""
-
-    time = 0.0
-
-    def select(self, timeout=None):
-        self.time += timeout
-        return []
 
 
 class InstantNetwork:
@@ -45,11 +35,9 @@ class InstantNetwork:
 
 
 def measure_virtual_seconds(*coroutines):
-    selector = SkippingSelector()
-    with contextlib.closing(asyncio.SelectorEventLoop(selector)) as loop:
-        loop.time = lambda: selector.time
+    with contextlib.closing(VirtualTimeLoop()) as loop:
         loop.run_until_complete(asyncio.gather(*map(loop.create_task, coroutines)))
-    return selector.time
+    return loop.time()
 
 
 async def upload_frames(network, frame_count):

@@ -9,6 +9,7 @@ from blockfed.simulation.control import RoundStart
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.site import SimulatedSite
 from blockfed.simulation.workload import load_workload
+from tests.virtual_time import run_in_virtual_time
 
 
 def test_site_skips_the_round_that_counted_its_late_update():
@@ -38,6 +39,6 @@ def test_site_skips_the_round_that_counted_its_late_update():
         UpdateSender=lambda *_: mock.AsyncMock(**{"wait_until_committed.return_value": outcome}),
     ):
         site.set_initial_version(version, mock.Mock(), None)
-        asyncio.run(run_rounds())
+        run_in_virtual_time(run_rounds())
 
     assert [result.round_number for result in results if result.is_done] == [1, 3]

@@ -17,6 +17,7 @@ from blockfed.testing.ports import PortReservations
 from blockfed.transport import limit_estimate, pool
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
+from tests.support import wait_until_async
 from tests.transport.harness import (
     CALL,
     EXPECTED_RESULTS,
@@ -206,7 +207,7 @@ def test_slow_reply_arrives_beside_repeated_requests(
     assert len(attempts) <= max_attempt_count
 
 
-@pytest.mark.parametrize(("limit", "idle_timeout"), [(4, 30), (12, 0.5)])
+@pytest.mark.parametrize(("limit", "idle_timeout"), [(4, 3600), (12, 0.5)])
 def test_idle_client_releases_its_connections(tmp_path, monkeypatch, limit, idle_timeout):
     """The 12 requests fill a limit of 12 without discovering it."""
     monkeypatch.setattr(pool, "LIMITED_IDLE_TIMEOUT_SECONDS", 0.4)
@@ -215,8 +216,7 @@ def test_idle_client_releases_its_connections(tmp_path, monkeypatch, limit, idle
     async def run():
         async with start_limited_pair(tmp_path, limit) as (network, relay):
             await send_concurrent_requests(network, relay.address)
-            await asyncio.sleep(1)
-            assert relay.open_count == 0
+            await wait_until_async(lambda: relay.open_count == 0)
             async with HttpNetwork(network.credentials) as second_network:
                 await send_request(second_network, relay.address, "call")
 

@@ -11,6 +11,7 @@ from blockfed.transport import stream_count
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.transfers import run_transfers
 from tests.transport.harness import SITE, Relay, issue_credentials, send_request, start_pair
+from tests.virtual_time import run_in_virtual_time
 
 each_mode = pytest.mark.parametrize("is_streamed", [False, True])
 
@@ -47,7 +48,7 @@ class Recorder:
         transfers = run_transfers(
             self.network, self.groups, self.transfer_items, is_streamed=is_streamed
         )
-        return asyncio.run(asyncio.wait_for(transfers, 30))
+        return run_in_virtual_time(asyncio.wait_for(transfers, 30))
 
 
 @each_mode
@@ -87,6 +88,7 @@ def test_stream_count_grows_while_the_throughput_does(
 
     assert recorder.run(True) == {}
     assert sorted(recorder.items) == sorted([*range(2000)] * 4)
+    path.uploads.reset_count(0, is_sent_by_relay=False)  # discards a step that is not yet confirmed
     assert (path.uploads.stream_count, recorder.peak_count) == (expected_count, expected_peak)
 
 

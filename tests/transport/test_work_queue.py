@@ -7,6 +7,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing
 from blockfed.transport.transfers import run_transfers
+from tests.virtual_time import run_in_virtual_time
 
 
 def build_routing(worker_count):
@@ -28,7 +29,7 @@ def transfer_chunks(slow_item_seconds, accepts_foreign_chunks=True):
             received[routing.addresses.index(address)].append(index)
 
     options = {"is_streamed": True, "list_alternates": routing.list_alternates}
-    assert asyncio.run(run_transfers(None, groups, transfer_items, **options)) == {}
+    assert run_in_virtual_time(run_transfers(None, groups, transfer_items, **options)) == {}
     assert sorted(index for indexes in received.values() for index in indexes) == list(range(80))
     return received
 
