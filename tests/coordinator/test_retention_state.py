@@ -48,6 +48,14 @@ def test_sites_lease_a_bounded_number_of_versions():
     assert lease_versions("abcdefghijkl") == list(range(MAX_SITE_LEASED_VERSIONS))
 
 
+def test_all_sites_together_hold_at_most_256_leases():
+    leases = {}
+    for site in map(str, range(300)):
+        leases = add_site_lease(leases, site, Lease(numbers=(0,), expires_at=0, site=site))
+
+    assert list(leases) == list(map(str, range(256)))
+
+
 @pytest.mark.parametrize(
     ("now", "expected_deadline"), [(5900, 6500), (6010, 6600), (6590, 7200), (7790, 8400)]
 )

@@ -6,7 +6,8 @@ import socket
 
 import pytest
 
-from blockfed.transport import handshakes, server
+from blockfed.protocol.errors import RequestError
+from blockfed.transport import client, handshakes, server
 from blockfed.transport.session import TlsError
 from blockfed.transport.session_factory import create_session
 from blockfed.transport.stream import TlsStream
@@ -16,6 +17,7 @@ from tests.transport.harness import (
     WORKER,
     Relay,
     issue_credentials,
+    open_raw_connection,
     send_request,
     start_pair,
 )
@@ -90,3 +92,36 @@ def test_host_with_the_most_pending_handshakes_loses_its_oldest(tmp_path, monkey
                 writer.close()
 
     asyncio.run(scenario())
+
+
+def test_connection_without_a_handshake_times_out(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "HANDSHAKE_TIMEOUT_SECONDS", 0.01)
+
+    async def read_until_closed():
+        async with start_pair(tmp_path) as pair:
+            reader, writer = await asyncio.open_connection(pair.address.host, pair.address.port)
+            with contextlib.closing(writer):
+                return await asyncio.wait_for(reader.read(), 30)
+
+    assert asyncio.run(read_until_closed()) == b""
+
+
+def test_idle_connection_times_out(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "KEEPALIVE_TIMEOUT_SECONDS", 0.01)
+
+    async def read_until_closed():
+        async with start_pair(tmp_path) as pair, open_raw_connection(pair) as (reader, _):
+            return await asyncio.wait_for(reader.read(), 30)
+
+    assert asyncio.run(read_until_closed()) == b""
+
+
+def test_client_refuses_an_oversized_reply(tmp_path, monkeypatch):
+    monkeypatch.setattr(client, "MAX_REPLY_BYTES", 10)
+
+    async def send_call():
+        async with start_pair(tmp_path) as pair:
+            await send_request(pair.network, pair.address, "call")
+
+    with pytest.raises(RequestError, match="too_large: the reply"):
+        asyncio.run(send_call())
