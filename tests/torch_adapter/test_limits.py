@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from functools import partial
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from blockfed import BlockfedError
 from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
+from tests.torch_adapter.optimizers import create_schedule_free
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
 
 COUNTS = {"rare": 8}
@@ -207,3 +209,30 @@ def test_limit_of_a_held_block_lasts_across_loops_of_rounds(federation, set_limi
             federation.commit_updates()
 
     assert federation.fetch_values("rare", 6) == [1, 1, 1, 1, 0, 0]
+
+
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_steps_beyond_the_limit_leave_the_iterate(federation, set_limits, is_continuous):
+    set_limits(common=2, rare=1)
+    model = StepModel()
+    optimizer = create_schedule_free(model.parameters(), lr=1)
+
+    def train_model(finish_step):
+        for index in range(4):
+            model.zero_grad()
+            model(index).backward()
+            optimizer.step()
+            finish_step(example_count=BATCH_SIZE)
+
+    if is_continuous:
+        with join(federation, model) as site:
+            train_model(site.finish_step)
+    else:
+        for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+            train_model(partial(training_round.finish_step, COUNTS))
+            training_round.submit(COUNTS)
+            break
+    federation.commit_updates()
+
+    assert optimizer.state[model.common]["z"][:4].tolist() == [1, 1, 1, 1]
+    assert optimizer.state[model.rare]["z"][:4].tolist() == [1, 1, 0, 0]

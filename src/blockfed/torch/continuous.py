@@ -16,6 +16,7 @@ from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
 from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.limits import IterateCopies
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SiteSession
@@ -101,6 +102,7 @@ class ContinuousSite:
         self._on_version = on_version
         self._timeout = timeout
         self._ranks = RankGroup(model)
+        self._iterates = IterateCopies(model)
         self._resources = contextlib.ExitStack()
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
@@ -138,7 +140,8 @@ class ContinuousSite:
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
         if action == _Action.LIMIT:
             self._ranks.gather_state()
-            self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
+            paths, self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
+            self._iterates.save_iterates(paths)
             action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
         if action == _Action.EXIT:
             self._is_exit_shared = True
@@ -291,16 +294,18 @@ class ContinuousSite:
         is_extension_due = self._merger.is_extension_due(self._steps_per_round)
         return _Action.EXTEND_LIMITS if is_extension_due else None
 
-    def _limit_blocks(self) -> frozenset[str]:
-        self._merger.limiter.limit_blocks(self._merger.find_due_blocks(self._steps_per_round))
-        return frozenset(self._merger.limiter.limited_blocks)
+    def _limit_blocks(self) -> tuple[set[str], frozenset[str]]:
+        limiter = self._merger.limiter
+        paths = limiter.limit_blocks(self._merger.find_due_blocks(self._steps_per_round))
+        return paths, frozenset(limiter.limited_blocks)
 
     def _gather_counted_state(self) -> None:
         """Update the owner's module, and undo the training beyond a limit on every rank."""
         self._ranks.gather_state()
         if self.limited_blocks:
-            self._ranks.run_on_owner(lambda: self._merger.limiter.restore_blocks())
+            paths = self._ranks.run_on_owner(lambda: self._merger.limiter.restore_blocks())
             self._ranks.broadcast_state()
+            self._iterates.restore_iterates(paths)
 
     def _start_update(self) -> None:
         self._merger.start_update(self.example_counts, self._metrics)

@@ -29,7 +29,7 @@ from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_reason
-from blockfed.torch.limits import TrainingLimiter
+from blockfed.torch.limits import IterateCopies, TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.progress import ProgressRecord, SavedProgress
 from blockfed.torch.ranks import find_process_group
@@ -140,6 +140,7 @@ class TrainingRound:
         self._has_offered_training = self._has_completed_submit = False
         self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
         self._limiter.max_epochs = self._info.status.max_local_epochs
+        self._iterates = IterateCopies(session.binding.model)
         saved_values = {}
         if resumption:
             blocks = session.binding.permitted_blocks - session.frozen_blocks
@@ -185,7 +186,7 @@ class TrainingRound:
         for every modality, or a mapping by modality or block.
         """
         if due_blocks := self._count_step(example_counts, example_count):
-            self._limiter.limit_blocks(due_blocks)
+            self._iterates.save_iterates(self._limiter.limit_blocks(due_blocks))
 
     def submit(
         self,
@@ -207,7 +208,7 @@ class TrainingRound:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         step_count = self._step_counter.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
-        self._restore_limited_blocks()
+        self._iterates.restore_iterates(self._restore_limited_blocks())
         self._progress.restore_progress(skip_changed_blocks=step_count > 0)
         step_count += self._earlier_step_count
         kept_blocks = self._kept_blocks.blocks
@@ -256,10 +257,10 @@ class TrainingRound:
         self._reported_step_count = self._step_counter.step_count
         return self._limiter.find_due_blocks(self._kept_blocks.count_held_rounds(self.base_version))
 
-    def _restore_limited_blocks(self) -> None:
+    def _restore_limited_blocks(self) -> set[str]:
         if self._step_counter.step_count == self._reported_step_count:
             self._limiter.release_edited_blocks()
-        self._limiter.restore_blocks()
+        return self._limiter.restore_blocks()
 
     def _end_round(self) -> None:
         session, base, self._base = self._session, self._get_base(), None

@@ -6,13 +6,9 @@ to that copy before an update, a merge or an exit reads it.
 
 import logging
 import math
-import tempfile
-import weakref
-from collections.abc import Collection, Iterator, Mapping
-from pathlib import Path
+from collections.abc import Collection, Mapping
 
-import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import TensorKind, format_names
@@ -20,8 +16,10 @@ from blockfed.site.counts import add_modality_counts, list_explicit_blocks
 from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.examples import Counts, ExampleCounter
 from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.optimizers import find_iterate
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.tensor_file import TensorFile
 from blockfed.torch.weight_copies import copy_tensors
 
 logger = logging.getLogger(__name__)
@@ -41,7 +39,7 @@ class TrainingLimiter:
         self._block_counts: Counts = {}
         self._sizes: Counts = {}  # by modality
         self._count_arguments: object = None  # from which those two were computed
-        self._copies: _TensorFile | None = None
+        self._copies: TensorFile | None = None
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
         self._checksums: dict[str, list[Tensor]] = {}  # of those blocks, after the last step
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
@@ -87,13 +85,15 @@ class TrainingLimiter:
                     due_blocks[block.name] = f"max_local_epochs={max_epochs:g}"
         return due_blocks
 
-    def limit_blocks(self, due_blocks: Mapping[str, str]) -> None:
+    def limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
+        """Copy `due_blocks`, and return the paths of their parameters."""
         if self._copies is None:
-            self._copies = _TensorFile(self._session.client.directory)
+            self._copies = TensorFile(self._session.client.directory)
         self._copies.write_tensors(self._select_tensors(due_blocks))
         self.examples.stop_counting(due_blocks)
         self.limited_blocks.update(due_blocks)
         self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
+        return self._list_paths(due_blocks)
 
     def record_checksums(self) -> None:
         """Call it after each step, for `release_edited_blocks`."""
@@ -111,11 +111,11 @@ class TrainingLimiter:
                     self.limited_blocks[block],
                 )
 
-    def restore_blocks(self) -> None:
-        """Return the blocks that trained beyond their limit to their values at the limit."""
+    def restore_blocks(self) -> set[str]:
+        """Undo the training beyond each limit, and return the paths of the restored parameters."""
         session, blocks = self._session, self._exceeded_blocks
         if self._copies is None or not blocks:
-            return
+            return set()
         with session.revert_check.record_restore(session.binding, blocks):
             copy_tensors(self._copies, self._select_tensors(blocks), session.binding.model)
         for setting in sorted({self.limited_blocks[block] for block in self._exceeded_blocks}):
@@ -130,11 +130,19 @@ class TrainingLimiter:
             )
             self._logged_messages |= messages
         self._exceeded_blocks = set()
+        return self._list_paths(blocks)
 
     def start_round(self, missed_round_count: int = 0) -> None:
         """Call it when the module holds no training beyond a limit."""
         self.limited_blocks, self._exceeded_blocks, self._copies = {}, set(), None
         self.is_complete, self.missed_round_count = False, missed_round_count
+
+    def _list_paths(self, blocks: Collection[str]) -> set[str]:
+        ids, model = (
+            set(map(id, self._select_tensors(blocks).values())),
+            self._session.binding.model,
+        )
+        return {path for path, parameter in model.named_parameters() if id(parameter) in ids}
 
     def _compute_checksums(self, block: str) -> list[Tensor]:
         tensors = select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values()
@@ -157,38 +165,28 @@ class TrainingLimiter:
         return seen.get(key, 0) / (sizes.get(key) or math.inf)
 
 
-class _TensorFile(Mapping[str, Tensor]):
-    """An unnamed file, so that the copies take no host memory and never outlive the process."""
+class IterateCopies:
+    """A schedule-free optimizer's iterates at the limit, on one rank.
 
-    def __init__(self, directory: Path) -> None:
-        self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
-        weakref.finalize(self, self._file.close).atexit = False
-        self._entries: dict[str, tuple[int, torch.dtype, torch.Size]] = {}
-        self._size = 0
+    It moves the weights toward its iterate, from which the steps beyond the limit would return.
+    """
 
-    def write_tensors(self, tensors: Mapping[str, Tensor]) -> None:
-        for device in {tensor.device for tensor in tensors.values() if tensor.is_cuda}:
-            torch.cuda.synchronize(device)  # a step on another stream may still be writing
-        self._file.seek(self._size)
-        for name, tensor in tensors.items():
-            self._entries[name] = self._size, tensor.dtype, tensor.shape
-            values = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
-            self._size += self._file.write(_view_bytes(values.copy_(tensor.detach())))
-        self._file.flush()
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._files: dict[str, TensorFile] = {}  # by the parameter's path
 
-    def __getitem__(self, name: str) -> Tensor:
-        offset, dtype, shape = self._entries[name]
-        values = torch.empty(shape, dtype=dtype, device="cpu")
-        self._file.seek(offset)
-        self._file.readinto(_view_bytes(values))
-        return values
+    def save_iterates(self, paths: Collection[str]) -> None:
+        if iterates := self._find_iterates(paths):
+            self._files |= dict.fromkeys(iterates, file := TensorFile())
+            file.write_tensors(iterates)
 
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._entries)
+    def restore_iterates(self, paths: Collection[str]) -> None:
+        for path, iterate in self._find_iterates(self._files.keys() & paths).items():
+            iterate.copy_(self._files[path][path])
 
-    def __len__(self) -> int:
-        return len(self._entries)
-
-
-def _view_bytes(values: Tensor) -> memoryview:
-    return values.view(-1).view(torch.uint8).numpy().data
+    def _find_iterates(self, paths: Collection[str]) -> dict[str, Tensor]:
+        return {
+            path: get_local_values(iterate)
+            for path, parameter in (self._model.named_parameters() if paths else ())
+            if path in paths and (iterate := find_iterate(parameter)) is not None
+        }

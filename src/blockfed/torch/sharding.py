@@ -14,6 +14,7 @@ from torch.optim import Optimizer
 from blockfed.site.client import Submission
 from blockfed.torch.examples import StepExamples
 from blockfed.torch.gradients import is_capturing_graph
+from blockfed.torch.limits import IterateCopies
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.steps import StepCounter, list_parameters, observe_steps
@@ -45,7 +46,7 @@ def run_sharded_rounds(
             try:
                 paths = ranks.run_on_owner(find_frozen_paths)
                 with progress_broadcast.watch_round(owner_round), freeze_layers(model, paths):
-                    yield ShardedRound(ranks, owner_round, base_version, StepCounter(model))
+                    yield ShardedRound(ranks, owner_round, base_version, model)
             except GeneratorExit:
                 ranks.gather_after_interruption()
                 raise
@@ -56,7 +57,7 @@ class ShardedRound:
     """A `TrainingRound` whose methods every rank calls. The arguments of rank 0 are used."""
 
     def __init__(
-        self, ranks: RankGroup, owner_round: Any, base_version: int, step_counter: StepCounter
+        self, ranks: RankGroup, owner_round: Any, base_version: int, model: nn.Module
     ) -> None:
         self.base_version = base_version
         self.declared_counts: dict[str, int] = {}
@@ -64,7 +65,8 @@ class ShardedRound:
         self.frozen_blocks: frozenset[str] = ranks.run_on_owner(lambda: owner_round.frozen_blocks)
         self._ranks = ranks
         self._round = owner_round  # None on the other ranks
-        self._step_counter = step_counter
+        self._step_counter = StepCounter(model)
+        self._iterates = IterateCopies(model)
 
     @property
     def seconds_left(self) -> float:
@@ -78,7 +80,8 @@ class ShardedRound:
         due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
         if due:
             ranks.gather_state()
-            ranks.run_on_owner(lambda: self._round._limiter.limit_blocks(due))
+            paths = ranks.run_on_owner(lambda: self._round._limiter.limit_blocks(due))
+            self._iterates.save_iterates(paths)
             self.limited_blocks = self.limited_blocks.union(due)
 
     def submit(
@@ -100,7 +103,8 @@ class ShardedRound:
 
         self._ranks.gather_state()
         if self.limited_blocks:  # first, because the check for stale weights reads the shards
-            _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
+            paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
+            self._iterates.restore_iterates(paths)
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
         return submission
 

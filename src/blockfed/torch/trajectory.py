@@ -28,7 +28,7 @@ MIN_REPLACED_SHARE = 0.9  # of the elements
 RANGE_TOLERANCE = 1e-5  # relative, for the rounding of an average
 MIN_EXCESS_COUNT = 64  # elements that a jump left outside their range since the load
 MIN_EXCESS_AGREEMENT = 0.9  # the share of that excess that points to one earlier state
-MIN_EXCESS_SHARE = 0.02  # of those elements' way to that state
+MIN_EXCESS_SHARE = 0.001  # of those elements' way to that state
 MIN_RETRACTION_COSINE = 0.6  # with the site's own steps since the load
 MIN_SINE_FACTOR = 4  # see `_is_scaling`
 
