@@ -89,7 +89,7 @@ were short of CPU time; every site's global hooks run for every other site's cal
 
 ## The cost of a step
 
-The check for stale weights reads 4,096 elements of 24 tensors four times in a step. That was most of a step's overhead.
+The check for stale weights at first read 4,096 elements of 24 tensors four times in a step. That was most of a step's overhead.
 
 | One sample of 24 matrices | CPU time |
 |---|---|
@@ -107,13 +107,26 @@ With the old and the new code on one core at the same time, sampling took 17.3-2
 step rates were 67, 79 and 78% against 75, 94 and 104%. Run one after the other, they did not differ: 79, 92 and 92% against
 82, 92 and 90%. The machine's load changed between those two runs. No quiet machine or GPU has been measured.
 
+A second pass changed these, measured only in groups, at a load average of 50-80 on 32 cores:
+
+| Changes | Reference model, 12 blocks, steps of 2-4 ms | 97 modules, steps of 42-59 ms |
+|---|---|---|
+| Before | 4.2-6.3 ms more | About 6 ms more, by the earlier method |
+| Forward hooks removed once all blocks have read data; two samples of 12 tensors; cached views | 1.9-4.3 ms | |
+| No gradient sample in routine steps; cached block counts | 1.4-2.1 ms | 1.2-2.9 ms |
+| 8 tensors, in runs of 32 | | 1.1-1.5 ms |
+
+Two processes that merely shared a core gave 91-105% for the same code. They now alternate single steps, with equal
+allocator settings. Merging 640 MiB on a CPU took 2.0-3.0 s with whole tensors and a restored limit, and 0.5-0.9 s in chunks
+without one.
+
 ## The simulator and the demo
 
 A simulated continuous site uses `UploadTimer` and the round poll. On `tuvara-day` with 40 sites, a scale of 0.001 and
 rounds of 30 s, the median upload started 7.6 s before the deadline, and all 36 on-time sites counted in three rounds.
 
 The demo applies the merge rule to its stacked sites. 64 real sites needed over 30 CPU seconds a round, so 400 would take
-hours of CPU time. In memory, five carried steps changed the pathology AUC of three seeds from 0.910, 0.898 and 0.913 to
+hours of CPU time. One site in each process therefore runs the real loop, and a test compares the two kinds. In memory, five carried steps changed the pathology AUC of three seeds from 0.910, 0.898 and 0.913 to
 0.910, 0.907 and 0.917, and the rounds to 0.88 from 18, 28 and 18 to 15, 21 and 14. FedAvg went from 0.532 to 0.543 (seed 0).
 
 ## Not solved

@@ -47,8 +47,8 @@ for other models.
 | Eager | Zeros | 0 / 52 / 0 | 0 / 32 / 20 |
 | Eager | Nonzero placeholder | 52 / 0 / 0 | 0 / 28 / 24 |
 | Compiled | Data | 13 / 0 / 0 | 13 / 0 / 0 |
-| Compiled | Zeros | 6 / 7 / 0 | 6 / 0 / 7 |
-| Compiled | Nonzero placeholder | 13 / 0 / 0 | 13 / 0 / 0 |
+| Compiled | Zeros | 6 / 7 / 0 | 0 / 8 / 5 |
+| Compiled | Nonzero placeholder | 13 / 0 / 0 | 0 / 7 / 6 |
 | Values only | Data | 52 / 0 / 0 | 52 / 0 / 0 |
 | Values only | Zeros | 25 / 27 / 0 | 31 / 0 / 21 |
 | Values only | Nonzero placeholder | 52 / 0 / 0 | 52 / 0 / 0 |
@@ -66,12 +66,30 @@ Wrong guesses:
 - **A fixed input is a placeholder.** Position and view tables have one on real data. A fixed input other than
   floating-point zeros therefore counts only if no block of the modality had anything else.
 
+## Evidence in compiled code
+
+With gradients and one repeated call, the two compiled rows were 6 / 0 / 7 and 13 / 0 / 0, and a compiled function with a
+zero side input raised with right counts. Only the chosen options were built.
+
+| Option | Verdict |
+|---|---|
+| The rank of a weight's change, which is 1 if all examples are equal | Dropout and position embeddings raise it on zeros too. |
+| Run one step eagerly | Changes what is compiled, and the memory that a step needs. |
+| Evaluate the traced graph on its real inputs | Updates batch-norm statistics, and fails in a checkpointed subgraph. |
+| **Read the traced graph's data flow** | Chosen. A weight whose input depends on no tensor of its own block trains only on a nonzero input. |
+| **Classify the arguments of each call of a compiled module, and repeat one call of each kind** | Chosen; it gives the rows above. |
+
+A repeated call stands for the round only if its fixed input is an argument, since one that the module slices or masks may
+have had data in another batch. The first version trusted a kept batch, which a loader that reuses its buffer overwrites.
+Each is now classified again.
+
 ## Hooks and compilation
 
 An assignment in the forward hook was a side effect inside activation checkpointing, and Dynamo fell back to eager
-execution. The hooks now do nothing in traced code, except to call a function marked `assume_constant_result`, which runs
+execution. The hooks now do nothing in traced code, except to call a `comptime` function, which runs
 once during tracing. Frame and operation counts were equal with and without such hooks in 20 combinations of graph
-breaks, checkpointing and ways to compile, and an already compiled model did not recompile (PyTorch 2.13).
+breaks, checkpointing and ways to compile, and an already compiled model did not recompile (PyTorch 2.13; measured
+with `assume_constant_result`, which cannot read the graph).
 
 ## One classifier
 

@@ -69,6 +69,24 @@ had the same edit. Requiring the jump to retract the site's own steps did not he
 A change that enlarges no element now passes, if a jump to the state would have enlarged some. That still raised
 for a head of 132 elements that was scaled by 0.9, so a change also passes if it is far closer to a scaling than that jump.
 
+## Old checkpoints, gradual pulls and limits
+
+A second independent check ran further trainers beside a site that moved the model.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Early stopping restored a previous job's checkpoint, or one over 8 loads old, and undid the site's whole share | The samples covered 8 loads of one process. | They are saved, and thinned by age. Weights move like a random walk, so a state of similar age lies in a similar direction. |
+| An EMA with a lag below two steps undid 0.4% | Copying it is no jump. | The excess after the last step is judged at any size, from a share of 0.1%. |
+| A pull toward a stale average after each step | Likewise | The excess of changes between steps is summed. It must fit an earlier state better than the site's own steps, which handwritten momentum follows. |
+| `max_local_epochs` discarded noise or a merged adapter that followed the last step | `submit` restored the values at the limit. | Only blocks with further steps are restored, unless checksums show an edit. |
+| Steps beyond the limit returned at about half weight under a schedule-free optimizer | Shifting `z` preserves the lead that those steps gave it. | `z` is saved and restored with the weights. |
+
+For an edit after excess steps, adding the edit to the limit's values would break a clipping bound, and an error would stop
+the site in every round. The block therefore counts as it is, like one in a loop without `finish_step`.
+
+A pull inside a custom step is still missed. Momentum from the previous round points toward the same state, and a proximal
+term in the loss is a real gradient.
+
 ## Buffers
 
 Spectral normalization's vectors cannot be constants, because the weights move, and normalizing their mean does not

@@ -82,3 +82,31 @@ def test_scaling_differs_from_a_jump_to_a_state_with_smaller_elements(is_stale):
 
     with pytest.raises(StaleWeightsError) if is_stale else contextlib.nullcontext():
         site.verify()
+
+
+def test_stale_average_with_a_short_lag_raises():
+    site = Site(is_continuous=False)
+    optimizer = torch.optim.Adam(site.model.parameters(), lr=1e-4)
+    average = AveragedModel(site.model, multi_avg_fn=get_ema_multi_avg_fn(0.6))
+    site.load_version(0.05)
+    train_and_load_average(site, average, optimizer, 8)
+    site.verify()
+    site.load_version(0.05)
+    train_and_load_average(site, average, optimizer, 8)
+
+    with pytest.raises(StaleWeightsError):
+        site.verify()
+
+
+def test_handwritten_momentum_toward_the_local_optimum_passes():
+    site = Site(is_continuous=False)
+    optimizer, version = torch.optim.SGD(site.model.parameters(), lr=1e-2), site.load_version()
+    for _ in range(3):
+        for _ in range(8):
+            start = site.copy_state()
+            site.train(optimizer, 1)
+            for name, value in site.model.state_dict().items():
+                value.lerp_(start[name], -0.5)
+        site.verify()
+        state = site.copy_state()
+        version = site.load_state({name: x.lerp(state[name], 0.25) for name, x in version.items()})

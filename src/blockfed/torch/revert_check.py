@@ -28,7 +28,7 @@ from blockfed.torch.optimizers import (
     is_builtin_optimizer,
     match_master_weights,
 )
-from blockfed.torch.sampling import ElementSampler
+from blockfed.torch.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
 from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
 from blockfed.torch.trajectory import Interval, Trajectory
@@ -80,8 +80,7 @@ class RevertCheck:
         for block in blocks:
             tensors = select_tensors(binding, [block], TensorKind.PARAMETER)
             if tensors := {name: tensor for name, tensor in tensors.items() if tensor.numel()}:
-                tensor_count = max(1, SAMPLED_TENSOR_COUNT // len(blocks))
-                samplers[block] = self._samplers.get(block) or _BlockSampler(tensors, tensor_count)
+                samplers[block] = self._samplers.get(block) or _BlockSampler(tensors, len(blocks))
         before = {block: value.read_sample(binding.tensors) for block, value in samplers.items()}
         yield
         if version.number != self._version_number or not self._samplers:
@@ -162,7 +161,10 @@ class RevertCheck:
 class _BlockSampler:
     """Reads fixed elements of a block after each backward pass, and around each optimizer step."""
 
-    def __init__(self, tensors: Mapping[str, Tensor], tensor_count: int) -> None:
+    def __init__(self, tensors: Mapping[str, Tensor], block_count: int) -> None:
+        tensor_count = max(1, SAMPLED_TENSOR_COUNT // block_count)
+        # The history of loads would otherwise grow with the block count.
+        element_count = SAMPLED_ELEMENT_COUNT >> min(4, (block_count // 32).bit_length())
         names = [name for name, tensor in tensors.items() if tensor.requires_grad] or list(tensors)
         generator = np.random.default_rng(0)
         self._samplers: dict[str, ElementSampler] = {}
@@ -171,7 +173,7 @@ class _BlockSampler:
         shuffled_names = [names[index] for index in generator.permutation(len(names))]
         for name in sorted(shuffled_names, key=lambda name: tensors[name].dim() < 2)[:tensor_count]:
             shape = get_local_values(get_trained_tensor(tensors[name])).shape
-            self._samplers[name] = ElementSampler(shape, generator)
+            self._samplers[name] = ElementSampler(shape, generator, element_count)
             self.key += f"{name}{list(shape)}"
         self.tensors: dict[str, Tensor] = {}
         self.trajectory = Trajectory(self.read_sample(tensors).cpu())

@@ -11,13 +11,15 @@ RUN_LENGTH = 32  # adjacent elements, which one prefetch loads
 
 
 class ElementSampler:
-    def __init__(self, shape: torch.Size, generator: np.random.Generator) -> None:
+    def __init__(
+        self, shape: torch.Size, generator: np.random.Generator, count: int = SAMPLED_ELEMENT_COUNT
+    ) -> None:
         size = shape.numel()
         # Training may change few rows of a lookup table, and runs would reach too few of them.
         self._run_length = 1 if shape[:1] > (SAMPLED_ELEMENT_COUNT,) else RUN_LENGTH
-        if size <= SAMPLED_ELEMENT_COUNT:
+        if size <= count:
             self._run_length = max(size, 1)
-        run_count = min(size, SAMPLED_ELEMENT_COUNT) // self._run_length
+        run_count = min(size, count) // self._run_length
         run_indexes = generator.choice(size // self._run_length, run_count, replace=False)
         self._run_indexes = torch.from_numpy(np.sort(run_indexes))
         indexes = np.sort(run_indexes)[:, None] * self._run_length + np.arange(self._run_length)

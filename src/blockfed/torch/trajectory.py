@@ -135,8 +135,10 @@ class Trajectory:
                     jump
                     for jump in self._find_jumps(previous, norm, interval)[:1]
                     if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
-                ] or self._find_stale_averages(previous, norm, excess)[:1]
-                jumps = [jump for jump in jumps if not _is_shrinkage(previous, sample, jump.state)]
+                    and not _is_shrinkage(previous, sample, jump.state)
+                ]
+                if not jumps and self._last_interval is Interval.GRADIENT_STEP:
+                    jumps = self._find_stale_averages(previous, norm, excess)[:1]
         if interval is Interval.GRADIENT_STEP:
             self._range[0].clamp_max_(sample)
             self._range[1].clamp_min_(sample)
@@ -151,6 +153,10 @@ class Trajectory:
     def compute_reverted_share(self) -> float:
         """Return the share of the way to an earlier state that a jump has left undone, or 0."""
         shares = [jump.excess_share for jump in self._jumps]
+        if self._last_step:  # an average with a short lag replaces the last step without a jump
+            step_end, value_range, _ = self._last_step
+            if (excess := _compute_excess(self._current, value_range)).any():
+                shares += [x.excess_share for x in self._find_stale_averages(step_end, 0, excess)]
         for jump in self._jumps:
             share = self._project(self._current, jump.state)
             if share >= MIN_REVERTED_SHARE and not jump.excess_share:
@@ -160,7 +166,9 @@ class Trajectory:
     @property
     def is_pulled_back(self) -> bool:
         """Changes between the optimizer's steps add up to a move toward an earlier state."""
-        return any(
+        # Handwritten momentum may point there too, but it follows the site's own steps.
+        step_cosine = _compute_cosine(self._pull, self._current - self._loaded - self._pull)
+        return step_cosine < MIN_COSINE and any(
             self._compute_excess_share(self._pull, state) >= MIN_EXCESS_SHARE
             for state in (self._states if self._pull.any() else ())
         )
@@ -199,18 +207,19 @@ class Trajectory:
     def _find_stale_averages(self, previous: Tensor, norm: float, excess: Tensor) -> list[_Jump]:
         """Return a jump for each state that the last change seems to have averaged in.
 
-        The jump mostly retracts the site's own steps, so only its `excess` points at the state.
+        If the jump mostly retracts the site's own steps, only its `excess` points at the state.
         """
-        jumps = []
-        if self._last_interval is not Interval.GRADIENT_STEP:
-            return []
+        jumps, change, steps = [], self._current - previous, previous - self._loaded
         for state in reversed(self._states):
             share = self._compute_excess_share(excess, state)
-            retraction = self._current - share * (state - self._loaded) - previous
-            if (
-                share >= MIN_EXCESS_SHARE
-                and _compute_cosine(retraction, self._loaded - previous) >= MIN_RETRACTION_COSINE
-            ):
+            if share < MIN_EXCESS_SHARE or _is_shrinkage(previous, self._current, state):
+                continue
+            offset = state - self._loaded
+            is_retraction = _compute_cosine(share * offset - change, steps) >= MIN_RETRACTION_COSINE
+            is_aimed = (
+                _compute_cosine(change, offset) >= MIN_COSINE > _compute_cosine(change, steps)
+            )
+            if is_retraction or (is_aimed and share < MIN_REVERTED_SHARE):
                 ratio = _compute_distance_ratio(previous, self._current, state)
                 jumps.append(_Jump(state, norm, ratio, self._change_count, share))
         return jumps
