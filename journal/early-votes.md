@@ -35,3 +35,9 @@ back, and the commit's vote reads everything that it reuses.
 
 What remains are the blocks that every site trains, 0.7 GB, and often the X-ray blocks, whose last site ends with the
 round. A replica stores about 230 MB/s of float32 with both cores busy.
+
+## Uploads that wait near the deadline
+
+No vote covered all blocks while any upload lacked a grant, because a vote once stopped the batches. One slow site that
+waited for disk space thus left the whole model to the commit. Now the blocks that no pending upload declares go first,
+and the others follow. Such a vote no longer suspends compaction either. Neither change was timed.

@@ -82,3 +82,23 @@ likely cause is that one follower's etcd reads stay blocked for seconds after th
 now answers `no_quorum`, and the site asks the next one.
 
 A site ignores the report of a leader that it cannot reach, because it would otherwise abandon every relayed call.
+
+## Reads after etcd's own election
+
+The blocked reads above are real. With etcd's leader stopped, one of the two other members logged `timed out waiting for
+read index response` and served no read for 8 s after the election. etcd 3.4.16 sends a read index request once, Raft may
+drop it around an election, and all later reads queue behind it (etcd-io/etcd#9566). That replica could neither take over
+nor name the leader.
+
+| Option | Verdict |
+|---|---|
+| A newer etcd, which repeats the request after 0.5 s | We cannot rely on one being installed |
+| Serializable reads | Not built: a replica's first read after its registration, and a new leader's, must be current |
+| **For 10 s after any failed request, read in a transaction that also deletes an absent key** | It passes through the log, so it is linearizable and needs no read index |
+
+Seconds from stopping the leader until both other members serve a read, in alternating trials at a load average of about 80:
+
+| | Seconds |
+|---|---|
+| Ordinary reads | 10.5, 9.7, 9.8, 10.0, 9.6, 10.5 |
+| **Through the log** | 2.5, 2.4, 2.5, 2.5, 2.5, 4.8 |

@@ -95,3 +95,11 @@ were not run on separate machines again.
 
 Five replicas, an old or full disk and corruption ran only locally. No control run removed `fsync`
 to show that these power losses would expose it. No clock stayed wrong for more than a few seconds.
+
+## The delay of each single fault
+
+`tests/deterministic/test_fault_delay.py` stops one machine at each of seven steps, in virtual time with the default timeouts.
+Transfers take almost no time there, so it shows only the timeouts. A lost leader added 2.3-4.5 s, a follower up to 1.3 s,
+and a worker 5.5-8.8 s, but 9.8-10.5 s during the download: a fetch waited for its stream's timeout, although the leader had
+replaced the worker after 6 s. A stalled fetch now asks the leader every 2 s, like an upload, and those cases add 6.8-9.0 s.
+These figures include about 1 s of noise from the sites' training times.

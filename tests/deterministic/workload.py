@@ -29,6 +29,7 @@ from blockfed.testing.history.events import OPERATOR
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.cluster import Node
 
+MAX_TRAINING_SECONDS = 1.5
 DEFECTS = (RefusalReason.NON_FINITE_VALUE, RefusalReason.SCHEMA_MISMATCH)
 
 
@@ -108,7 +109,7 @@ class SiteProgram:
             while not workload.is_stopping:
                 version = await self._fetch_version(site, version.number if version else None)
                 for _ in range(2 if self._draw_anomaly(0.1) else 1):  # 2: a retrained duplicate
-                    max_seconds = 10 if self._draw_anomaly(0.2) else 1.5
+                    max_seconds = 10 if self._draw_anomaly(0.2) else MAX_TRAINING_SECONDS
                     await asyncio.sleep(self._scheduler.draw_seconds(0.05, max_seconds))
                     if not workload.is_stopping:
                         update = self._create_update(version)

@@ -1,16 +1,18 @@
 """Fetches whole versions, in increasing order, into any kind of storage."""
 
+import asyncio
 import contextlib
 import functools
 import logging
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 from blockfed.client.leases import VersionLease
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
+from blockfed.concurrency import run_until_first
 from blockfed.errors import BlockfedError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
@@ -21,7 +23,11 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, choose_stream_count
+from blockfed.transport.transfers import (
+    STALL_CHECK_SECONDS,
+    TRANSFER_TIMEOUT_SECONDS,
+    choose_stream_count,
+)
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
@@ -176,7 +182,10 @@ class VersionFetcher:
             try:
                 if missing_chunks:
                     sources = policy.select_sources(offer)
-                    await self._download_chunks(offer, missing_chunks, sources, sink, progress)
+                    await run_until_first(
+                        self._download_chunks(offer, missing_chunks, sources, sink, progress),
+                        self._detect_lost_worker(offer.version, sources.routing, progress),
+                    )
             except RequestError as error:
                 self.last_error = error
                 logger.info("download of version %d failed: %s", offer.version.number, error)
@@ -189,6 +198,20 @@ class VersionFetcher:
             self.last_error = None
             self.highest_seen = offer.version
             return offer.version, offer.manifest
+
+    async def _detect_lost_worker(
+        self, version: VersionId, routing: Routing | None, progress: Progress
+    ) -> NoReturn:
+        """Ask the leader while no chunk arrives, and raise once a worker has left `routing`."""
+        request = VersionRequest(number=version.number, known_digest=version.digest)
+        while True:
+            completed_bytes, new_routing = progress.completed_bytes, None
+            await asyncio.sleep(STALL_CHECK_SECONDS * self._leader.load_factor)
+            if routing and progress.completed_bytes == completed_bytes:
+                with contextlib.suppress(RequestError):  # the version may no longer be retained
+                    new_routing = (await self._leader.call(GET_VERSION, request)).routing
+                if new_routing and not set(routing.addresses).issubset(new_routing.addresses):
+                    raise RequestError(ErrorCode.UNREACHABLE, "the leader has replaced a worker")
 
     async def _resume_version(self, started_offer: _Offer, lease: VersionLease) -> _Offer | None:
         """Return a new offer of a superseded version, unless it is deleted or was lost.

@@ -27,10 +27,13 @@ from blockfed.protocol.sites import (
     UploadPlan,
 )
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, run_transfers
+from blockfed.transport.transfers import (
+    STALL_CHECK_SECONDS,
+    TRANSFER_TIMEOUT_SECONDS,
+    run_transfers,
+)
 
 MIN_STREAM_BYTES = 256 << 10  # a smaller upload gains nothing from a further stream
-STALL_CHECK_SECONDS = 2
 STALL_CHECK_TIMEOUT_SECONDS = 3
 MAX_SUSPENSION_SECONDS = 100  # below the extension of a voided round of ten minutes
 

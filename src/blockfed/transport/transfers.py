@@ -17,6 +17,7 @@ from blockfed.transport.threaded import run_transfer
 from blockfed.transport.work_queue import Batch, Item, ListAlternates, WorkerQueue, WorkStealer
 
 TRANSFER_TIMEOUT_SECONDS = 10  # without progress
+STALL_CHECK_SECONDS = 2  # likewise, until a site asks the leader for the current routing
 MAX_PARALLEL_STREAMS = 8  # on a short path, where one stream saturates a worker process
 STREAMS_PER_LOADED_SITE = 4  # just above 1,000 sites; see journal/many-sites.md
 MAX_LIMITED_BATCH_ITEMS = 16  # under a connection limit, other requests wait for a batch's end

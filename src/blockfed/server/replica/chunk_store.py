@@ -72,9 +72,11 @@ class ChunkStore:
     def list_digests(self) -> list[Digest]:
         return [name for name in os.listdir(self.directory) if not name.endswith(TEMPORARY_SUFFIX)]
 
+    def list_readable_digests(self) -> set[Digest]:
+        return set(self.list_digests()) - self._unreadable_digests
+
     def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
-        present_digests = set(self.list_digests()) - self._unreadable_digests
-        return sorted(set(digests) - present_digests)
+        return sorted(set(digests) - self.list_readable_digests())
 
     def remove_except(self, kept_digests: Container[Digest]) -> None:
         for digest in self.list_digests():

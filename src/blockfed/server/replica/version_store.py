@@ -183,8 +183,10 @@ class VersionStore:
         routing: Routing | None,
     ) -> None:
         """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
-        missing_digests = set(await asyncio.to_thread(self._chunks.list_missing_digests, digests))
-        bases = _StoredBases(self._chunks, set(await asyncio.to_thread(self._chunks.list_digests)))
+        bases = _StoredBases(
+            self._chunks, await asyncio.to_thread(self._chunks.list_readable_digests)
+        )
+        missing_digests = set(digests) - bases.digests
         revisions, has_many_chunks = [], len(missing_digests) > SMALL_CHUNKS_PER_WRITE
         for index, stored in record.manifest.index_chunks(self._layout).items():
             chunk = self._layout.chunks[index]

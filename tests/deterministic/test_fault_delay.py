@@ -1,0 +1,70 @@
+"""With the default timeouts, one machine's fault at any step delays the rounds by at most 10 s."""
+
+import asyncio
+
+import pytest
+
+from blockfed.protocol import replicas, sites, workers
+from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.protocol.rpc import Role
+from tests.deterministic import workload
+from tests.deterministic.store import BATCH_STEP, STATE_STEP
+from tests.deterministic.test_regressions import connect_operator, run_scenario
+
+MAX_DELAY_SECONDS = 10
+FAULT_SECONDS = 30
+STEPS = (
+    sites.STAGE_CHUNKS.path,
+    workers.FOLD.path,
+    BATCH_STEP,
+    workers.FINALIZE.path,
+    replicas.VOTE.path,
+    STATE_STEP,
+    sites.READ_CHUNKS.path,
+)
+
+
+async def measure_rounds(simulation, step, inject_fault):
+    """Return the seconds from the next `step` until two more versions have every site's update."""
+    started, versions = asyncio.get_running_loop().create_future(), simulation.auditor.versions
+
+    def observe_step(name, is_reply, caller, *_):
+        is_vote_read = name == sites.READ_CHUNKS.path and caller.peer.role is not Role.SITE
+        if name == step and not (is_reply or is_vote_read or started.done()):
+            started.set_result((simulation.scheduler.now, len(versions)))
+            inject_fault()
+
+    simulation.cluster.fabric.step_observers.append(observe_step)
+    started_at, version_count = await started
+    await simulation.wait_until(lambda: len(versions) >= version_count + 2, "two rounds commit")
+    site_count = simulation.cluster.probe.site_count
+    assert {len(version.ledger.updates) for version in versions[version_count:]} == {site_count}
+    return simulation.scheduler.now - started_at
+
+
+@pytest.mark.parametrize("step", STEPS)
+@pytest.mark.parametrize(
+    ("role", "fault"), [("worker", "cut_power"), ("worker", "pause_node"), ("leader", "pause_node")]
+)
+def test_fault_adds_at_most_the_target_delay(role, fault, step, monkeypatch):
+    monkeypatch.setattr(workload, "MAX_TRAINING_SECONDS", 0.1)
+    durations = []
+
+    async def scenario(simulation):
+        cluster = simulation.cluster
+        await simulation.wait_for_progress()
+        values = {"rounds.close_when_complete": True, "rounds.duration_seconds": 600}
+        await connect_operator(simulation).call(CHANGE_SETTINGS, SettingsChange(values=values))
+        await simulation.wait_for_progress()
+        node = cluster.find_leader() if role == "leader" else cluster.workers[0]
+
+        def inject_fault():
+            getattr(simulation.injector, fault)(node, FAULT_SECONDS)
+
+        durations.append(await measure_rounds(simulation, step, lambda: None))
+        durations.append(await measure_rounds(simulation, step, inject_fault))
+        values = {"rounds.close_when_complete": False, "rounds.duration_seconds": 4}
+        await connect_operator(simulation).call(CHANGE_SETTINGS, SettingsChange(values=values))
+
+    run_scenario(scenario)
+    assert durations[1] - durations[0] <= MAX_DELAY_SECONDS
