@@ -103,3 +103,7 @@ Transfers take almost no time there, so it shows only the timeouts. A lost leade
 and a worker 5.5-8.8 s, but 9.8-10.5 s during the download: a fetch waited for its stream's timeout, although the leader had
 replaced the worker after 6 s. A stalled fetch now asks the leader every 2 s, like an upload, and those cases add 6.8-9.0 s.
 These figures include about 1 s of noise from the sites' training times.
+
+With shorter training, one paused leader added 13.3 s. Until its first assignment, its successor offered versions without a
+routing. Sites then read from the replicas, one of them from the paused one. At full size, every site that asked in that
+interval would have shared two replicas. A new leader now offers the stored placement.

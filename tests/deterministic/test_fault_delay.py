@@ -9,7 +9,7 @@ from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.protocol.rpc import Role
 from tests.deterministic import workload
 from tests.deterministic.store import BATCH_STEP, STATE_STEP
-from tests.deterministic.test_regressions import connect_operator, run_scenario
+from tests.deterministic.test_regressions import connect_operator, delay_next_request, run_scenario
 
 MAX_DELAY_SECONDS = 10
 FAULT_SECONDS = 30
@@ -68,3 +68,20 @@ def test_fault_adds_at_most_the_target_delay(role, fault, step, monkeypatch):
 
     run_scenario(scenario)
     assert durations[1] - durations[0] <= MAX_DELAY_SECONDS
+
+
+def test_new_leader_offers_the_workers_before_its_first_assignment():
+    """Without a routing, every site would download the whole version from a replica."""
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.injector.cut_power(simulation.cluster.find_leader(), FAULT_SECONDS)
+        await delay_next_request(simulation, workers.ASSIGN.path, 5)
+        leader, request = simulation.cluster.find_leader(), sites.VersionRequest()
+
+        offer = await simulation.node.network.call(leader.address, sites.GET_VERSION, request, 2)
+
+        assert leader.service.coordinator.context.assignment is None
+        assert set(offer.routing.addresses) == {node.address for node in simulation.cluster.workers}
+
+    run_scenario(scenario)

@@ -106,6 +106,13 @@ class LeaderContext:
     def routing(self) -> Routing | None:
         return self.assignment.placement.routing if self.assignment else None
 
+    def select_read_routing(self) -> Routing | None:
+        """Until its first assignment, a new leader sends readers to its predecessor's workers."""
+        placement = self.state_store.placement
+        if self.assignment or not placement or placement.worker_ids.isdisjoint(self.pool.members):
+            return self.routing
+        return placement.routing
+
     def issue_stamp(self) -> SequenceId:
         return SequenceId(self.leadership.epoch, next(self._sequence))
 

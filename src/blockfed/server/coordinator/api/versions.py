@@ -45,7 +45,7 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
     return VersionOffer(
         digest=record.digest,
         manifest_json=None if record.digest == request.known_digest else record.manifest_json,
-        routing=context.routing,
+        routing=context.select_read_routing(),
         modalities=modalities,
         poll_seconds=poll_seconds,
         upload_encodings=state_store.encodings.upload,
