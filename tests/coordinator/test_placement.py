@@ -93,3 +93,17 @@ def test_each_machine_is_backed_up_by_exactly_one_other(machine_count):
     assert len(links) == machine_count
     assert all(owner != backup for owner, backup in links)
     assert sorted(placement.backups) == list(range(len(workers)))
+
+
+@pytest.mark.parametrize("worker_count", [10, 29, 64])
+def test_sites_that_enroll_after_the_workers_leave_memory_even_and_losses_cheap(worker_count):
+    layout, before = build_layout(CHUNK_COUNTS), None
+    for count in range(1, worker_count + 1):
+        before = place_chunks(layout, build_workers(count), {}, before)
+    before = place_chunks(layout, before.workers, SITE_COUNTS, before)
+
+    after = place_chunks(layout, before.workers[1:], SITE_COUNTS, before)
+
+    assert max(map(len, before.shards)) < 1.3 * len(layout.chunks) / worker_count
+    pairs = zip(list_owner_ids(before), list_owner_ids(after), strict=True)
+    assert {old for old, new in pairs if old != new} == {"0"}

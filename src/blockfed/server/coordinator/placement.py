@@ -1,17 +1,19 @@
 """The assignment of chunks to owners, and of owners to backups. Pure functions."""
 
-import heapq
 import operator
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 
+import numpy as np
 from pydantic import Field
 
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.record import Record
 from blockfed.protocol.sites import Routing
 from blockfed.protocol.workers import WorkerInfo
+
+MAX_EXCESS_CHUNKS = 4  # of one block, beyond a worker's quota
 
 
 class Placement(Record):
@@ -68,47 +70,19 @@ def place_chunks(
 ) -> Placement:
     """Divide the expected load, bytes times sites, by weight, and move as few chunks as possible.
 
-    A chunk that moves must be sent again by every site that has staged it. Without
-    `measured_weights`, those of `previous` stay.
+    A chunk that moves must be sent again by every site that has staged it, so the loss of a worker
+    moves only its own. Without `measured_weights`, those of `previous` stay.
     """
     workers = sorted(workers, key=lambda worker: (worker.machine, worker.address.port))
     worker_indexes = {worker.worker_id: worker_index for worker_index, worker in enumerate(workers)}
-
-    def get_load(chunk: Chunk) -> int:
-        return chunk.size * (1 + site_counts.get(chunk.block, 0))
-
-    total_load = sum(map(get_load, layout.chunks))
+    old_owners: list[int | None] = [None] * len(layout.chunks)
+    may_rebalance = True
+    if previous:
+        old_owners = [worker_indexes.get(previous.workers[i].worker_id) for i in previous.owners]
+        may_rebalance = bool(measured_weights) or not worker_indexes.keys() < previous.worker_ids
     measured_weights = measured_weights or (previous.measured_weights if previous else {})
     weights = [measured_weights.get(worker.worker_id, worker.weight) for worker in workers]
-    total_weight = sum(weights)
-    owners = [0] * len(layout.chunks)
-    loads = [0] * len(workers)
-    kept_counts: Counter[tuple[str, int]] = Counter()
-
-    def has_capacity(owner: int, chunk: Chunk) -> bool:
-        # A proportional share of every block keeps each single upload spread over all workers.
-        block_share = len(layout.blocks[chunk.block].chunks) * weights[owner] / total_weight
-        return (
-            kept_counts[chunk.block, owner] < block_share
-            and loads[owner] + get_load(chunk) / 2 <= total_load * weights[owner] / total_weight
-        )
-
-    unplaced_chunks = []
-    for chunk in sorted(layout.chunks, key=get_load, reverse=True):
-        old_owner = previous.workers[previous.owners[chunk.index]] if previous else None
-        owner = worker_indexes.get(old_owner.worker_id) if old_owner else None
-        if owner is not None and has_capacity(owner, chunk):
-            owners[chunk.index] = owner
-            loads[owner] += get_load(chunk)
-            kept_counts[chunk.block, owner] += 1
-        else:
-            unplaced_chunks.append(chunk)
-
-    heap = sorted((load / weights[owner], owner) for owner, load in enumerate(loads))
-    for chunk in unplaced_chunks:
-        owners[chunk.index] = owner = heap[0][1]
-        loads[owner] += get_load(chunk)
-        heapq.heapreplace(heap, (loads[owner] / weights[owner], owner))
+    owners = _select_owners(layout, weights, site_counts, old_owners, may_rebalance=may_rebalance)
     return Placement(
         workers=tuple(workers),
         owners=tuple(owners),
@@ -119,6 +93,77 @@ def place_chunks(
             if w.worker_id in measured_weights
         },
     )
+
+
+def _select_owners(
+    layout: Layout,
+    weights: Sequence[float],
+    site_counts: Mapping[str, int],
+    old_owners: Sequence[int | None],
+    *,
+    may_rebalance: bool,
+) -> list[int]:
+    """Give each worker its quota of every block, and divide the remaining chunks by load.
+
+    A quota is the worker's share, rounded down. Quotas spread each upload over all workers, and
+    also their memory: by load alone, a few workers would own all chunks of a rare block.
+    """
+
+    def get_load(chunk: Chunk) -> int:
+        return chunk.size * (1 + site_counts.get(chunk.block, 0))
+
+    total_load = sum(map(get_load, layout.chunks))
+    shares = np.array(weights) / sum(weights)
+    quotas: dict[str, Counter[int]] = {}  # the unfilled part, by worker
+    mean_loads: dict[str, float] = {}
+    loads = np.zeros(len(weights))  # with the unfilled quotas at their block's mean load
+    for name, block in layout.blocks.items():
+        count = len(block.chunks)
+        quotas[name] = +Counter({index: int(count * share) for index, share in enumerate(shares)})
+        mean_loads[name] = sum(map(get_load, block.chunks)) / max(count, 1)
+        for index, quota in quotas[name].items():
+            loads[index] += quota * mean_loads[name]
+    excess_counts = {name: np.zeros(len(weights), int) for name in layout.blocks}
+    owners = [0] * len(layout.chunks)
+
+    def assign_chunk(chunk: Chunk, owner: int) -> None:
+        owners[chunk.index] = owner
+        loads[owner] += get_load(chunk)
+        if owner in quotas[chunk.block]:
+            quotas[chunk.block] -= Counter([owner])
+            loads[owner] -= mean_loads[chunk.block]
+        else:
+            excess_counts[chunk.block][owner] += 1
+
+    def has_capacity(owner: int, chunk: Chunk) -> bool:
+        return owner in quotas[chunk.block] or (
+            not excess_counts[chunk.block][owner]
+            and loads[owner] + get_load(chunk) / 2 <= total_load * shares[owner]
+        )
+
+    moved_chunks = []
+    for chunk in sorted(layout.chunks, key=get_load, reverse=True):
+        owner = old_owners[chunk.index]
+        if owner is not None and (not may_rebalance or has_capacity(owner, chunk)):
+            assign_chunk(chunk, owner)
+        else:
+            moved_chunks.append(chunk)
+
+    remaining_chunks = []
+    for chunk in moved_chunks:
+        if quotas[chunk.block]:
+            assign_chunk(chunk, quotas[chunk.block].most_common(1)[0][0])
+        else:
+            remaining_chunks.append(chunk)
+    for name, unfilled_quotas in quotas.items():
+        for index, quota in unfilled_quotas.items():
+            loads[index] -= quota * mean_loads[name]
+
+    for chunk in remaining_chunks:
+        relative_loads = loads / shares
+        relative_loads[excess_counts[chunk.block] >= MAX_EXCESS_CHUNKS] += total_load
+        assign_chunk(chunk, int(relative_loads.argmin()))
+    return owners
 
 
 def _pair_backups(workers: Sequence[WorkerInfo]) -> tuple[int | None, ...]:
