@@ -20,7 +20,7 @@ class Node:
 
 is_idle, is_collected = threading.Event(), threading.Event()
 garbage_collection.MIN_INTERVAL_SECONDS = 0.01
-garbage_collection._wait_until_idle = is_idle.wait
+garbage_collection._wait_until_idle = lambda timeout: is_idle.wait()
 garbage_collection.defer_full_collections()
 node = Node()
 node.cycle = node
@@ -41,13 +41,13 @@ INTERVAL_PROGRAM = """
 import gc, itertools, sys, threading, types
 from blockfed.transport import garbage_collection
 
-now, collection_times, is_stopped = 0, [], threading.Event()
+now, waits, is_stopped = 0, [], threading.Event()
 
 def advance_clock(seconds):
     global now
     now += seconds
     gc.collect()  # freezes the survivors
-    if len(collection_times) == 2:
+    if len(waits) == 2:
         is_stopped.set()
         threading.Event().wait()
 
@@ -57,18 +57,23 @@ garbage_collection.time = types.SimpleNamespace(
     thread_time=itertools.count(0, float(sys.argv[1])).__next__,
 )
 garbage_collection.sys = types.SimpleNamespace(getallocatedblocks=lambda: 1024)
-garbage_collection._wait_until_idle = lambda: collection_times.append(now)
+garbage_collection._wait_until_idle = lambda timeout: waits.append((now, timeout))
 garbage_collection.defer_full_collections()
 assert is_stopped.wait(60)
-print(collection_times[1] - collection_times[0])
+print(waits[1][0] - waits[0][0], waits[1][1])
 """
 
 
-@pytest.mark.parametrize(("pause_seconds", "interval_seconds"), [(0.01, 10), (0.25, 130), (4, 900)])
-def test_interval_between_collections_grows_with_their_duration(pause_seconds, interval_seconds):
+@pytest.mark.parametrize(
+    ("pause_seconds", "interval_seconds", "idle_timeout"),
+    [(0.01, 10, 20), (0.25, 130, 20), (4, 900, 3600)],
+)
+def test_long_collections_are_rare_and_wait_for_idleness(
+    pause_seconds, interval_seconds, idle_timeout
+):
     command = [sys.executable, "-c", INTERVAL_PROGRAM, str(pause_seconds)]
 
-    assert int(subprocess.check_output(command)) == interval_seconds
+    assert subprocess.check_output(command, text=True) == f"{interval_seconds} {idle_timeout}\n"
 
 
 def test_survivors_are_examined_again_only_when_the_process_is_idle():

@@ -17,6 +17,9 @@ MIN_INTERVAL_SECONDS = 10
 MAX_INTERVAL_SECONDS = 900  # over a default round, so that it includes a phase with few objects
 MAX_PAUSE_FRACTION = 0.002  # of the time since the last collection
 MAX_DELAY_SECONDS = 20  # if the process is never idle; more garbage would lengthen the pause
+# With a longer pause, a busy leader can miss the renewal of its term, so it waits for idleness.
+MAX_BUSY_PAUSE_SECONDS = 0.4
+MAX_LONG_PAUSE_DELAY_SECONDS = 3600
 
 
 @cache
@@ -38,7 +41,8 @@ def defer_full_collections() -> None:
             pause_seconds = seconds_per_block * sys.getallocatedblocks()
             interval_seconds = min(pause_seconds / MAX_PAUSE_FRACTION, MAX_INTERVAL_SECONDS)
             if has_frozen_objects and time.monotonic() - collected_at >= interval_seconds:
-                _wait_until_idle()
+                is_short = pause_seconds <= MAX_BUSY_PAUSE_SECONDS
+                _wait_until_idle(MAX_DELAY_SECONDS if is_short else MAX_LONG_PAUSE_DELAY_SECONDS)
                 started_at = time.thread_time()
                 gc.unfreeze()
                 gc.collect()
@@ -50,8 +54,8 @@ def defer_full_collections() -> None:
     threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
 
 
-def _wait_until_idle() -> None:
-    deadline = time.monotonic() + MAX_DELAY_SECONDS
+def _wait_until_idle(timeout: float) -> None:
+    deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
         started_at = _read_busy_seconds()
         time.sleep(SAMPLE_SECONDS)
