@@ -32,6 +32,7 @@ class SiteLoop:
     def __init__(self, federation, site, step_seconds):
         self.model = copy.deepcopy(federation.model)
         self.example_counts = dict.fromkeys(site.modalities, len(site.training_examples))
+        self.has_joined = False
         self._examples, self._step_seconds = site.training_examples, step_seconds
         self._optimizer = federation.create_optimizer(list(self.model.parameters()))
         self._rng = np.random.default_rng([federation.seed, site.index])
@@ -48,6 +49,7 @@ class SiteLoop:
 
     def run_forever(self, directory):
         with join_continuously(self.model, directory, self.example_counts) as site:
+            self.has_joined = True
             while True:
                 self.train_step()
                 site.finish_step(example_count=BATCH_SIZE)

@@ -4,7 +4,8 @@
 
 K is 5, and rounds close at their deadlines. The 14 pathology sites take 4 to 7 steps in a round,
 and 50 others take at most 20. The result is the mean AUC of the last three versions.
-A site needs up to 2 s to reconnect, so rounds with unreachable sites must be longer than that.
+Every site gets the first version. After that, a pathology site is reachable in random rounds. It
+needs up to 2 s to reconnect, so those rounds must be several times as long.
 """
 
 import argparse
@@ -44,9 +45,14 @@ def create_loop(options, round_index, federation, site):
         return SiteLoop(federation, site, options.round_seconds / 20)
     rng = np.random.default_rng([federation.seed, site.index])
     step_seconds = rng.uniform(80, 140) * options.round_seconds / 600
-    is_reachable = rng.random(options.rounds + 1) < options.reachable_share
-    set_network_wrapper(partial(IntermittentNetwork, lambda: is_reachable[round_index.value]))
-    return SiteLoop(federation, site, step_seconds)
+    reachable_rounds = rng.random(options.rounds + 1) < options.reachable_share
+    loop = SiteLoop(federation, site, step_seconds)
+
+    def is_reachable():
+        return reachable_rounds[round_index.value] or not loop.has_joined
+
+    set_network_wrapper(partial(IntermittentNetwork, is_reachable))
+    return loop
 
 
 def print_result(federation, directories, versions):

@@ -4,6 +4,7 @@ import copy
 import io
 import uuid
 from collections import OrderedDict
+from functools import partial
 
 import pytest
 import torch
@@ -19,9 +20,9 @@ from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
 
 TIMEOUT = 60
-COUNTS = {"images": 16}
+COUNTS = {"images": 8}
 INPUTS = torch.randn(8, 4, generator=torch.Generator().manual_seed(0)) + 2
-LIMIT_STEP_COUNT = 2  # of 8 examples, in the draft's one epoch
+LIMIT_STEP_COUNT = 2  # of 8 examples, in the draft's two epochs
 SETTINGS = """
 [rounds]
 min_contributors = 1
@@ -51,7 +52,11 @@ def train_steps(model, step_count, finish_step):
 def run_site(model, site_directory, is_continuous):
     if is_continuous:
         with join_continuously(model, site_directory, COUNTS, timeout=TIMEOUT) as site:
-            train_steps(model, 5, lambda: site.finish_step(example_count=8))
+            finish_step = partial(site.finish_step, example_count=8)
+            train_steps(model, LIMIT_STEP_COUNT, finish_step)
+            values_at_limit = [parameter.detach().clone() for parameter in model.parameters()]
+            train_steps(model, 3, finish_step)
+            assert all(map(torch.equal, model.parameters(), values_at_limit))
     else:
         rounds = join_federation(model, site_directory, timeout=TIMEOUT)
         site = next(rounds)

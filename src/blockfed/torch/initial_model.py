@@ -42,9 +42,9 @@ name = "federation"
 """
 TRAINING_SECTION = """\
 [training]
-# An update holds at most this many passes over a site's examples. More would fit its label noise.
+# At most this many passes over a site's examples count per round. More would fit its label noise.
 # Raise it if learning is slow. modalities.NAME.max_local_epochs replaces it; inf is no limit.
-max_local_epochs = 1
+max_local_epochs = 2
 """
 STATISTICS_COMMENT = """\
 # These batch-norm layers have pretrained statistics, which sites also use in training. Remove a
