@@ -107,3 +107,7 @@ These figures include about 1 s of noise from the sites' training times.
 With shorter training, one paused leader added 13.3 s. Until its first assignment, its successor offered versions without a
 routing. Sites then read from the replicas, one of them from the paused one. At full size, every site that asked in that
 interval would have shared two replicas. A new leader now offers the stored placement.
+
+Six further seeds found a third cause, in 2 of 84 faults of the leader, which added 11.5 and 11.8 s. A follower reported the
+election before the winner had the reply to its own transaction. The winner referred the site to the lost leader, for a
+timeout of 8 s. A request now waits for a running takeover.

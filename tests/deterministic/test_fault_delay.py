@@ -7,8 +7,9 @@ import pytest
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.protocol.rpc import Role
+from blockfed.server.metadata.leadership import LEADER_KEY
 from tests.deterministic import workload
-from tests.deterministic.store import BATCH_STEP, STATE_STEP
+from tests.deterministic.store import BATCH_STEP, STATE_STEP, SimulatedStore
 from tests.deterministic.test_regressions import connect_operator, delay_next_request, run_scenario
 
 MAX_DELAY_SECONDS = 10
@@ -83,5 +84,29 @@ def test_new_leader_offers_the_workers_before_its_first_assignment():
 
         assert leader.service.coordinator.context.assignment is None
         assert set(offer.routing.addresses) == {node.address for node in simulation.cluster.workers}
+
+    run_scenario(scenario)
+
+
+def test_replica_does_not_name_the_lost_leader_during_its_own_takeover(monkeypatch):
+    transact, winners = SimulatedStore.transact, []
+
+    async def delay_first_reply(store, transaction):
+        result = await transact(store, transaction)
+        if result.succeeded and LEADER_KEY in transaction.puts and not winners:
+            winners.append(asyncio.get_running_loop().node)
+            await asyncio.sleep(1)
+        return result
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.injector.cut_power(simulation.cluster.find_leader(), FAULT_SECONDS)
+        monkeypatch.setattr(SimulatedStore, "transact", delay_first_reply)
+        await simulation.wait_until(lambda: winners, "a replica has won the election")
+        address, request = winners[0].address, sites.VersionRequest()
+
+        offer = await simulation.node.network.call(address, sites.GET_VERSION, request, 5)
+
+        assert offer.digest in {version.digest for version in simulation.auditor.versions}
 
     run_scenario(scenario)

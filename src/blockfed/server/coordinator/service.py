@@ -198,6 +198,7 @@ class Coordinator:
         raise LeadershipLostError("no majority stored the initial version")
 
     async def _get_context(self) -> LeaderContext:
+        await self.election.wait_for_takeover()  # or it would refer the caller to the lost leader
         if self.election.leader == self._name and not self.find_loss():
             await self._term_started.wait_until(
                 lambda: bool(self.context), TERM_START_TIMEOUT_SECONDS

@@ -139,6 +139,7 @@ class Election:
         self._timeout = timeout
         self._leader: str | None = None
         self._leader_changed = Signal()
+        self._takeover_lock = asyncio.Lock()
 
     @property
     def leader(self) -> str | None:
@@ -154,6 +155,11 @@ class Election:
     async def wait_for_change(self, leader: str, timeout: float | None = None) -> None:
         """Return once this replica no longer observes `leader`, or after `timeout`."""
         await self._leader_changed.wait_until(lambda: self._leader != leader, timeout)
+
+    async def wait_for_takeover(self) -> None:
+        """Return once `leader` reflects this replica's takeover, which others may observe first."""
+        async with self._takeover_lock:
+            pass
 
     async def resign_leadership(self) -> None:
         """Let another replica take over at once. Call this only after the last term has ended."""
@@ -192,7 +198,9 @@ class Election:
                     epoch = record.epoch + 1 if record else 1
                     new_record = LeaderRecord(replica=self._replica, epoch=epoch)
                     takeover = Transaction({LEADER_KEY: value}, {LEADER_KEY: new_record.encode()})
-                    if (await self._store.transact(takeover)).succeeded:
+                    async with self._takeover_lock:
+                        result = await self._store.transact(takeover)
+                    if result.succeeded:
                         logger.info("leading epoch %d", epoch)
                         self.leader = self._replica
                         return Leadership(self._store, new_record, self._timeout)
