@@ -1,5 +1,6 @@
 """A client of a large model transfers on several threads. These tests lower that limit."""
 
+import functools
 import threading
 
 import pytest
@@ -73,9 +74,9 @@ def test_close_ends_the_threads_during_a_transfer(federation):
         try:
             with pytest.raises(TimeoutError):
                 client.fetch_version(timeout=0.3)
-            threading.Timer(0.3, client.close).start()
+            schedule_close = functools.cache(threading.Timer(0.3, client.close).start)
             with pytest.raises(BlockfedError, match="was closed"):
-                client.fetch_version(timeout=TIMEOUT)
+                client.fetch_version(timeout=TIMEOUT, on_progress=lambda *_: schedule_close())
         finally:
             workers[0].resume()
 

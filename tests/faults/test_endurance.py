@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import psutil
 import pytest
@@ -18,17 +19,22 @@ CHUNK_BYTES = 256 << 10
 PLAN = Plan(probe=Probe(chunk_bytes=CHUNK_BYTES, chunk_count=1), retained_version_count=2)
 
 
-@pytest.fixture(scope="module")
-def scenario(tmp_path_factory):
+@contextmanager
+def start_mixed_staging_scenario(directory):
     options = {"worker_count": 2, "partitionable": False}
     sections = {"retention": {"daily_versions": 0}, "cluster": {"batch_delay_seconds": 0.02}}
-    directory = tmp_path_factory.mktemp("endurance")
     with start_scenario(directory, PLAN, options, **sections) as scenario:
         # One worker stages in memory, and the other in spill files.
         worker = scenario.cluster.workers[0]
         path = worker.directory / WORKER_FILE_NAME
         write_record(path, read_record(path, WorkerConfig).replace(staging_memory_bytes=0))
         scenario.restart_nodes([worker])
+        yield scenario
+
+
+@pytest.fixture(scope="module")
+def scenario(tmp_path_factory):
+    with start_mixed_staging_scenario(tmp_path_factory.mktemp("endurance")) as scenario:
         yield scenario
 
 
@@ -86,7 +92,7 @@ def measure_resources(scenario):
 
 
 @pytest.mark.timeout(600)
-def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_uploads(scenario):
+def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_uploads(tmp_path):
     aborted_updates, usage = {}, {}
 
     def abort_upload(site):
@@ -94,17 +100,18 @@ def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_upload
             site.resume_update(aborted_updates[site])  # refused as stale
         aborted_updates[site] = scenario.abort_upload(site, 0.9)
 
-    for round_index in range(1, 201):
-        with ThreadPoolExecutor() as executor:
-            future = executor.submit(abort_upload, scenario.sites[3 + round_index % 5])
-            updates = scenario.submit_updates(scenario.sites[:3])
-            future.result()
-        scenario.close_round()
-        if round_index % 50 == 0:
-            usage[round_index] = measure_resources(scenario)
-            print(round_index, usage[round_index])
+    with start_mixed_staging_scenario(tmp_path) as scenario:
+        for round_index in range(1, 201):
+            with ThreadPoolExecutor() as executor:
+                future = executor.submit(abort_upload, scenario.sites[3 + round_index % 5])
+                updates = scenario.submit_updates(scenario.sites[:3])
+                future.result()
+            scenario.close_round()
+            if round_index % 50 == 0:
+                usage[round_index] = measure_resources(scenario)
+                print(round_index, usage[round_index])
 
-    scenario.assert_counted(updates)
+        scenario.assert_counted(updates)
     for name, (memory_bytes, file_count, disk_bytes) in usage[200].items():
         early_memory_bytes, early_file_count, early_disk_bytes = usage[50][name]
         # Leaking one chunk of each aborted upload would add 39 MB, or 150 files.

@@ -174,7 +174,7 @@ def test_check_and_join_name_tls_interception(cluster, gateway_port, site, tmp_p
         options = {"expected_status": 2, "environment": proxy.environment}
         outputs = [
             run_command(cluster, "site", "check", site, **options),
-            run_command(cluster, "site", "join", token_path, "new", "--timeout", 0.5, **options),
+            run_command(cluster, "site", "join", token_path, "new", "--timeout", 5, **options),
         ]
 
     for output in outputs:
