@@ -72,6 +72,9 @@ class MemoryStream:
     async def yield_if_due(self):
         pass
 
+    def read_statistics(self):
+        return None
+
     def start_watching(self, callback):
         pass
 
