@@ -189,6 +189,60 @@ The phases of one site, in seconds per GB: 0.31 GB, 12 workers, idle family 25, 
 More threads gain nothing, probably because the interpreter has 17% of a submission's samples. Beside a busy thread, all the
 tuning together gains a tenth, and was not adopted. That case needs a whole chunk's path in one native call, or in another process.
 
+## One native call for each pass
+
+Beside a busy thread, each release of the GIL costs about 0.25 ms, and **these costs add up over all threads**, because the busy
+thread takes the GIL every time. Encoding a chunk released it 14 times: a read, three checksums, the subtraction, the codec, the
+norm, `fallocate` and six writes. 1 GB/s allows 8 releases for each chunk, the sending included.
+
+`client/_chunk_io.c` leaves three. It reads, checksums, subtracts and checks for finite values in tiles of 128 KiB, and writes with
+the checksum in tiles of 256 KiB. It calls the XXH3 that the `xxhash` package exports, so no hash is written twice. On a short path,
+a transfer thread also waits up to 5 ms for its socket inside the record loop, where a return to the event loop cost four releases.
+
+Seconds per GB, with 0.52 GB, 3 replicas and 8 workers on an otherwise idle machine of family 25. Each cell is the median of three
+rounds in one process, and the rows ran once, in this order:
+
+| | Encode | Send | Sync, fold, backup | Submit | Fetch | Busy: encode | Send | Submit | Fetch |
+|---|---|---|---|---|---|---|---|---|---|
+| NumPy fallback | 0.48 | 0.35 | 0.39 | 1.25 | 1.01 | 2.03 | 0.86 | 3.37 | 2.99 |
+| Native passes | 0.40 | 0.37 | 0.42 | 1.20 | 0.76 | 0.81 | 0.75 | 2.08 | 2.05 |
+| Also the wait in the record loop | 0.37 | 0.33 | 0.42 | 1.13 | 0.74 | 0.71 | 0.54 | 1.72 | 1.90 |
+| That, with 8 threads of each kind | 0.32 | 0.44 | 0.40 | 1.12 | 0.86 | 0.53 | 0.53 | 1.54 | 1.81 |
+| 4 threads, switch interval of 10 µs | 0.35 | 0.34 | 0.40 | 1.09 | 0.75 | 0.54 | 0.49 | 1.52 | 1.87 |
+| 8 threads, switch interval of 10 µs | 0.30 | 0.42 | 0.39 | 1.16 | 0.87 | 0.54 | 0.63 | 1.66 | 2.05 |
+| 8 threads, batches of 12 MiB, not 4 | 0.23 | 0.37 | 0.38 | 0.98 | 0.59 | 0.42 | 0.44 | 1.30 | 1.68 |
+
+Encoding uses the last row's values. Transfers keep four threads, since eight sent no faster. The fallback makes two more passes than
+the code before it, so the first row overstates the gain. The busy fetches still checked the old cache file at the default switch
+interval, with one system call for each chunk; that was found afterwards.
+
+The time after the last byte, 0.38 s per GB, is more than half of the 0.67 s that 1.5 GB/s allows.
+
+## The cache in place
+
+With 32 sites on one disk, a site needed 1-3 s from its last chunk until it could train, against 0.2 s on tmpfs.
+**The guess that it waited for the sync of `highest-version.json` was wrong.** `alternatives/site_early_version_sync.patch` syncs that
+during the download, and the wait stayed at 1.0-1.6 s. The likely cause was the last `close` of the deleted previous version, on the
+caller's thread, which waits for its write-back: two versions of each site exceeded the kernel's threshold of dirty pages.
+
+Now that `close` runs on its own thread, and a file that no process has locked is renamed and overwritten. Unlike the spare file that
+[lost earlier](peer-comparison.md#32-sites-on-one-disk), this keeps one file for each site. The wait fell to 0.01-0.06 s, with or
+without the early sync. The two changes were not timed separately. An interrupted update leaves a mixture of two versions, which the
+next fetch sorts out by digest. The cost: an update that is based on the overwritten version downloads its base again, as it always
+did after a complete fetch.
+
+## State that threads share
+
+| Race | Effect | Fix |
+|---|---|---|
+| A cancelled stream ran on after its transfer had returned | It could write into tensors that the caller already trained, or count twice in the progress | A cancellation waits for the thread's task. A caller's timeout abandons it after 1 s. |
+| Two threads compared the limiter's generation, and then both lowered the limit | One connection too few | The comparison is under the lock. |
+| A reloaded certificate was visible before its TLS context | A second thread took a renewal's `forbidden` as permanent | The context is set first, under a lock. |
+| A call passed the check for a closed client, and then the loop stopped | It never returned, or raised `RuntimeError` | Both happen under one lock. |
+| The path's minima were read and written without a lock | A lost sample | A lock |
+
+These were found by reading. The work queue needs no lock: each item leaves it by one atomic `deque` operation.
+
 ## What did not help
 
 `alternatives/site_frame_handover.patch` has the first row, and `site_file_variants.patch` the next three.
@@ -201,8 +255,8 @@ tuning together gains a tenth, and was not adopted. That case needs a whole chun
 | No sync at all, as a bound | Submit 1.49 against 1.44, idle: durability costs one site nothing |
 | A mapping of the base, or a Python lock around the write | Encode 0.16 against 0.14 |
 
-Not built: **overlapping the encoding with the upload.** The update's ID would have to be a digest of the
-trained tensors, which reads each twice, from a GPU too. That pass costs 0.04 of the 0.2 s that it hides.
+Not built: **overlapping the encoding with the upload.** The declaration needs the update's ID, which would take a first pass
+over the base and the trained tensors, from a GPU too. That is about a third of the encoding's CPU time, to hide 0.15 s per GB.
 
 ## A crash during the sync
 
