@@ -13,7 +13,8 @@ leader lost its term. The first two causes below were computed, and the others o
 | Full garbage collections took up to 1.55 CPU s each, and a fifth of the leader's CPU time. | Survivors are frozen, and examined again when idle or after 30 s. |
 
 Admission of downloads at the workers was not built: a waiting stream would need heartbeats. No change was measured by
-itself. [Scaling](../docs/scaling.md#site-count) has the result of all on an idle machine.
+itself. With all of them, on 32 idle cores, 400 sites cost 0.59 and 0.45 server CPU s each in two rounds, in 36 GB.
+4,000 cost 0.50 in a first round of 190 s, and had reached 58 GB when the run was stopped in round 2.
 
 ## On an overloaded machine
 
@@ -28,11 +29,53 @@ rows do not isolate the changes.
 
 The pauses are rarer, but no shorter, and this round is not cheaper than before.
 Deferring for 300 s was a wrong guess. Closed connections leave reference cycles, and 670,000 objects had accumulated.
-Removing those cycles remains open, and so does the feedback: a leader without enough CPU time makes calls time out, and
+There is also a feedback: a leader without enough CPU time makes calls time out, and
 their sites then reconnect to all three replicas.
 
 OpenSSL's `MODE_RELEASE_BUFFERS` shrank a session from 90 to 56 kB, but raised a transfer from 0.43-0.50 to 0.58-0.69
 CPU s per GB in three alternating runs. It is not used.
+
+## Memory, cycles and handshakes
+
+A run with 1,100 sites and 12 workers at `--scale 0.03`, sampled by role, gave the unit costs:
+
+| Unit | Memory | With 4,000 sites and 24 workers |
+|---|---|---|
+| A connection | 0.11 MB at the site, 0.08 at the worker | Up to 19 GB |
+| A download stream | 1.3 MB of frames, 1.7 of socket buffers | 12 GB |
+| Staging | 140 updates | 15 GB |
+
+| Option for the connections | Verdict |
+|---|---|
+| Close each after its transfer | Not built: twice the handshakes of the next row |
+| **Keep 48,000 idle ones in the federation** | The workers had at most 41,000 sockets, and round 1 peaked at 47 GB |
+| Fewer simultaneous downloads in the simulator | Not built: it would hide load from the servers |
+
+`gc.DEBUG_SAVEALL` showed these reference cycles in the servers. Each kept the TLS session of a closed connection.
+
+| Left by | Cycle |
+|---|---|
+| Every request | The handler, its body reader, and the reader's callback |
+| Every error reply | The error, and the frame that had it in a variable |
+| A close by the peer | The failed future, through the socket waiter and through `measure_steps` |
+| An abandoned poll | The task and its `CancelledError` |
+
+With 200 sites that reconnect all the time, a worker's garbage fell from 65,000 objects in three rounds to 29 in two.
+The leader still has a cycle between a compacted group and its uploads, about 40 objects for each update.
+
+Two runs of 4,000 sites on 12 overloaded cores followed; [Scaling](../docs/scaling.md#site-count) has their figures.
+
+| Observation | Change |
+|---|---|
+| The first guess was that pauses would be short without garbage. Live objects alone made them 1-2.3 CPU s. | The interval is 500 times the expected pause, up to 15 minutes. |
+| In the first run, the replicas held 21,000 sockets after a lost term, handshakes ended after 48 s or more, and two more terms were lost. Both steps of a handshake waited in one queue. | The second step has its own queue, and retries slow down with the site count. In the second run, the successor kept its term and committed after 3 minutes. That run also had fewer processes. |
+| In the second run, the term ended during the only full collection, of 1.55 CPU s. | One that is expected to exceed 0.4 s waits until the process is idle. No run of 4,000 sites has had this change. |
+
+`find_missing_versions` seemed quadratic in one profile, but a collection had only started inside it.
+
+Open: the leader limited both runs' uploads, at about 0.1 CPU s for each site. Requests took 38% of its time, the
+guard's review of the whole round after each batch 15%, and admission 13%. Just above 1,000 sites, a call's timeout
+exceeds its poll by only 4 s: 1,100 sites on 4 cores timed out repeatedly, and then relayed their calls.
 
 ## Small blocks
 
