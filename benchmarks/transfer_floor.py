@@ -152,6 +152,7 @@ async def measure_sites(options, addresses, site_count, engine_name, concurrency
 
 
 def run_on_cores(cores, function, *arguments):
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a busy process can lose a SystemExit
     os.sched_setaffinity(0, cores)
     tune_process()
     return asyncio.run(function(*arguments))
