@@ -108,7 +108,7 @@ Seconds to upload about 34 MB, alternately, at a load average of 120-200. The ba
 
 The restart helps where a chunk takes many round trips, and is within the noise elsewhere. Only a sender can do it, and a
 worker does not know when a site's download nears its end. Restarting for every request would keep the link in start-up,
-at the cost of the hospital's other traffic. That was not built.
+at the cost of the hospital's other traffic. The next section has the signal that a worker uses instead.
 
 **A wrong guess for downloads:** that a slow stream holds several chunks of its batch. Giving those to idle streams
 (`alternatives/link_batch_release.patch`) changed nothing. 100 MB at 150 Mbit/s took 6.7-7.1 s before and 6.5-7.3 s after
@@ -117,13 +117,51 @@ through a gateway, 6.8-10.1 and 7.0-9.5 through a proxy, and 8.7-10.0 and 8.2-9.
 `site check` probed for 2 s, which at 200 ms is mostly slow start: it reported 35 and 28 Mbit/s where a client reached 72
 and 73. With 60 round trips it reported 68 and 77.
 
+## The tail of a download
+
+Only 8 of 19 links reached 90% of bare sockets. Sampling the delivered bytes every 20 ms split the lost time into the start,
+the middle and the tail. At 50 Mbit/s and 60 ms, the start lost 0.6 s, the middle nothing, and a download's tail 0-2.8 s.
+`ss` showed one last stream at 3.5 Mbit/s on the empty link, for 1.5 s without any probing. It had lost 20% of its packets to
+the other seven, which BBR probably took for a policer. An upload through a proxy lost 3 s: the proxy's buffers accept
+megabytes, so the streams take their chunks long before their rates show.
+
+The figures are shares of the link's capacity, not of bare sockets, for a 50 MB model at 50 Mbit/s and 60 ms. The load average
+was 60-95 on 32 cores. Variants in one row alternated, or ran on equal links at once, unless the row says otherwise.
+
+| Change | Transfer | Without | With | Verdict |
+|---|---|---|---|---|
+| Always 3 streams | Fetch, gateway, 1% loss | 82, 83 | 89, 90 | |
+| | Fetch, 60 Mbit/s, 300 ms | 68, 74 | 54 | Lost: slow start needs 8 |
+| Fewer streams near the end (`alternatives/link_tail_taper.patch`) | Fetch, gateway, 1% | 86, 77, 70, 91 | 80, 78, 66, 59 | Lost: the same gap opens earlier |
+| **The server restarts BBR when its round trip falls** | Fetch, 0.5%, 12 runs each | 82-92, median 87 | 88-95, median 93 | Kept |
+| The same, only in a reply's first frame | Fetch, 1% | | 91, 83, 69, 93 | Lost: a slow stream is in the second chunk of an old batch |
+| **Batches of a fixed size through a proxy** | Submit, 8 streams | 77, 76, 76 | 87, 78 | Kept |
+| **4 streams where a relay sends** | Submit, proxy, 30 ms, 1% | 85 | 90, 88 | Kept |
+| | Fetch, gateway, 1% | 80, 82, 83 | 90, 75, 90, 90 | |
+| | Fetch, gateway, 12 workers | 79, 82, 94 | 73, 80, 88, 88 | No gain |
+| **A handshake measures the queue before the count doubles** | Submit, proxy, fixed batches; not alternated | 55, 69 | 87, 78 | Kept |
+
+Fixed batches first seemed to lose. The cause was the stream count: TCP's round trips end at the proxy, so every transfer through
+one tried 16 streams, and each new stream took a chunk into the tail. Some direct downloads did too, because a receiver's estimate
+of the round trip misses the queue. The two worst of ten fetches, 69% and 79%, were the two that had doubled.
+
+The 110 ms up to which a relay gets 4 streams lies between measurements: 4 was about as fast as 8 at 60 ms, and 2-3 points worse on a
+direct path at 150 ms.
+
+From 500 Mbit/s on, the emulation is limited by its CPU. One bare socket then beats eight by up to 40%, probably because it
+causes about half as many acknowledgements. So those rows say little about a real link.
+
 ## What remains
 
 - A submit encodes everything before it sends, and the fold follows the last chunk. Together they take about 0.7 s per GB with 12 workers.
 - With 32 workers, most chunks of a 100 MB model need a new connection. No connection is opened ahead of a transfer, and
   no slow stream's last chunk is sent again on another.
+- A submit without open connections sends its first byte after 5 round trips: 3 to the leader, then 2 to the workers. Opening
+  the workers' connections early would save 2, or 2.5% of 100 MB at 150 ms and 0.3% of 1 GB. That was not built.
+  One such submit sent its first chunk after 7.7 s, at about the time when the machine ran out of memory; 12 repetitions had no such delay.
+- Several BBR streams overflow a queue of one round trip: the 4 streams of `site check` retransmitted 13% on a link with 0.1% loss.
 - A worker process accepts 8 streams from a site, so a federation with one process cannot reach 16.
-- A limit of 4 cost about 20% on 100 MB, including its discovery. At a limit of 1 with dropped connections, 40 MB took
+- At a limit of 1 with dropped connections, 40 MB took
   16 s to fetch, of which discovery takes at least 6 s, and 6 s to submit.
 
 ## Fault runs with limits and continuous sites
