@@ -74,15 +74,16 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--rounds", type=int, default=60)
     parser.add_argument("--round-seconds", type=float, default=3)
-    parser.add_argument("--max-local-epochs", type=float, default=1, help="0: no limit")
-    parser.add_argument("--min-contributors", type=int, default=5)
+    parser.add_argument("--max-local-epochs", type=float, default=2, help="0: no limit")
+    parser.add_argument("--max-staleness", type=int, default=12)
     parser.add_argument("--reachable-share", type=float, default=1, help="of the rounds")
     options = parser.parse_args()
     federation = create_federation(
         options.seed,
         options.max_local_epochs,
         duration_seconds=options.round_seconds,
-        min_contributors=options.min_contributors,
+        min_contributors=5,
+        max_staleness=options.max_staleness,
     )
     round_index, versions = multiprocessing.RawValue("i", 0), []
     create_site_loop = partial(create_loop, options, round_index)

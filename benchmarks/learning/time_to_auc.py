@@ -3,8 +3,8 @@
     python -m benchmarks.learning.time_to_auc {continuous,fixed} [--seed 0]
 
 The 14 pathology sites and 50 others have the links of on-time sites of `tuvara-day`, scaled so that
-a transfer takes the same share of a round. A step takes a twentieth of a round in both loops. A
-fixed-work site takes 8 steps in a round, as `tuvara-day`'s sites train for 40% of it.
+a transfer and the margin before the deadline take the same share of a round. A step takes a
+twentieth of a round. A fixed-work site takes 8 steps, as `tuvara-day`'s sites train for 40% of it.
 Fewer printed steps than that mean that the machine needs longer rounds.
 """
 
@@ -21,6 +21,8 @@ from blockfed.demo.training import SiteTrainer
 from blockfed.simulation.links import Link
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.workload import load_workload
+from blockfed.site import rounds
+from blockfed.site.rounds import MAX_MARGIN_SECONDS
 from blockfed.torch import join_federation
 
 TARGET_AUC = 0.88
@@ -52,6 +54,7 @@ def set_scaled_link(federation, site, round_seconds):
         for name in federation.tensor_names_by_block[block.name]
     )
     time_factor = round_seconds / 600
+    rounds.MAX_MARGIN_SECONDS = MAX_MARGIN_SECONDS * time_factor
     rate = plan.link.bytes_per_second * update_bytes / plan.update_bytes / time_factor
     set_client_link(Link(rate, plan.link.round_trip_seconds * time_factor), update_bytes // 4)
 
@@ -84,7 +87,7 @@ def main():
     parser.add_argument("loop", choices=LOOPS)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--round-seconds", type=float, default=20)
-    parser.add_argument("--max-local-epochs", type=float)
+    parser.add_argument("--max-local-epochs", type=float, default=2, help="0: no limit")
     options = parser.parse_args()
     federation = create_federation(
         options.seed, options.max_local_epochs, duration_seconds=options.round_seconds
