@@ -87,6 +87,18 @@ rounds had half their steps. Without the two empty rounds the ratio is 0.56, aga
 run, with rounds of 15 s and 16 sites in a process, learned little faster than fixed work, and was stopped. Its processes
 were short of CPU time; every site's global hooks run for every other site's calls. The benchmark now prints the step count.
 
+It then ran on 8-core machines without other work, with rounds of 20 s and four sites in a process:
+
+| Rounds to a pathology AUC of 0.88 | Seed 0 | Seed 1 | Seed 2 | Ratio |
+|---|---|---|---|---|
+| Fixed work | 15 | 21 | 17 | |
+| Continuous, no limit on local epochs | 8 | 11 | 10 | 0.547 |
+| With the draft's limit of 2 | 9 | 12 | 10 | 0.585 |
+| **The same, with a scaled margin** | 8 | 11 | 10 | 0.547 |
+
+The margin before the deadline had been 10% of these short rounds, whereas it is 1.7% of a round of 600 s. We scaled it
+after seeing the third row. One more round in any seed would miss the target.
+
 ## The cost of a step
 
 The check for stale weights at first read 4,096 elements of 24 tensors four times in a step. That was most of a step's overhead.

@@ -64,32 +64,98 @@ declaration, held blocks, saved progress and the trainers' weight copies need no
 |---|---|---|
 | The copy is in an unnamed file | The snapshot's buffer | That buffer holds the pending update, so steps between the snapshot and the limit would be lost. A third host copy breaks the memory bound. The write's pause was not measured on a large model. |
 | The check for stale weights remembers the discarded values | Record the restore as a step | Its large norm would hide a stale copy's jump after the merge. |
-| Kept and carried examples count toward the limit | A new limit in each round | A block held for 12 rounds would offer 12 times the limit. |
 | The key is in a new `[training]` table | `[rounds]` | Scripts append `[rounds]` to the draft, and TOML forbids a table twice. |
 | Only the draft sets a limit | A built-in default | It would discard training in running federations after an upgrade. |
-| The draft has 1 epoch | 2 | In memory, 1, 2 and 4 epochs peaked at 0.892, 0.886 and 0.868, in 60, 35 and 18 rounds. The earlier simulation's ResNet had 0.782 with 1 and 0.722 with 2 after 40 rounds, but its perceptron favored 2. The evidence is weak, and 2 was not completed on a cluster. |
 
 ## The cluster benchmark
 
-Test accuracies for seeds 0 / 1 / 2, with `--max-seconds 1440` (1400 in the last row) on an overloaded 32-core machine:
+Test accuracies for seeds 0 / 1 / 2 after 60 rounds, on 8-core AMD EPYC machines. The baselines ran earlier, on another one.
 
-| Task and method | Rare modality, best version | Common modality, last version | Rounds |
-|---|---|---|---|
-| MNIST, alone | 0.398 / 0.450 / 0.442 | | |
-| MNIST, pooled | 0.888 / 0.902 / 0.887 | | |
-| MNIST, 2 epochs | 0.871 / 0.888 / 0.870 | 0.892 / 0.910 / 0.913 | 50-51 |
-| MNIST, 15 epochs | 0.888 / 0.892 / 0.872 | 0.893 / 0.920 / 0.908 | 46-47 |
-| MNIST, 100 epochs, seed 0 | 0.888 | 0.897 | 47 |
-| Textures, alone | 0.428 / 0.426 / 0.438 | | |
-| Textures, pooled | 0.767 / 0.740 / 0.768 | | |
-| Textures, 2 epochs | 0.735 / 0.718 / 0.758 | 0.889 / 0.925 / 0.916 | 52-54 |
-| Textures, 15 epochs | 0.715 / 0.732 / 0.764 | 0.899 / 0.926 / 0.915 | 48-49 |
-| MNIST, 2 epochs, neither setting | 0.699 / 0.760 / 0.710 | 0.852 / 0.887 / 0.895 | 23-24 |
+| Task and method | Rare modality, best version | Common modality, last version |
+|---|---|---|
+| MNIST, alone | 0.398 / 0.450 / 0.442 | |
+| MNIST, pooled | 0.888 / 0.902 / 0.887 | |
+| MNIST, 2 epochs | 0.882 / 0.894 / 0.868 | 0.932 / 0.939 / 0.933 |
+| MNIST, 15 epochs | 0.870 / 0.890 / 0.875 | 0.944 / 0.948 / 0.950 |
+| MNIST, 100 epochs | 0.873 / 0.889 / 0.873 | 0.944 / 0.948 / 0.951 |
+| MNIST, 100 epochs, a limit of 1 | 0.890 / 0.902 / 0.884 | 0.916 / 0.931 / 0.926 |
+| The same after 100 rounds | 0.892 / 0.890 / 0.875 | 0.940 / 0.949 / 0.947 |
+| MNIST, 2 epochs, fixed work | 0.871 / 0.882 / 0.871 | 0.886 / 0.910 / 0.898 |
+| MNIST, 2 epochs, 0.2.0, last version | 0.670 / 0.727 / 0.694 | 0.914 / 0.939 / 0.931 |
+| MNIST, 15 epochs, 0.2.0, version 10 | 0.668 / 0.730 / 0.694 | 0.890 / 0.931 / 0.912 |
+| The same, version 20 | 0.675 / 0.725 / 0.702 | 0.844 / 0.902 / 0.881 |
+| Textures, alone | 0.428 / 0.426 / 0.438 | |
+| Textures, pooled | 0.767 / 0.740 / 0.768 | |
+| Textures, 2 epochs | 0.752 / 0.736 / 0.783 | 0.927 / 0.944 / 0.931 |
+| Textures, 15 epochs | 0.743 / 0.746 / 0.791 | 0.946 / 0.954 / 0.947 |
+| Textures, 100 epochs | 0.749 / 0.744 / 0.786 | 0.947 / 0.951 / 0.947 |
+| Textures, 100 epochs, a limit of 1 | 0.741 / 0.737 / 0.775 | 0.917 / 0.936 / 0.928 |
+| The same after 100 rounds | 0.748 / 0.734 / 0.797 | 0.946 / 0.952 / 0.946 |
+| Textures, 2 epochs, fixed work | 0.744 / 0.714 / 0.765 | 0.885 / 0.911 / 0.896 |
+| Textures, 2 epochs, 0.2.0, last version | 0.608 / 0.622 / 0.683 | 0.941 / 0.936 / 0.933 |
 
-The last row's common modality was still improving, so it does not show what the limit costs after equally many rounds.
-A loop that ignores `limited_blocks` (`--no-skipping`) was not run; its optimizer state would differ.
+**The draft has 2 epochs.** It first had 1, because 1, 2 and 4 epochs peaked at 0.892, 0.886 and 0.868 in memory, with one
+seed. On the cluster, 1 ends up to 0.014 higher on MNIST and no higher on textures, but needs about twice the rounds.
+After 30 rounds its common modality was 0.05 below that of 0.2.0 at 2 epochs. With 2, it is 0.12 below after 10 rounds of
+2 epochs, 0.02 after 30, and equal after 60. The frozen statistics' share of that was not isolated. Both tasks' results were
+known at this choice, and both limits close over 97% of the distance on textures. A limit of 4 was not completed on a cluster.
 
 A first attempt ran 15 federations of 60 rounds on 32 cores, and none finished in 700 s. A round took about 20 CPU
 seconds, several times the estimate from the in-memory runs. The 18 sites of a federation are threads of one process, so
-they competed for the GIL, and each one's global hooks saw every other's calls. A lock around training, and larger
-batches at the four sites without the rare modality, brought it to about 13 s.
+they competed for the GIL, and each one's global hooks saw every other's calls. Each site now has a process.
+Rounds also closed as soon as every site was at its limit, so no loop could have taken its excess steps. They now close
+once every site has used its step budget.
+
+## Excess steps in the optimizer's state
+
+All first results came from a loop that skips its `limited_blocks`. We assumed that the README's loop, which does not,
+learns the same, because the block's values are restored. That was wrong: AdamW's moments were not restored. MNIST, with a
+limit of 1, after 10 rounds:
+
+| Loop | Accuracy |
+|---|---|
+| Skips limited blocks | 0.558 / 0.610 / 0.540 |
+| Takes every step of 15 epochs | 0.348 / 0.282 / 0.353 |
+| **The same, and the optimizer skips limited blocks** (`torch/step_mask.py`) | 0.568 / 0.619 / 0.551 |
+
+After 20 rounds, seed 0 had 0.798, 0.599 and 0.800. With every step of 100 epochs and the mask, it had 0.569 after 10 rounds,
+which took 29 minutes. The optimizer skips a block because its gradients are removed during `step`.
+
+| Alternative, not built | Reason |
+|---|---|
+| Save and restore the optimizer's state | It triples the file, and every rank would need one. |
+| Remove the parameters from `param_groups` | `zero_grad` in a closure would miss them, and an exception would leave them out for good. |
+| Clear `requires_grad` | DDP expects every gradient, and `backward` raises once all blocks are limited. |
+
+Not solved: other packages' optimizers may read every gradient, so they get all of them. `join_federation` has no mask,
+because it also runs on one rank of several, whose optimizers would then differ. Its caller chooses the step count.
+
+## Sites that are seldom reachable
+
+At first, kept and carried examples shared one limit, so that a block held for 12 rounds could not offer 12 times the limit.
+That was the wrong concern. With K = 5 and 14 sites that are reachable in 20% of the rounds, the block advances about 7
+times in 60 rounds, and so got about 7 epochs in all. The limit now applies once for each held or missed round. An
+unreachable site counts missed rounds by its clock. The cost is that all sites carry more than the limit after an outage
+of the cluster; that was not measured.
+
+| `benchmarks.learning.slow_sites --reachable-share 0.2` | Pathology AUC after 60 rounds |
+|---|---|
+| 1 epoch in all | 0.644 / 0.768 / 0.824 |
+| 1 epoch for each round | 0.851 / 0.789 / 0.854 |
+| 2 epochs for each round | 0.858 / 0.823 / 0.880 |
+| The same after 100 rounds | 0.878 / 0.882 / 0.897 |
+| No limit | 0.862 / 0.856 / 0.876 |
+| **2 epochs for each round, and every site gets the first version** | 0.861 / 0.829 / 0.879 |
+| The same, seeds 3 to 6 | 0.874 / 0.879 / 0.899 / 0.868 |
+| The same, seeds 0 to 2, with `max_staleness = 36` | 0.872 / 0.835 / 0.890 |
+
+In the first five rows, a site started to train in its first reachable round. Up to three runs shared a machine.
+
+The target of 0.87 is missed by three of seven seeds; their mean with the other four is 0.870. It came from the
+[earlier simulation](continuous-training.md#the-merge-rule), which has 0.887 with the same seven schedules of reachable
+rounds. It keeps a held block's progress however long the site was away, whereas a site drops it after `max_staleness`
+rounds. By the last row, that may explain half of the difference; the rest was not isolated.
+
+Two other merge rules gained nothing in that simulation, over eight seeds with a mean of 0.884, and were not built.
+Also carrying half of a held update to a block that has changed since gave 0.885. Carrying all progress after a missed
+round, that update included, gave 0.851.
