@@ -141,11 +141,13 @@ The demo applies the merge rule to its stacked sites. 64 real sites needed over 
 hours of CPU time. One site in each process therefore runs the real loop, and a test compares the two kinds. In memory, five carried steps changed the pathology AUC of three seeds from 0.910, 0.898 and 0.913 to
 0.910, 0.907 and 0.917, and the rounds to 0.88 from 18, 28 and 18 to 15, 21 and 14. FedAvg went from 0.532 to 0.543 (seed 0).
 
+With 100 sites and 25 rounds, two real sites left the pathology AUC at 0.892. The run took 136 s, against 131 s without
+them, at the same time on the same four cores of a busy machine.
+
 ## Not solved
 
 - A block whose buffers advance while its parameters are held has a new revision, so its progress is not kept.
 - A block that has a threshold only through `min_examples.BLOCK` claims the whole data set, even after few steps.
-- A checkpoint that is loaded inside the block cannot be told from training.
 
 ## A regression that was the benchmark's
 
