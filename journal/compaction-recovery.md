@@ -32,6 +32,13 @@ members with exactly its weights; otherwise the fold fails and the groups are se
 - A resuming site asked only a chunk's owner for it, and resent what it had delegated. Its streams now share their listings.
   A chunk is still resent if its owner's stream ends before its delegate's starts.
 
+## Result
+
+In `tests/deterministic/test_compaction.py`, a lost leader costs no chunk and a lost worker exactly its own. With real
+processes, `simulate tuvara --scale 0.01 --workers 6` uploads 3.1 GB. Rounds with a worker killed during the upload took 3.2,
+3.2 and 3.1 GB, and one with a killed leader 3.1 GB. All counted 400 sites and were verified. The earlier code was not run
+at this scale.
+
 ## Cost
 
 A group waits for its slowest member to resend. If one stages nothing for `worker_timeout_seconds`, the others resend whole.

@@ -110,4 +110,5 @@ interval would have shared two replicas. A new leader now offers the stored plac
 
 Six further seeds found a third cause, in 2 of 84 faults of the leader, which added 11.5 and 11.8 s. A follower reported the
 election before the winner had the reply to its own transaction. The winner referred the site to the lost leader, for a
-timeout of 8 s. A request now waits for a running takeover.
+timeout of 8 s. A request now waits for a running takeover. Nine seeds then gave 126 faults of each role: a worker added
+5.8-8.5 s, the leader 3.2-4.5 s and a follower at most 0.5 s.

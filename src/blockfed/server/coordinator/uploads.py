@@ -129,8 +129,10 @@ class UploadTable:
             del self.by_site[upload.site]
             if upload.grant:
                 del self.by_upload_id[upload.grant.upload_id]
-        if upload.group:
-            upload.group.has_removed_member = True
+        if group := upload.group:
+            group.has_removed_member = True
+            if not any(self.by_site.get(member.site) is member for member in group.members):
+                group.members.clear()  # a reference cycle would outlive the batch
 
     def adopt_grant(self, grant: Grant, now: float) -> None:
         """Continue an upload that an earlier leader admitted, unless the site has a newer one."""
