@@ -39,7 +39,7 @@ length gave 1.529, 1.534, 1.536 and 1.536.
 
 **Wrong guess:** the interleaved decoder was expected to be the faster one. It is 1.8 times slower: it takes
 about 33 vector instructions for a row, because it derives widths and masks in 32-bit lanes, where the
-single stream does that for 32 bytes at a time. Lookup tables for the widths have not been tried. The portable
+single stream does that for 32 bytes at a time. The decoder [later did the same](worker-cpu.md#the-decoder). The portable
 build is slow on x86-64, where SSE2 has no variable shifts; it has not been timed on ARM.
 
 ## Decisions around the codec

@@ -236,7 +236,7 @@ The second round of the three alternating runs, idle:
 | Incompressible | 11.9, 12.6, 14.3 | 0.8, 0.9, 1.1 | 8.9, 9.0, 9.6 | 309, 316, 343 |
 
 - **float32 has regressed.** Its second round took 1.11, 1.05 and 1.18x the time of 3979d57, and 1.09, 1.06 and 1.16x
-  the server CPU time. The cause is not known. That cancels most of what compression saves.
+  the server CPU time. The cause is [mostly Python](worker-cpu.md#why-float32-became-slower-than-at-3979d57). That cancels most of what compression saves.
 - The first round takes 1.07-1.09x as long as the second by default, and 1.08-1.77x at 3979d57.
 - Three runs cannot resolve 3%. Where incompressible values were slower, most of the difference was in the upload,
   which sends float32 in both variants. The host withheld 83, 18 and 43 CPU seconds in the three repeats, and the order
