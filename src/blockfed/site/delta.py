@@ -71,6 +71,7 @@ class DeltaEncoder:
         self._base = base
         self._tensors = tensors
         self._block_names = [name for name in self.example_counts if self._check_block(name)]
+        self.chunks = layout.get_trainable_chunks(self._block_names, self.buffer_only_blocks)
         # The coordinator receives the counts, and an unknown key may be text from the site's data.
         for name in self.example_counts.keys() - {block.name for block in layout.schema.blocks}:
             del self.example_counts[name]
@@ -102,10 +103,9 @@ class DeltaEncoder:
 
         # Each tensor is read once, on this thread: the mapping may convert it on access.
         read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
-        chunks = self._layout.get_trainable_chunks(self._block_names, self.buffer_only_blocks)
         inputs = (
             (chunk, [read_tensor(piece.name)[piece.start : piece.stop] for piece in chunk.slices])
-            for chunk in chunks
+            for chunk in self.chunks
         )
         details = map_chunks(encode_chunk, inputs, lambda item: item[0].size)
         for detail in filter(None, details):

@@ -36,10 +36,16 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.sites import Declaration
 from blockfed.site.delta import DeltaEncoder
 from blockfed.storage.chunk_file import ChunkFile
-from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, sync_directory
+from blockfed.storage.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    sync_directory,
+    sync_in_background,
+)
 from blockfed.storage.records import read_record
 
 DRAFT_SUFFIX = ".draft"
+MIN_BACKGROUND_SYNC_BYTES = 64 << 20
 ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
 
 logger = logging.getLogger(__name__)
@@ -118,8 +124,10 @@ class Outbox:
             checksums[index] = chunk_io.write_chunk(file, chunk, payload.content)
             sizes[index], encodings[index] = len(payload.content), payload.encoding
 
+        is_large = sum(chunk.size for chunk in encoder.chunks) >= MIN_BACKGROUND_SYNC_BYTES
+        early_sync = sync_in_background(temporary_path) if is_large else contextlib.nullcontext()
         try:
-            with short_switch_interval:
+            with short_switch_interval, early_sync:
                 encoder.encode_chunks(write_chunk)
         except BaseException:
             delete_draft()

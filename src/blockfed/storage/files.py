@@ -3,6 +3,7 @@
 import contextlib
 import os
 import tempfile
+import threading
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -12,6 +13,7 @@ TEMPORARY_SUFFIX = ".tmp"
 # A larger write takes huge pages for the page cache. A virtual machine may have returned those to
 # its host, and they then cost up to 4 s per GB. See journal/site-throughput.md.
 WRITE_BYTES = 256 << 10
+BACKGROUND_SYNC_INTERVAL_SECONDS = 0.05
 
 
 def sync_directory(directory: Path) -> None:
@@ -21,6 +23,26 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextlib.contextmanager
+def sync_in_background(path: Path) -> Iterator[None]:
+    """Keep the disk busy with `path` while the block writes it, which shortens a later sync.
+
+    Each descriptor reports a write error once, so the writer's own sync still finds it.
+    """
+    is_finished = threading.Event()
+
+    def sync_repeatedly() -> None:
+        while not is_finished.wait(BACKGROUND_SYNC_INTERVAL_SECONDS):
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                os.fsync(file.fileno())
+
+    threading.Thread(target=sync_repeatedly, name="blockfed-sync", daemon=True).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
 
 
 def drop_cached_pages(descriptor: int) -> None:
