@@ -57,3 +57,15 @@ def test_admission_reserves_the_size_of_the_declared_encoding(encoding, expected
     selected = Admission(layout, placement, SITE_COUNTS).select_uploads(uploads, 0, 600, [])
 
     assert len(selected) == expected_count
+
+
+def test_order_follows_changed_rates_and_omits_removed_uploads():
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, 100))
+    placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None)
+    admission = Admission(layout, placement, SITE_COUNTS)
+    slow, medium, fast = (build_upload(str(rate), "report", rate) for rate in (1e8, 2e8, 3e8))
+    assert admission.select_uploads([fast, medium, slow], 0, 600, []) == [slow, medium, fast]
+
+    slow.bytes_per_second = 4e8
+
+    assert admission.select_uploads([slow, fast], 1, 600, []) == [fast, slow]

@@ -242,3 +242,36 @@ def test_infinite_ratios_turn_the_guard_off():
     updates = [*create_updates(3), create_update("large", 10**12, 1e9, 1e9)]
 
     assert not run_round(updates, max_norm_ratio="inf", max_count_ratio="inf")[0]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_incremental_review_equals_a_review_of_every_update(seed):
+    generator, settings = random.Random(seed), Settings()
+    updates = [  # the medians fall, so that earlier updates become outliers
+        create_update(
+            f"site-{index}",
+            **{
+                name: 1 + int(10 ** (generator.uniform(7, 8) - index / generator.uniform(3, 6)))
+                for name in generator.sample(["count", "norm", "buffer_norm"], 2 + seed % 2)
+            },
+        )
+        for index in range(30)
+    ]
+
+    def review_updates(guard, accepted):
+        by_site = {update.site: update for update in accepted}
+        return guard.review_updates(by_site, settings, 2, is_closing=False)
+
+    def build_guard(accepted):
+        guard = Guard(LAYOUT, Ledger())
+        guard.set_sites(create_sites(update.site for update in updates))
+        for update in accepted:
+            guard.add_update(update)
+        return guard
+
+    guard = build_guard([])
+    for count, update in enumerate(updates, 1):
+        guard.add_update(update)
+        verdicts = review_updates(guard, updates[:count])
+        assert verdicts == review_updates(build_guard(updates[:count]), updates[:count])
+    assert verdicts.sites

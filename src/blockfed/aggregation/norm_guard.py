@@ -1,9 +1,10 @@
 """The limits on a site's norms and example counts. journal/norm-guard.md has the measurements."""
 
 import math
-import statistics
 from collections.abc import Collection
 from functools import cached_property
+
+import numpy as np
 
 MIN_SAMPLE_COUNT = 3
 ORDINARY_STEP_RATIO = 2
@@ -19,7 +20,10 @@ MIN_MEDIAN_COUNT = 10  # a ratio to a smaller count means little
 
 def compute_median(samples: Collection[float], min_sample_count: int) -> float | None:
     """Return the lower median, which outliers at half of the sites do not move."""
-    return statistics.median_low(samples) if len(samples) >= min_sample_count else None
+    if len(samples) < min_sample_count:
+        return None
+    index = (len(samples) - 1) // 2
+    return float(np.partition(np.fromiter(samples, np.float64, len(samples)), index)[index])
 
 
 def compute_allowance(count_ratio: float, step_ratio: float | None, max_ratio: float) -> float:
@@ -56,7 +60,8 @@ class CountLimit:
         self.ordinary_limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
         self._counts = counts
         # Clipped, so that two inflated counts do not raise each other's limit without bound.
-        self._clipped_total = sum(min(count, self.ordinary_limit) for count in counts)
+        limit = self.ordinary_limit
+        self._clipped_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
 
     def compute_limit(self, unreported_site_count: int = 0) -> float:
         """Return the largest count that keeps its full weight.

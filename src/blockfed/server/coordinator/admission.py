@@ -30,13 +30,14 @@ RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 
 
 class _Demand(NamedTuple):
-    """What an upload needs. It is computed once, because every admission visits every upload."""
+    """What an upload needs. It is cached, because every admission visits every upload."""
 
     size: NDArray[np.int64]  # in the declared encoding
-    total_bytes: int  # in the schema's encoding, like the site's rate
     exceeds_memory: bool
-    min_site_count: int  # of its rarest block
+    bytes_per_second: float | None
+    seconds: float  # of the transfer at that rate
     declared_second: int
+    priority: tuple[float, float, int, int, str]
 
 
 class Admission:
@@ -51,7 +52,7 @@ class Admission:
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
         self._layout, self._owners = layout, placement.owners
         self._block_sizes: dict[tuple[str, Encoding], NDArray[np.int64]] = {}
-        self._demands: dict[PendingUpload, _Demand] = {}
+        self._demands: dict[PendingUpload, _Demand] = {}  # in the order of admission
         self._busy_at = -math.inf
 
     @functools.cached_property
@@ -73,7 +74,7 @@ class Admission:
         use_disks: bool = True,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
-        self._demands = {u: self._demands.get(u) or self._compute_demand(u, now) for u in uploads}
+        self._update_demands(uploads, now)
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget * use_disks
         free_late_disk = free_disk // 2
         are_workers_idle = self._update_idle_state(reports, now)
@@ -82,6 +83,8 @@ class Admission:
             blocks = {block for u in group.members for block in u.declaration.example_counts}
             free_memory -= sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
+            if upload.completion and upload.summed_fraction == 1:
+                continue
             size = self._demands[upload].size
             if upload.summed_fraction:
                 size = (size * (1 - upload.summed_fraction)).astype(np.int64)
@@ -90,17 +93,17 @@ class Admission:
                 upload.is_slow = not upload.completion and bool((size <= free_disk).all())
             if upload.is_slow and use_disks:
                 free_disk -= size
-                if self._estimate_seconds(upload) > seconds_to_deadline + now - upload.granted_at:
+                if self._demands[upload].seconds > seconds_to_deadline + now - upload.granted_at:
                     free_late_disk -= size
             else:
                 free_memory -= size
 
         selected: list[PendingUpload] = []
         is_memory_full = False  # later, smaller uploads must not starve a large one
-        waiting = sorted((u for u in uploads if not u.grant), key=self._get_arrival_order)
-        for upload in sorted(waiting, key=self._get_priority):
-            demand, seconds = self._demands[upload], self._estimate_seconds(upload)
-            size = demand.size
+        for upload, demand in self._demands.items():
+            if upload.grant:
+                continue
+            size, seconds = demand.size, demand.seconds
             if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
                 is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
                 fits_disk = (size <= free_disk).all() and (
@@ -130,7 +133,22 @@ class Admission:
             self._busy_at = now
         return now - self._busy_at >= MIN_IDLE_SECONDS
 
-    def _compute_demand(self, upload: PendingUpload, now: float) -> _Demand:
+    def _update_demands(self, uploads: Collection[PendingUpload], now: float) -> None:
+        demands, is_sorted = self._demands, True
+        for upload in uploads:
+            demand = demands.get(upload)
+            if demand is None or demand.bytes_per_second != upload.bytes_per_second:
+                declared_second = demand.declared_second if demand else int(now)
+                demands[upload], is_sorted = self._compute_demand(upload, declared_second), False
+        if len(demands) > len(uploads):
+            for upload in demands.keys() - uploads:
+                del demands[upload]
+        if not is_sorted:
+            self._demands = {
+                u: demands[u] for u in sorted(demands, key=lambda u: demands[u].priority)
+            }
+
+    def _compute_demand(self, upload: PendingUpload, declared_second: int) -> _Demand:
         blocks = upload.declaration.example_counts
         schema_encoding = self._layout.schema.encodings.upload
         size, schema_size = (
@@ -138,8 +156,17 @@ class Admission:
             for encoding in (upload.declaration.encoding or schema_encoding, schema_encoding)
         )
         exceeds_memory = bool((size > self._memory_budget).any())
-        min_site_count = min(self._site_counts[block] for block in blocks)
-        return _Demand(size, int(schema_size.sum()), exceeds_memory, min_site_count, int(now))
+        rate = upload.bytes_per_second  # in the schema's encoding
+        seconds = int(schema_size.sum()) / rate if rate else 0
+        site_count = min(self._site_counts[block] for block in blocks)
+        priority = (
+            min(site_count, self._rare_site_count),  # rare blocks go first
+            -seconds,  # long transfers decide when the last upload ends
+            site_count,
+            declared_second,
+            upload.declaration.update_id,  # sites that declare back to back may share one link
+        )
+        return _Demand(size, exceeds_memory, rate, seconds, declared_second, priority)
 
     def _get_block_size(self, block: str, encoding: Encoding) -> NDArray[np.int64]:
         if (size := self._block_sizes.get((block, encoding))) is None:
@@ -147,19 +174,6 @@ class Admission:
             for chunk in self._layout.blocks[block].trainable_chunks:
                 size[self._owners[chunk.index]] += chunk.get_payload_size(encoding)
         return size
-
-    def _estimate_seconds(self, upload: PendingUpload) -> float:
-        rate = upload.bytes_per_second
-        return self._demands[upload].total_bytes / rate if rate else 0
-
-    def _get_arrival_order(self, upload: PendingUpload) -> tuple[int, str]:
-        """Shuffle each second's arrivals: sites that declare back to back may share one link."""
-        return self._demands[upload].declared_second, upload.declaration.update_id
-
-    def _get_priority(self, upload: PendingUpload) -> tuple[float, float, int]:
-        """Rare blocks go first, then long transfers, which decide when the last upload ends."""
-        site_count = self._demands[upload].min_site_count
-        return min(site_count, self._rare_site_count), -self._estimate_seconds(upload), site_count
 
 
 def find_expired_uploads(

@@ -74,6 +74,7 @@ async def run_batch(
         if await state_store.record_batch(batch, refusals, is_still_valid):
             for upload in staged_uploads:
                 context.uploads.remove_upload(upload)
+                upload.group = None  # or the reference cycle waits for a full garbage collection
                 context.completion_limiter.refill_bucket(upload.site)
     context.publish_changes(update_ids)
 

@@ -17,9 +17,12 @@ from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Refusal, build_refusal
 
 Samples = dict[str, dict[str, float]]  # by block, then by site
+_ReferenceKey = tuple[str, bool, bool]  # a block, `is_final`, and whether the update has a delta
+_Limits = tuple[float, ...]  # of the norm, the buffer norm and the example count
 
 NORM_SUBJECTS = {Quantity.NORM: "delta", Quantity.BUFFER_NORM: "buffer section"}
 LIMITED_COUNTS_FEATURE_LEVEL = 2  # below it, a ledger cannot record a limit, so the guard refuses
+REVIEW_LIMIT_FRACTION = 0.5  # a median must fall to this before all updates are reviewed again
 
 
 @dataclass
@@ -40,16 +43,7 @@ class _Reference(NamedTuple):
     medians: dict[Quantity, float]
     count_limit: norm_guard.CountLimit | None
     unreported_site_count: int  # of the sites that can still report in this round
-    min_limits: tuple[float, float, float]  # of the norm, the buffer norm and the example count
-
-    def is_within_base_limits(self, update: AcceptedUpdate, block: str) -> bool:
-        """Return whether `update` is within the limits without any allowance."""
-        norm_limit, buffer_norm_limit, count_limit = self.min_limits
-        return (
-            update.norms.get(block, 0) < norm_limit
-            and update.buffer_norms.get(block, 0) < buffer_norm_limit
-            and update.example_counts[block] < count_limit
-        )
+    min_limits: _Limits  # without any allowance
 
 
 class Guard:
@@ -68,12 +62,16 @@ class Guard:
         self._sites: dict[str, SiteRecord] | None = None
         self._site_counts: dict[str, int] = {}  # by block: the sites that may train it
         self._reviewed_inputs: tuple[Settings, bool] | None = None
+        # By site: updates that pass every review while no limit is below `_review_limits`.
+        self._passed_updates: dict[str, AcceptedUpdate] = {}
+        self._review_limits: dict[_ReferenceKey, _Limits] = {}
 
     def set_sites(self, sites: Mapping[str, SiteRecord]) -> None:
         """Drop the samples of every site that is not in `sites`, or may not train the block."""
         if sites == self._sites:
             return
         self._sites, self._reviewed_inputs = dict(sites), None
+        self._passed_updates.clear()
         names_by_modalities = defaultdict(list)
         for site in sites.values():
             names_by_modalities[site.modalities].append(site.name)
@@ -132,6 +130,8 @@ class Guard:
         """
         if self._reviewed_inputs == (settings, is_closing):
             return Verdicts()
+        if not is_closing:
+            updates = self._select_review_candidates(updates, settings)
         updates = {
             s: update for s, update in updates.items() if s not in self.round_resetting_sites
         }
@@ -141,7 +141,37 @@ class Guard:
         self._reviewed_inputs = None if verdicts.sites else (settings, is_closing)
         return verdicts
 
+    def _select_review_candidates(
+        self, updates: Mapping[str, AcceptedUpdate], settings: Settings
+    ) -> dict[str, AcceptedUpdate]:
+        """Omit the updates far within the limits, without checking each again after every batch."""
+
+        @cache
+        def get_limits(key: _ReferenceKey) -> _Limits:
+            return self._build_reference(settings, *key).min_limits
+
+        def is_block_passing(update: AcceptedUpdate, block: str) -> bool:
+            if not self._list_unsettled(update.site, block):
+                return True
+            key = (block, False, block in update.norms)
+            if key not in self._review_limits:
+                self._review_limits[key] = tuple(REVIEW_LIMIT_FRACTION * x for x in get_limits(key))
+            return _is_within_limits(update, block, self._review_limits[key])
+
+        if any(
+            limit < review_limit
+            for key, review_limits in self._review_limits.items()
+            for limit, review_limit in zip(get_limits(key), review_limits, strict=True)
+        ):
+            self._passed_updates, self._review_limits = {}, {}
+        candidates = {s: u for s, u in updates.items() if self._passed_updates.get(s) is not u}
+        for site, update in list(candidates.items()):
+            if all(is_block_passing(update, block) for block in update.example_counts):
+                self._passed_updates[site] = candidates.pop(site)
+        return candidates
+
     def _set_sample(self, quantity: Quantity, block: str, site: str, value: float) -> None:
+        self._passed_updates.pop(site, None)
         if value > 0:
             self._samples[quantity][block][site] = value
         else:  # frozen parameters, no buffers or no reported step count
@@ -156,14 +186,16 @@ class Guard:
         is_closing: bool,
         is_review: bool,
     ) -> Verdicts:
-        references: dict[tuple[str, bool, bool], _Reference] = {}
+        references: dict[_ReferenceKey, _Reference] = {}
         verdicts, get_maxima = Verdicts(), cache(self._compute_site_maxima)
         for site, update in updates.items():
             is_final = is_closing or site in self.round_resetting_sites
             limited_counts, refusal = {}, None
             for block, count in update.example_counts.items():
                 key = (block, is_final, block in update.norms)
-                if key in references and references[key].is_within_base_limits(update, block):
+                if key in references and _is_within_limits(
+                    update, block, references[key].min_limits
+                ):
                     continue  # a full check of a large round would outlast the leader timeout
                 quantities = self._list_unsettled(site, block) if is_review else list(Quantity)
                 if not quantities:
@@ -223,11 +255,12 @@ class Guard:
             self._layout.blocks[block].config
         )
         min_sample_count = 2 if is_eligible and not unreported_count else MIN_SAMPLE_COUNT
-        delta_sites = samples[Quantity.NORM].keys() | self._zero_delta_sites[block]
-        delta_counts = {site: count for site, count in counts.items() if site in delta_sites}
-        if has_delta and len(delta_counts) >= min_sample_count:
+        if has_delta and not counts.keys() <= samples[Quantity.NORM].keys():
             # A site that sends only buffers has no weight in the parameters.
-            counts = samples[Quantity.EXAMPLE_COUNT] = delta_counts
+            delta_sites = samples[Quantity.NORM].keys() | self._zero_delta_sites[block]
+            delta_counts = {site: count for site, count in counts.items() if site in delta_sites}
+            if len(delta_counts) >= min_sample_count:
+                counts = samples[Quantity.EXAMPLE_COUNT] = delta_counts
         medians = {
             quantity: median
             for quantity, values in samples.items()
@@ -243,6 +276,15 @@ class Guard:
             count_limit.ordinary_limit if count_limit else math.inf,
         )
         return _Reference(medians, count_limit, unreported_count, min_limits)
+
+
+def _is_within_limits(update: AcceptedUpdate, block: str, limits: _Limits) -> bool:
+    norm_limit, buffer_norm_limit, count_limit = limits
+    return (
+        update.norms.get(block, 0) < norm_limit
+        and update.buffer_norms.get(block, 0) < buffer_norm_limit
+        and update.example_counts[block] < count_limit
+    )
 
 
 def _check_norms(
