@@ -1,3 +1,4 @@
+import gc
 import uuid
 
 import pytest
@@ -15,6 +16,11 @@ def seed_torch():
     torch.manual_seed(0)
 
 
+def close_abandoned_loops():
+    """A suspended loop in a reference cycle would connect and log during later tests."""
+    gc.collect()
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """A cluster for MultimodalModel. Tests share it, so each enrolls its own sites."""
@@ -26,12 +32,14 @@ def cluster(tmp_path_factory):
         config_path, model_path, directory / "cluster", replica_count=1, worker_count=1
     ) as cluster:
         yield cluster
+        close_abandoned_loops()
 
 
 @pytest.fixture(scope="module")
 def shared_federation(tmp_path_factory):
     with StepFederation(tmp_path_factory.mktemp("steps")) as federation:
         yield federation
+        close_abandoned_loops()
 
 
 @pytest.fixture
