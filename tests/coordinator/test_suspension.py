@@ -2,9 +2,13 @@
 
 import asyncio
 
+import pytest
+
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
-from blockfed.protocol.workers import WorkerInfo, WorkerReport
+from blockfed.protocol.workers import Command, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.workers import WorkerPool
+from tests.virtual_time import run_in_virtual_time
 
 
 def create_pool(timeout):
@@ -75,3 +79,21 @@ def test_workers_without_a_usable_disk_serve_only_if_they_are_the_majority():
         assert eligible_workers == [workers[1:], workers, workers]
 
     asyncio.run(fail_each_disk())
+
+
+def test_loss_of_a_worker_that_has_replied_ends_the_commands_of_its_peers():
+    class Network:
+        async def call(self, address, endpoint, command, timeout):
+            await asyncio.sleep(0 if address.node == "a" else 18)
+
+    async def lose_worker():
+        pool, _ = create_pool(timeout=6)
+        pool._network, loop = Network(), asyncio.get_running_loop()
+        loop.call_later(6, pool.members["a"].lost.set)
+        commands = [Command.model_construct(worker_id=name) for name in pool.members]
+
+        with pytest.raises(RequestError, match="is lost"):
+            await pool.send_commands(None, commands, 60)
+        return loop.time()
+
+    assert run_in_virtual_time(lose_worker()) == pytest.approx(6)

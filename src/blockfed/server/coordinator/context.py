@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from blockfed.concurrency import Signal, get_monotonic_time, run_all
+from blockfed.concurrency import Signal, get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
@@ -212,9 +212,7 @@ class LeaderContext:
         """Send each worker `build_command(index, worker)`. The first failure ends all."""
         timeout = COMMAND_TIMEOUT_SECONDS + bytes_per_worker / MIN_COMMAND_BYTES_PER_SECOND
         commands = [build_command(index, worker) for index, worker in enumerate(workers)]
-        return await run_all(
-            self.pool.send_command(endpoint, command, timeout) for command in commands
-        )
+        return await self.pool.send_commands(endpoint, commands, timeout)
 
     def publish_changes(self, sites: Iterable[str]) -> None:
         """Let workers free what is no longer needed, and wake `sites` and the waiting uploads."""

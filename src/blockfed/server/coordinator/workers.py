@@ -2,11 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn
 
-from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
+from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.workers import RECONCILE, AnyCommand, Reconcile, WorkerInfo, WorkerReport
@@ -94,6 +94,19 @@ class WorkerPool:
     def has_usable_disk(self, worker: WorkerInfo) -> bool:
         member = self.members.get(worker.worker_id)
         return member is None or member.report is None or member.report.is_disk_usable
+
+    async def send_commands(
+        self, endpoint: Call[AnyCommand, Reply], commands: Sequence[AnyCommand], timeout: float
+    ) -> list[Reply]:
+        """Return all replies, or raise once any of the workers fails or is lost.
+
+        That includes one that has replied, because the others may still wait for it as a peer.
+        """
+        members = filter(None, (self.members.get(command.worker_id) for command in commands))
+        return await run_until_first(
+            run_all(self.send_command(endpoint, command, timeout) for command in commands),
+            *map(self._raise_when_lost, members),
+        )
 
     async def send_command(
         self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
