@@ -61,7 +61,8 @@ A run with 1,100 sites and 12 workers at `--scale 0.03`, sampled by role, gave t
 | An abandoned poll | The task and its `CancelledError` |
 
 With 200 sites that reconnect all the time, a worker's garbage fell from 65,000 objects in three rounds to 29 in two.
-The leader still has a cycle between a compacted group and its uploads, about 40 objects for each update.
+The leader also had a cycle between a compacted group and its uploads, about 40 objects for each update. An accepted
+upload now leaves its group; only a dissolved group still waits for a collection.
 
 Two runs of 4,000 sites on 12 overloaded cores followed; [Scaling](../docs/scaling.md#site-count) has their figures.
 
@@ -73,9 +74,30 @@ Two runs of 4,000 sites on 12 overloaded cores followed; [Scaling](../docs/scali
 
 `find_missing_versions` seemed quadratic in one profile, but a collection had only started inside it.
 
-Open: the leader limited both runs' uploads, at about 0.1 CPU s for each site. Requests took 38% of its time, the
-guard's review of the whole round after each batch 15%, and admission 13%. Just above 1,000 sites, a call's timeout
-exceeds its poll by only 4 s: 1,100 sites on 4 cores timed out repeatedly, and then relayed their calls.
+Open: just above 1,000 sites, a call's timeout exceeds its poll by only 4 s. 1,100 sites on 4 cores timed out
+repeatedly, and then relayed their calls.
+
+## The leader's scans
+
+The leader limited both runs' uploads, at about 0.1 CPU s for each site. Requests took 38% of its time, the guard's
+review of the whole round after each batch 15%, and admission 13%. Each change was timed by itself with 4,000 sites, in
+three alternating runs on a shared machine:
+
+| Work | Change | Before | After |
+|---|---|---|---|
+| The guard, for one block in 200 batches: round 1 | An update within half of the limits is not reviewed again until a limit halves. Medians use a partition instead of a sort. | 1.21-1.54 CPU s | 0.26-0.36 |
+| The same, round 2 | A settled update is examined once. | 2.00-2.49 CPU s | 0.20-0.34 |
+| One admission without new uploads | The priorities and their order are cached. | 16-23 CPU ms | 1.0-2.9 |
+
+Both still grow with the site count. Sorted sample lists would make the medians incremental, and were not built: they
+would save at most 8% of the leader's time. Requests now take 56% of it, collections of young objects 16%, and
+admission 3%. Higher collection thresholds were not tried, as they would lengthen each pause.
+
+`--sites 4000 --scale 0.0005 --workers 2 --site-processes 2` on 4 shared cores then ran two rounds of 97 and 85 s, at 43
+and 34 server CPU ms for each site. The leader's longest collection took 0.72 CPU s. 2,000 sites had cost 38 ms each before.
+
+A sampling profile attributes 10-16% to `time.thread_time` in `measure_steps`. A call takes only 0.7 µs, so those samples
+are probably waits for a core.
 
 ## Small blocks
 

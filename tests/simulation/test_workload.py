@@ -126,3 +126,9 @@ def test_workload_file_may_have_a_byte_order_mark(tmp_path):
     (tmp_path / "workload.toml").write_text('extends = "tuvara"', "utf-8-sig")
 
     assert load_workload(str(tmp_path / "workload.toml")) == load_workload("tuvara")
+
+
+def test_pause_is_proportional_to_the_sites_float32_bytes():
+    workload = load_workload("tuvara-dense").replace(pause_seconds_per_gigabyte=5)
+
+    assert build_sites(workload)[0].pause_seconds == pytest.approx(5 * 2.4)
