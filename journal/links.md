@@ -159,6 +159,9 @@ causes about half as many acknowledgements. So those rows say little about a rea
 - A submit without open connections sends its first byte after 5 round trips: 3 to the leader, then 2 to the workers. Opening
   the workers' connections early would save 2, or 2.5% of 100 MB at 150 ms and 0.3% of 1 GB. That was not built.
   One such submit sent its first chunk after 7.7 s, at about the time when the machine ran out of memory; 12 repetitions had no such delay.
+- A site with CUBIC at 300 Mbit/s and 20 ms often stayed at 8 streams, and once reached only 75% of 16 bare sockets. Its round trips
+  were 10-20 ms above the minimum at half the link's rate, probably from the busy emulation, which counts as a full link.
+  Neither the median of the queue samples nor a floor of 6 ms changed that.
 - Several BBR streams overflow a queue of one round trip: the 4 streams of `site check` retransmitted 13% on a link with 0.1% loss.
 - A worker process accepts 8 streams from a site, so a federation with one process cannot reach 16.
 - At a limit of 1 with dropped connections, 40 MB took
