@@ -84,6 +84,7 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
             stagings = [node.service.staging for node in simulation.cluster.workers]
             assert not any(staging.memory_bytes or staging.disk_bytes for staging in stagings)
             compacted_ids = set(context.uploads.by_upload_id)
+            assert len(compacted_ids) == 4
             revoked_site, *other_sites = simulation.workload.sites
             revoked_site.node.crash()
             await operator.call(membership.REVOKE_SITE, membership.SiteName(name=revoked_site.name))

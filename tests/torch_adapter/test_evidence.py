@@ -261,6 +261,23 @@ def test_reused_argument_of_a_compiled_model_excludes_nothing(declare_blocks):
     assert declare_blocks(model, compute_outputs) == set(model)
 
 
+class ModalityDropoutModel(FrozenStemModel):
+    def forward(self, other, image, placeholder):
+        return super().forward(other, placeholder if self.is_image_dropped else image)
+
+
+@pytest.mark.parametrize("placeholder", [0 * PLACEHOLDER, PLACEHOLDER], ids=["zero", "nonzero"])
+def test_compiled_model_that_selects_a_fixed_argument_excludes_nothing(declare_blocks, placeholder):
+    model, drop_flags = ModalityDropoutModel(), iter([False, False, False, True])
+    compiled_model = torch.compile(model, backend="eager")
+
+    def compute_outputs():
+        model.is_image_dropped = next(drop_flags)
+        return compiled_model(generate_batch(), generate_batch(), placeholder)
+
+    assert declare_blocks(model, compute_outputs) == set(model)
+
+
 def test_data_on_another_rank_beside_a_zero_side_input_is_declared(declare_blocks, monkeypatch):
     monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
     model = SideInputModel()

@@ -196,6 +196,20 @@ def test_limit_keeps_an_edit_after_the_last_step(federation, set_limits, caplog,
     assert ("'common' was edited" in caplog.text) == (step_count == 3)
 
 
+def test_limit_keeps_a_permutation_after_the_last_step(federation, set_limits):
+    set_limits(common=1, rare=1)
+    model, directory = StepModel(), federation.enroll_site()
+    for training_round in join_federation(model, directory, round_count=1, timeout=TIMEOUT):
+        for index in range(3):
+            train_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        model.common.data.copy_(model.common.roll(1))
+        training_round.submit(COUNTS)
+        federation.commit_updates()
+
+    assert federation.fetch_values("common", 5) == [0, 1, 1, 1, 0]
+
+
 def test_limit_of_a_held_block_lasts_across_loops_of_rounds(federation, set_limits):
     directory = federation.enroll_site()
     for indexes, min_contributors in ((range(2), 2), (range(2, 6), 1)):

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from torch.optim import LBFGS, SGD, AdamW
 
-from blockfed.torch import join_continuously
+from blockfed.torch import join_continuously, step_mask
 from blockfed.torch.step_mask import mask_steps
 from tests.torch_adapter.step_model import TIMEOUT, StepModel
 
@@ -51,6 +51,13 @@ def test_masked_block_keeps_its_values_and_its_gradient(call, masked_blocks, opt
     for name, parameter in model.named_parameters():
         assert parameter.grad[0] == -1
         assert bool(parameter[0]) == (parameter in optimizer.state) == (name not in masked_blocks)
+
+
+def test_reusable_id_of_a_replaced_parameter_is_not_masked():
+    with mask_steps(model := StepModel(), BLOCKS, lambda: {"common", "rare"}):
+        model.rare = StepModel().rare
+
+        assert step_mask._masks[-1]() == {id(model.common)}
 
 
 class CustomOptimizer(SGD):

@@ -92,6 +92,7 @@ class InputLog:
         self._modules: dict[int, nn.Module] = {}  # by key
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
         self._compiled_calls: dict[object, tuple[int, Any, Any]] = {}  # one of each signature
+        self._unread_arguments: dict[int, Tensor] = {}  # of a replay, by the ID of their base
         self._observed_blocks: dict[str, bool] = {}  # with whether each is trainable
         self._compiled_call_count = 0
         self._has_fixed_argument = False
@@ -152,10 +153,7 @@ class InputLog:
                 self._has_unrecorded_step |= (
                     self._read_signature(key, args, kwargs, True) != signature
                 )
-                try:
-                    replay_call(self._modules[key], args, kwargs)
-                except Exception:
-                    self._has_unrecorded_step = True
+                self._replay_call(key, args, kwargs)
             return copy.copy(self)
         finally:
             vars(self).update(round_state, _remove_hooks=self._remove_hooks)
@@ -237,6 +235,20 @@ class InputLog:
         signature = self._read_signature(key, args, kwargs) if is_read else key
         self._compiled_calls.setdefault(signature, (key, args, kwargs))
 
+    def _replay_call(self, key: int, args: Any, kwargs: Any) -> None:
+        """A fixed argument may have replaced data that no block read, as in modality dropout."""
+        tensors = list(filter(is_readable, flatten_values([args, kwargs])))
+        fixed_types = {
+            (x.dtype, x.shape[1:]) for x in tensors if self._get_recorded_kind(x) is not None
+        }
+        self._unread_arguments = {id(get_base(x)): x for x in tensors if is_data(x)}
+        try:
+            replay_call(self._modules[key], args, kwargs)
+        except Exception:
+            self._has_unrecorded_step = True
+        if any((x.dtype, x.shape[1:]) in fixed_types for x in self._unread_arguments.values()):
+            self._has_unrecorded_step = True
+
     def _read_signature(self, key: int, args: Any, kwargs: Any, is_replay: bool = False) -> object:
         """Return the structure of a call's arguments, and the kind of each tensor."""
         kinds = []
@@ -280,6 +292,7 @@ class InputLog:
     def _classify_value(self, value: Any, key: tuple[int, int]) -> InputKind:
         if not is_readable(value):
             return InputKind.DATA
+        self._unread_arguments.pop(id(get_base(value)), None)
         if (kind := self._get_recorded_kind(value)) is not None:
             return kind
         return self._read_kind(value, key)

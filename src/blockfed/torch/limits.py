@@ -22,6 +22,8 @@ from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.tensor_file import TensorFile
 from blockfed.torch.weight_copies import copy_tensors
 
+CHECKSUM_SAMPLE_SIZE = 251
+
 logger = logging.getLogger(__name__)
 
 
@@ -145,8 +147,13 @@ class TrainingLimiter:
         return {path for path, parameter in model.named_parameters() if id(parameter) in ids}
 
     def _compute_checksums(self, block: str) -> list[Tensor]:
-        tensors = select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values()
-        return [compute_checksum(get_local_values(get_trained_tensor(x))) for x in tensors]
+        """A tensor's checksum ignores a permutation, so a strided sample has its own."""
+        checksums = []
+        for tensor in select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values():
+            values = get_local_values(get_trained_tensor(tensor)).reshape(-1)
+            sample = values[:: len(values) // CHECKSUM_SAMPLE_SIZE + 2].contiguous()
+            checksums += [compute_checksum(values), compute_checksum(sample)]
+        return checksums
 
     def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
         kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)

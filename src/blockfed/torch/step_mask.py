@@ -47,10 +47,12 @@ def mask_steps(
 ) -> Iterator[None]:
     """Make optimizers skip the blocks in `get_blocks()`, which must be equal on all ranks."""
     blocks = {id(value): blocks_by_path.get(path) for path, value in model.named_parameters()}
+    # Another parameter may reuse the ID of one that the program has replaced.
+    live = weakref.WeakValueDictionary({id(value): value for value in model.parameters()})
 
     def list_masked_ids() -> set[int]:
         masked_blocks = get_blocks()
-        return {key for key in blocks if blocks[key] in masked_blocks} if masked_blocks else set()
+        return {key for key in live if blocks[key] in masked_blocks} if masked_blocks else set()
 
     _masks.append(list_masked_ids)
     try:
