@@ -62,10 +62,21 @@ declaration, held blocks, saved progress and the trainers' weight copies need no
 
 | Decision | Alternative, not built | Reason |
 |---|---|---|
-| The copy is in an unnamed file | The snapshot's buffer | That buffer holds the pending update, so steps between the snapshot and the limit would be lost. A third host copy breaks the memory bound. The write's pause was not measured on a large model. |
+| While an update is pending, the copy is in an unnamed file | The snapshot's buffer, as at other times | That buffer holds the pending update, so steps between the snapshot and the limit would be lost. A third host copy breaks the memory bound. |
 | The check for stale weights remembers the discarded values | Record the restore as a step | Its large norm would hide a stale copy's jump after the merge. |
 | The key is in a new `[training]` table | `[rounds]` | Scripts append `[rounds]` to the draft, and TOML forbids a table twice. |
 | Only the draft sets a limit | A built-in default | It would discard training in running federations after an upgrade. |
+
+At first, every copy went to the file. Seconds for 36 float32 tensors with 604M elements in all, in three alternating
+runs on one core of an overloaded AMD EPYC virtual machine, without a GPU or a cluster:
+
+| Copy | Write | Restore |
+|---|---|---|
+| A file, with a new buffer and one write or read for each tensor | 13.5, 7.9, 6.9 | 2.5, 2.6, 2.7 |
+| **A file, with one buffer, writes of 256 KiB, and mapped reads** | 1.1, 1.4, 1.2 | 0.3, 0.6, 0.3 |
+| **The snapshot's buffer**, in a separate series in which the first row wrote for 13.7, 5.6 and 6.0 s | 0.4, 0.5, 0.3 | 0.3, 0.5, 0.3 |
+
+A background thread could write the file only from a third host copy, so none was built.
 
 ## The cluster benchmark
 

@@ -11,6 +11,7 @@ from blockfed import BlockfedError
 from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
+from blockfed.torch.tensor_file import TensorFile
 from tests.torch_adapter.optimizers import create_schedule_free
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
 
@@ -82,6 +83,31 @@ def test_each_block_stops_at_its_limit_which_can_change(federation, set_limits, 
     assert get_update(federation, second_number).example_counts == {"common": 8, "rare": 8}
     assert get_update(federation, second_number).trained_counts == {"common": 4, "rare": 8}
     assert "blocks 'rare' reached max_local_epochs=1," in caplog.text
+
+
+def test_limits_before_the_snapshot_need_no_file(federation, set_limits, monkeypatch):
+    monkeypatch.delattr(TensorFile, "write_tensors")
+    set_limits(common=2, rare=1)
+    with join(federation, model := StepModel()) as site:
+        train_steps(site, model, range(3))
+        site.example_counts = {"common": 8, "rare": 0}  # the snapshot must still keep that copy
+        train_steps(site, model, range(3, 12))
+        assert site.limited_blocks == {"common", "rare"}
+        site._gather_counted_state()
+        assert model.rare[:4].tolist() == [1, 1, 0, 0]
+        assert model.common[11] == 0
+        federation.commit_updates()
+
+
+def test_tensor_file_returns_every_shape_and_dtype(tmp_path):
+    first = {"odd": torch.tensor([True, False, True]), "empty": torch.empty(0, 3)}
+    second = {"scalar": torch.tensor(7), "transposed": torch.randn(500, 300).bfloat16().T}
+    file = TensorFile(tmp_path)
+    file.write_tensors(first)
+    file.write_tensors(second)
+    file["scalar"].zero_()
+
+    torch.testing.assert_close(dict(file), first | second, rtol=0, atol=0)
 
 
 def test_limit_applies_once_for_each_round_that_a_block_is_held(federation, set_limits):

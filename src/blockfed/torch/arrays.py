@@ -1,5 +1,6 @@
 """Conversions between PyTorch tensors and NumPy arrays. CPU memory is shared, not copied."""
 
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -28,6 +29,11 @@ def get_local_values(tensor: torch.Tensor) -> torch.Tensor:
     """Return a detached alias of `tensor`, or of this rank's shard if it is a DTensor."""
     values = tensor.detach()
     return values.to_local() if hasattr(values, "to_local") else values
+
+
+def synchronize_devices(tensors: Iterable[torch.Tensor]) -> None:
+    for device in {tensor.device for tensor in tensors if tensor.is_cuda}:
+        torch.cuda.synchronize(device)
 
 
 def compute_checksum(tensor: torch.Tensor) -> torch.Tensor:

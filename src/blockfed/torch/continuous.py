@@ -295,9 +295,8 @@ class ContinuousSite:
         return _Action.EXTEND_LIMITS if is_extension_due else None
 
     def _limit_blocks(self) -> tuple[set[str], frozenset[str]]:
-        limiter = self._merger.limiter
-        paths = limiter.limit_blocks(self._merger.find_due_blocks(self._steps_per_round))
-        return paths, frozenset(limiter.limited_blocks)
+        paths = self._merger.limit_due_blocks(self._steps_per_round)
+        return paths, frozenset(self._merger.limiter.limited_blocks)
 
     def _gather_counted_state(self) -> None:
         """Update the owner's module, and undo the training beyond a limit on every rank."""

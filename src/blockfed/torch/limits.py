@@ -1,12 +1,14 @@
 """Leaves the training beyond a limit out of a site's updates. See journal/overtraining.md.
 
-A block's values are copied to a file when it reaches its limit. The module trains on, and returns
-to that copy before an update, a merge or an exit reads it.
+A block's values are copied when it reaches its limit. The module trains on, and returns to that
+copy before an update, a merge or an exit reads it.
 """
 
 import logging
 import math
+from collections import ChainMap
 from collections.abc import Collection, Mapping
+from typing import Any
 
 from torch import Tensor, nn
 
@@ -18,7 +20,7 @@ from blockfed.torch.examples import Counts, ExampleCounter
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import find_iterate
 from blockfed.torch.session import SiteSession
-from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.snapshot import Snapshot, select_tensors
 from blockfed.torch.tensor_file import TensorFile
 from blockfed.torch.weight_copies import copy_tensors
 
@@ -41,7 +43,8 @@ class TrainingLimiter:
         self._block_counts: Counts = {}
         self._sizes: Counts = {}  # by modality
         self._count_arguments: object = None  # from which those two were computed
-        self._copies: TensorFile | None = None
+        self._file: TensorFile | None = None
+        self._snapshot: Snapshot | None = None  # has the copies that are not in the file
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
         self._checksums: dict[str, list[Tensor]] = {}  # of those blocks, after the last step
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
@@ -87,11 +90,16 @@ class TrainingLimiter:
                     due_blocks[block.name] = f"max_local_epochs={max_epochs:g}"
         return due_blocks
 
-    def limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
-        """Copy `due_blocks`, and return the paths of their parameters."""
-        if self._copies is None:
-            self._copies = TensorFile(self._session.client.directory)
-        self._copies.write_tensors(self._select_tensors(due_blocks))
+    def limit_blocks(
+        self, due_blocks: Mapping[str, str], unused_snapshot: Snapshot | None = None
+    ) -> set[str]:
+        """Copy `due_blocks`, and return the paths of their parameters.
+
+        `unused_snapshot` takes the copies in place of a file. Until `start_round`, each capture in
+        it must follow `restore_blocks` and include `limited_blocks`.
+        """
+        tensors = self._select_tensors(due_blocks)
+        self._select_storage(tensors, unused_snapshot).write_tensors(tensors)
         self.examples.stop_counting(due_blocks)
         self.limited_blocks.update(due_blocks)
         self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
@@ -116,10 +124,11 @@ class TrainingLimiter:
     def restore_blocks(self) -> set[str]:
         """Undo the training beyond each limit, and return the paths of the restored parameters."""
         session, blocks = self._session, self._exceeded_blocks
-        if self._copies is None or not blocks:
+        if not blocks:
             return set()
+        sources: list[Any] = [self._file or {}, self._snapshot.tensors if self._snapshot else {}]
         with session.revert_check.record_restore(session.binding, blocks):
-            copy_tensors(self._copies, self._select_tensors(blocks), session.binding.model)
+            copy_tensors(ChainMap(*sources), self._select_tensors(blocks), session.binding.model)
         for setting in sorted({self.limited_blocks[block] for block in self._exceeded_blocks}):
             names = [name for name in self._exceeded_blocks if self.limited_blocks[name] == setting]
             messages = {(name, setting) for name in names}
@@ -136,8 +145,21 @@ class TrainingLimiter:
 
     def start_round(self, missed_round_count: int = 0) -> None:
         """Call it when the module holds no training beyond a limit."""
-        self.limited_blocks, self._exceeded_blocks, self._copies = {}, set(), None
+        self.limited_blocks, self._exceeded_blocks = {}, set()
+        self._file = self._snapshot = None
         self.is_complete, self.missed_round_count = False, missed_round_count
+
+    def _select_storage(
+        self, tensors: Mapping[str, Tensor], snapshot: Snapshot | None
+    ) -> Snapshot | TensorFile:
+        if snapshot and not self._snapshot:
+            snapshot.allocate_tensors(self._select_tensors(self._block_counts))
+            self._snapshot = snapshot
+        if snapshot and all(snapshot.is_allocated(*item) for item in tensors.items()):
+            return snapshot
+        if self._file is None:
+            self._file = TensorFile(self._session.client.directory)
+        return self._file
 
     def _list_paths(self, blocks: Collection[str]) -> set[str]:
         ids, model = (

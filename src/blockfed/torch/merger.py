@@ -97,6 +97,10 @@ class Merger:
         held_round_counts = self._kept_blocks.count_held_rounds(self.base.number)
         return self.limiter.find_due_blocks(held_round_counts, step_limit)
 
+    def limit_due_blocks(self, steps_per_round: int | None) -> set[str]:
+        unused_snapshot = None if self._transfer else self._snapshot
+        return self.limiter.limit_blocks(self.find_due_blocks(steps_per_round), unused_snapshot)
+
     def is_extension_due(self, steps_per_round: int | None) -> bool:
         """Return whether `max_local_epochs` permits more steps, because a round was missed."""
         if not self.limiter.max_epochs or self._is_at_step_limit(steps_per_round):
@@ -303,8 +307,9 @@ class Merger:
         """Copy every block that may train, and release B, whose memory G will need."""
         binding = self._session.binding
         self._snapshot_counts, self._resumed_blocks = self._compute_counts(), set()
+        blocks = [*self._snapshot_counts, *self.limiter.limited_blocks]
         self._snapshot.capture_tensors(
-            select_tensors(binding, self._snapshot_counts, TensorKind.PARAMETER, TensorKind.BUFFER)
+            select_tensors(binding, blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
         )
         self._session.selector.start_round(binding)
         self._example_counter.record_snapshot()

@@ -10,7 +10,7 @@ import torch
 from torch import Tensor
 
 from blockfed.model.schema import TensorKind
-from blockfed.torch.arrays import compute_checksum
+from blockfed.torch.arrays import compute_checksum, synchronize_devices
 from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import ModelBinding
 
@@ -29,30 +29,41 @@ class Snapshot:
         self._checksums: dict[str, Tensor] = {}  # of the frozen tensors on accelerators
         self._buffer = torch.empty(0, dtype=torch.uint8, device="cpu")
 
-    @torch.no_grad()
     def capture_tensors(self, sources: Mapping[str, Tensor]) -> None:
-        offsets, size = {}, 0
-        for name, source in sources.items():
-            offsets[name] = size
-            size += source.nbytes + -source.nbytes % ALIGNMENT_BYTES
-        devices = {source.device for source in sources.values() if source.is_cuda}
-        self.tensors = {}
-        if size > len(self._buffer):
-            self._buffer = self._buffer.new_empty(0)  # frees the old one first
-            self._buffer = _allocate_buffer(size, next(iter(devices), None))
-        for device in devices:
-            torch.cuda.synchronize(device)  # a step on another stream may still be writing
+        self.allocate_tensors(sources)
+        self.write_tensors(sources)
         self._checksums = {
             name: compute_checksum(source)
             for name, source in sources.items()
             if not (source.is_cpu or source.requires_grad)
         }
+        synchronize_devices(self._checksums.values())
+
+    def allocate_tensors(self, sources: Mapping[str, Tensor]) -> None:
+        """Replace `tensors` with uninitialized ones, with the shapes and dtypes of `sources`."""
+        offsets, size = {}, 0
+        for name, source in sources.items():
+            offsets[name] = size
+            size += source.nbytes + -source.nbytes % ALIGNMENT_BYTES
+        self.tensors, self._checksums = {}, {}
+        if size > len(self._buffer):
+            devices = (source.device for source in sources.values() if source.is_cuda)
+            self._buffer = self._buffer.new_empty(0)  # frees the old one first
+            self._buffer = _allocate_buffer(size, next(devices, None))
         for name, source in sources.items():
             content = self._buffer[offsets[name] : offsets[name] + source.nbytes]
             self.tensors[name] = content.view(source.dtype).view(source.shape)
+
+    def is_allocated(self, name: str, source: Tensor) -> bool:
+        target = self.tensors.get(name)
+        return target is not None and (target.shape, target.dtype) == (source.shape, source.dtype)
+
+    @torch.no_grad()
+    def write_tensors(self, sources: Mapping[str, Tensor]) -> None:
+        synchronize_devices(sources.values())  # a step on another stream may still be writing
+        for name, source in sources.items():
             self.tensors[name].copy_(source, non_blocking=source.is_cuda)
-        for device in devices:
-            torch.cuda.synchronize(device)
+        synchronize_devices(sources.values())
 
     def replace_tensor(self, name: str, values: Tensor) -> None:
         self.tensors[name].copy_(values)

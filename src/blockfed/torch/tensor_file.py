@@ -1,5 +1,6 @@
 """Temporary copies of tensors on disk."""
 
+import mmap
 import tempfile
 import weakref
 from collections.abc import Iterator, Mapping
@@ -7,6 +8,9 @@ from pathlib import Path
 
 import torch
 from torch import Tensor
+
+from blockfed.storage.files import WRITE_BYTES
+from blockfed.torch.arrays import synchronize_devices
 
 
 class TensorFile(Mapping[str, Tensor]):
@@ -19,21 +23,25 @@ class TensorFile(Mapping[str, Tensor]):
         self._size = 0
 
     def write_tensors(self, tensors: Mapping[str, Tensor]) -> None:
-        for device in {tensor.device for tensor in tensors.values() if tensor.is_cuda}:
-            torch.cuda.synchronize(device)  # a step on another stream may still be writing
-        self._file.seek(self._size)
+        synchronize_devices(tensors.values())  # a step on another stream may still be writing
+        # One buffer for all tensors: the first write to new pages costs more than the copy.
+        size = max((tensor.nbytes for tensor in tensors.values()), default=0)
+        buffer = torch.empty(size, dtype=torch.uint8, device="cpu")
         for name, tensor in tensors.items():
+            self._size = self._file.seek(self._size + -self._size % mmap.ALLOCATIONGRANULARITY)
             self._entries[name] = self._size, tensor.dtype, tensor.shape
-            values = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
-            self._size += self._file.write(_view_bytes(values.copy_(tensor.detach())))
+            values = buffer[: tensor.nbytes].view(tensor.dtype).view(tensor.shape)
+            content = _view_bytes(values.copy_(tensor.detach()))
+            for start in range(0, len(content), WRITE_BYTES):
+                self._size += self._file.write(content[start : start + WRITE_BYTES])
         self._file.flush()
 
     def __getitem__(self, name: str) -> Tensor:
         offset, dtype, shape = self._entries[name]
-        values = torch.empty(shape, dtype=dtype, device="cpu")
-        self._file.seek(offset)
-        self._file.readinto(_view_bytes(values))
-        return values
+        if not (size := shape.numel() * dtype.itemsize):
+            return torch.empty(shape, dtype=dtype, device="cpu")
+        memory = mmap.mmap(self._file.fileno(), size, access=mmap.ACCESS_COPY, offset=offset)
+        return torch.frombuffer(memory, dtype=dtype).view(shape)
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._entries)
