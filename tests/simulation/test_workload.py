@@ -132,3 +132,8 @@ def test_pause_is_proportional_to_the_sites_float32_bytes():
     workload = load_workload("tuvara-dense").replace(pause_seconds_per_gigabyte=5)
 
     assert build_sites(workload)[0].pause_seconds == pytest.approx(5 * 2.4)
+
+
+def test_pause_is_two_seconds_for_each_gigabyte_of_a_sites_blocks():
+    for site in build_sites(load_workload("tuvara")):
+        assert site.pause_seconds == pytest.approx(2 * site.update_bytes / 1e9)
