@@ -102,6 +102,30 @@ moved, against the 0.86 that the target allows. So on loopback, compression cost
 at a site can meet the target. The measured 1.65 was on an oversubscribed host.
 [site-throughput.md](site-throughput.md#with-lossless-compression) has the runs.
 
+## The timeline of a round
+
+Seconds from a commit until the median site finishes each step, as medians of three rounds on family 25. The first two rows shared a machine.
+
+| Commit, sites' files | Last chunk received | Fetched | First chunk sent | Last chunk sent | Accepted | Next commit | Server CPU s/GB |
+|---|---|---|---|---|---|---|---|
+| Before e6c3424, disk | 2.06 | 3.09 | 3.97 | 5.56 | 6.21 | 7.72 (7.31-11.68) | 1.65 |
+| The same, tmpfs | 1.58 | 1.80 | 2.73 | 4.31 | 4.93 | 6.02 (6.01-6.27) | 1.30 |
+| Native passes only, disk | 2.27 | 3.86 | 4.41 | 6.16 | 7.28 | 9.29 (8.18-10.09) | 1.69 |
+| 121431a: also [the cache in place](site-throughput.md#the-cache-in-place), disk | 1.55 | 1.56 | 2.45 | 3.92 | 4.49 | 5.46 (5.41-6.07) | 1.20 |
+| The same, on an oversubscribed host | 1.73 | 1.75 | 2.74 | 4.62 | 5.49 | 6.61 (6.49-7.40) | 1.39 |
+
+From 121431a on, the benchmark's site releases its version before the next fetch, and the workers decode faster.
+
+The outboxes' sync then outlasted the upload. **Syncing during the encoding, which had gained nothing twice before, now did**:
+5.43 s (4.59-5.98) against 6.03 s (5.51-8.05) at f72853b, in nine rounds each from three alternating runs. Flower took 43.9 s (43.6-54.7)
+and 4.97 server CPU s/GB on that machine. The documented run of the adopted code, on another machine, was slower: 5.97 s.
+
+10x needs 4.4 s, and the servers' CPU time alone is 4.5-4.9 s on four cores, so no change at a site reaches it. Not built: serving downloads
+oldest first, so that early sites encode while others download. It would fill the servers' idle second, but spread the uploads over more batches.
+
+With a constant delta, 33c3bb0 took 6.09 s on disk, 4.96 s on tmpfs and 4.32 s with simulated sites, against Flower's 38.1 s.
+So the rise from 6.3x to 7.3x comes almost entirely from Flower's slower rounds, whose cause was not investigated.
+
 ## Wrong guesses
 
 - One warm-up round was assumed to be enough. Flower's rounds at 16 sites took 29.4 then 23.0 s, 34.0

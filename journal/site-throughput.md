@@ -218,6 +218,9 @@ interval, with one system call for each chunk; that was found afterwards.
 
 The time after the last byte, 0.38 s per GB, is more than half of the 0.67 s that 1.5 GB/s allows.
 
+With 1.04 GB, the code before these changes and the next section's submitted 1.14 GB/s (0.96-1.18) and fetched 1.67 (1.47-1.77) in three rounds.
+Commit 1e132ce reached 1.23 (1.09-1.43) and 1.93 (1.71-2.12) in six, on another machine of that type. The earlier 0.86 GB/s was of a smaller model.
+
 ## The cache in place
 
 With 32 sites on one disk, a site needed 1-3 s from its last chunk until it could train, against 0.2 s on tmpfs.
