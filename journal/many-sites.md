@@ -111,4 +111,26 @@ chunks whole, and writes 128 before it syncs them. Writing 3,072 files of 1 kB, 
 | 128 at a time, 4 threads | 1.71 | 2.61 |
 | 32 at a time, 16 threads | 2.98 | 4.65 |
 
-The commit still misses 1 s. One file for many chunks would be the next step, and is a new stored format.
+The commit still misses 1 s. These variants ran alternately, twice each, with the whole simulation on 4 cores of a busy
+AMD EPYC virtual machine, and all replicas on one ext4 file system without a journal:
+
+| Variant | Seconds of three commits | The second run |
+|---|---|---|
+| **128 files at a time** | 3.1, 2.6, 2.9 | 2.9, 3.7, 3.6 |
+| 512 at a time, without `mkstemp` | 2.4, 2.0, 2.4 | 3.7, 3.7, 2.7 |
+| The same with [one `syncfs`](alternatives/small-chunks-syncfs.patch) | 1.8, 1.9, 2.0 | 1.9, 1.8, 2.0 |
+
+The larger batch's gain is within the noise. `syncfs` was rejected because it promises less than `fsync`: it reports no
+write error before Linux 5.8, and does not reach most FUSE file systems. It also waits for other processes' writes.
+
+The guess that the files alone cause the miss was wrong: on tmpfs, a commit took 1.5-1.6 s. On the disk, one of 2.0 s had:
+
+| Phase | Seconds |
+|---|---|
+| Seal, finalize and build the record | 0.35 |
+| Send and decode the record, and plan the copy | 0.19 |
+| Receive the chunks, while the first are written | 0.73 |
+| Finish the writes and syncs | 0.55 |
+| Write to etcd and open the next round | 0.17 |
+
+So 1 s needs both one file for many chunks, which is a new stored format, and less work for each block in every phase.
