@@ -14,7 +14,7 @@ import numpy as np
 
 from blockfed.aggregation.optimizers import advance_chunk
 from blockfed.codec import _native, kernels, numpy_kernels
-from blockfed.model.codec import Encoding
+from blockfed.model.codec import PLAINTEXT_ENCODINGS, Encoding
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Chunk
 from blockfed.model.record import compute_digest
@@ -41,7 +41,7 @@ def generate_pool(encoding):
 
 def list_cases():
     """Yield (name, function, argument lists). Each case reads one whole pool."""
-    pools = {encoding: generate_pool(encoding) for encoding in Encoding}
+    pools = {encoding: generate_pool(encoding) for encoding in PLAINTEXT_ENCODINGS}
     arrays = [kernels.view_values(payload.content) for payload in generate_pool(Encoding.FLOAT32)]
     for encoding, pool in pools.items():
         norm = kernels.compute_payload_squared_norm

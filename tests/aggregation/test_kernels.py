@@ -10,7 +10,7 @@ from blockfed.codec.kernels import (
     encode_values,
     fold_payloads,
 )
-from blockfed.model.codec import Encoding, Payload
+from blockfed.model.codec import PLAINTEXT_ENCODINGS, Encoding, Payload
 from tests.aggregation.fuzzing import run_fuzzer
 
 SIZES = [1, 127, 128, 129, 1000, 70_001]
@@ -71,7 +71,7 @@ def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, s
 
 def test_fold_of_mixed_encodings_equals_the_fold_of_their_values(backend):
     parent, *inputs = (np.float32(np.sign(generate_values(1000, seed)) * 7) for seed in range(8))
-    encodings = [*Encoding, Encoding.INT8, Encoding.FLOAT32, Encoding.LOSSLESS]
+    encodings = [*PLAINTEXT_ENCODINGS, Encoding.INT8, Encoding.FLOAT32, Encoding.LOSSLESS]
     payloads = list(map(encode_values, inputs, encodings))
 
     actual = fold_payloads(parent, [(payload, 0.3) for payload in payloads])
@@ -201,7 +201,7 @@ def test_fused_step_has_the_bits_of_separate_operations(backend, size, has_base)
 
 @pytest.mark.parametrize("index", [0, 200, 299])
 @pytest.mark.parametrize("value", [np.nan, -np.inf, 3e38])
-@pytest.mark.parametrize("encoding", Encoding)
+@pytest.mark.parametrize("encoding", PLAINTEXT_ENCODINGS)
 def test_step_reports_a_non_finite_result(backend, encoding, value, index):
     base, direction = np.ones((2, 300), np.float32)
     base[index], direction[index] = 3e38, value

@@ -4,7 +4,7 @@ import pytest
 from blockfed.codec import kernels
 from blockfed.codec.kernels import CODECS, decode_values, encode_values, fold_payloads, view_bytes
 from blockfed.codec.steps import rebuild_chunk, recompute_step, select_chain
-from blockfed.model.codec import Encoding
+from blockfed.model.codec import PLAINTEXT_ENCODINGS, Encoding
 from blockfed.model.manifest import StoredChunk, StoredStep
 from blockfed.model.record import compute_digest
 
@@ -30,13 +30,13 @@ def test_every_encoding_has_a_codec_and_its_own_frame_code():
 def test_fold_of_all_encodings_equals_the_fold_of_their_values():
     terms = [
         (encode_values(np.round(generate_values(1000, 100, seed)), encoding), seed + 0.3)
-        for seed, encoding in enumerate([*Encoding, *reversed(Encoding)])
+        for seed, encoding in enumerate([*PLAINTEXT_ENCODINGS, *reversed(PLAINTEXT_ENCODINGS)])
     ]
     expected = parent = generate_values(1000, 1, 99)
     for payload, weight in terms:
         expected = expected + decode_values(payload) * np.float32(weight)
 
-    assert {payload.encoding for payload, _ in terms} == set(Encoding)
+    assert {payload.encoding for payload, _ in terms} == set(PLAINTEXT_ENCODINGS)
     assert fold_payloads(parent, terms).tobytes() == expected.tobytes()
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.codec import numpy_kernels
+from blockfed.codec.masked import add_payloads
 from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.dtypes import get_dtype
@@ -132,6 +133,19 @@ class _Int4Codec(Codec):
         return result
 
 
+class _MaskedCodec(Codec):
+    """Its `Values` hold the bits of uint32 ring elements, which no float operation may touch."""
+
+    def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
+        """Ignore the weights. Sites apply them, because a server's could isolate one update."""
+        ring_parent = None if parent is None else parent.view(np.uint32)
+        add_payloads(output.view(np.uint32), ring_parent, (content for content, _ in terms))
+
+    def compute_squared_norm(self, content: memoryview, value_count: int) -> float:
+        """Return 0: every payload is valid, and the site declares its norms."""
+        return 0
+
+
 def _is_sparse(payload: Payload) -> bool:
     """Return whether a lossy payload has enough zeros, as of frozen tensors, to be compressible."""
     nonzero_bytes = int(np.count_nonzero(np.frombuffer(payload.content, np.uint8)))
@@ -175,6 +189,7 @@ CODECS = {
         Codec(Encoding.BFLOAT16, _encode_bfloat16),
         Codec(Encoding.INT8, partial(_quantize_values, Encoding.INT8)),
         _Int4Codec(Encoding.INT4, partial(_quantize_values, Encoding.INT4)),
+        _MaskedCodec(Encoding.MASKED, view_bytes),
     )
 }
 

@@ -15,6 +15,7 @@ class Encoding(StrEnum):
     BFLOAT16 = "bfloat16", 3, 16, 0
     INT8 = "int8", 4, 8, 4  # every group's float32 scale, then every value
     INT4 = "int4", 5, 4, 4  # likewise; a group's first half is in the low nibbles
+    MASKED = "masked", 6, 32, 0  # weighted by the site; only a sum of several can be decoded
 
     frame_code: int  # 1-15, in a frame's header
     value_bits: int
@@ -31,7 +32,7 @@ class Encoding(StrEnum):
     @property
     def is_exact(self) -> bool:
         """Whether it preserves the bits of every float32 value."""
-        return self.value_bits == 32
+        return self.value_bits == 32 and self is not Encoding.MASKED
 
     @property
     def precision(self) -> "Encoding":
@@ -57,6 +58,9 @@ class Encoding(StrEnum):
         """Return the most values that have a payload of `payload_size` bytes."""
         group_count = -(-payload_size // self.get_payload_size(GROUP_SIZE))
         return (payload_size - self.group_bytes * group_count) * 8 // self.value_bits
+
+
+PLAINTEXT_ENCODINGS = tuple(encoding for encoding in Encoding if encoding is not Encoding.MASKED)
 
 
 class Payload(NamedTuple):

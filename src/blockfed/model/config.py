@@ -33,10 +33,17 @@ MAX_STALENESS_LIMIT = 1000
 MAX_BLOCK_COUNT = 4096
 MAX_CHUNK_BYTES = 16 << 20
 
+
+def _validate_precision(encoding: Encoding) -> Encoding:
+    if encoding is Encoding.MASKED:
+        raise ValueError("masked is not a precision; set secure_aggregation.enabled instead")
+    return encoding.precision
+
+
 Fraction = Annotated[float, Field(ge=0, lt=1)]
 EpochLimit = Annotated[Annotated[float, Field(gt=0)] | None, OMIT_IF_NONE]
 # A federation sets only the precision. Each sender decides whether to compress float32.
-Precision = Annotated[Encoding, AfterValidator(lambda encoding: encoding.precision)]
+Precision = Annotated[Encoding, AfterValidator(_validate_precision)]
 DownloadPrecision = Annotated[
     Literal["float32", "int8", "int4"],
     BeforeValidator(lambda name: "float32" if name == Encoding.LOSSLESS else name),

@@ -62,8 +62,9 @@ class Chunk:
         return slice(self.offset, self.offset + self.size)
 
     def select_encoding(self, parameter_encoding: Encoding) -> Encoding:
-        """Only parameters are encoded."""
-        return parameter_encoding if self.kind is TensorKind.PARAMETER else Encoding.FLOAT32
+        """Buffers are float32, unless they are masked."""
+        is_encoded = self.kind is TensorKind.PARAMETER or parameter_encoding is Encoding.MASKED
+        return parameter_encoding if is_encoded else Encoding.FLOAT32
 
     def get_payload_size(self, parameter_encoding: Encoding) -> int:
         """Return the size of a trainable chunk's payload, before any compression."""
