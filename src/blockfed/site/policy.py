@@ -12,7 +12,7 @@ from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Layout
-from blockfed.model.record import Record, describe_validation_error
+from blockfed.model.record import Digest, PositiveCount, Record, describe_validation_error
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.rounding import round_base
 from blockfed.storage.files import write_file_durably
@@ -50,6 +50,8 @@ class SitePolicy(Record):
     # Conceals from the network how many values changed. It is off because frozen tensors are then
     # uploaded whole; turn it on behind an untrusted proxy. See journal/lookup-tables.md.
     fixed_upload_size: StrictBool = False
+    mask_service_key: Digest | None = None  # if set, only masked updates are sent
+    min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
 
 
 def write_default_policy(site_directory: Path) -> None:
