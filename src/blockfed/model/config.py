@@ -198,12 +198,24 @@ class ClusterConfig(Record):
     upload_stall_seconds: PositiveNumber = 30
 
 
+class SecureAggregationConfig(Record):
+    # Off by default: it hides each update from the operator, but needs a second organization and
+    # uncompressed uploads. See docs/secure-aggregation.md and journal/mask-service.md.
+    enabled: StrictBool = False
+    max_delta: PositiveNumber = 1  # bounds each element of a parameter delta
+    max_buffer_value: PositiveNumber = 1024  # bounds each element of a buffer
+    # The host:port of each mask node. If empty, `init` creates a local service for trials.
+    nodes: tuple[str, ...] = ()
+    local_weight_limit: PositiveNumber = 4096  # of each site that a local service registers
+
+
 class FederationConfig(Settings):
     name: Annotated[str, Field(min_length=1, max_length=64)]
     blocks: Annotated[tuple[BlockConfig, ...], Field(min_length=1, max_length=MAX_BLOCK_COUNT)]
     model: ModelConfig = ModelConfig()
     encodings: EncodingSettings = EncodingSettings()
     cluster: ClusterConfig = ClusterConfig()
+    secure_aggregation: SecureAggregationConfig = SecureAggregationConfig()
 
     @property
     def settings(self) -> Settings:

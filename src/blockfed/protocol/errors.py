@@ -23,6 +23,8 @@ class RefusalReason(StrEnum):
     VALUE_OUT_OF_RANGE = "value_out_of_range"
     NORM_OUTLIER = "norm_outlier"
     SITE_REVOKED = "site_revoked"
+    MASKING_REQUIRED = "masking_required"  # a plaintext update, under secure aggregation
+    INVALID_ENVELOPE = "invalid_envelope"  # the mask service would not seal the masked update
     UNRECOGNIZED = "unrecognized"  # a later release's reason, which the detail names
 
     @property

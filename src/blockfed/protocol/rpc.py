@@ -38,6 +38,7 @@ class Role(StrEnum):
     REPLICA = "replica"
     WORKER = "worker"
     MONITOR = "monitor"  # may only read metrics and health
+    MASK = "mask"  # a node of the mask service; it may call nothing
     INVITEE = "invitee"  # holds a token, and may only join
 
 

@@ -115,10 +115,10 @@ class CertificateAuthority:
         public_key: CertificatePublicKeyTypes,
         validity: timedelta | None = None,
     ) -> bytes:
-        """Return a PEM certificate for `peer`. Only replicas and workers can act as servers."""
-        if peer.role is Role.MONITOR:  # Prometheus cannot renew; it can be revoked instead
+        """Return a PEM certificate for `peer`. Only nodes can act as servers."""
+        if peer.role in (Role.MONITOR, Role.MASK):  # they make no renewal requests
             validity = validity or AUTHORITY_VALIDITY
-        is_server = peer.role in (Role.REPLICA, Role.WORKER)
+        is_server = peer.role in (Role.REPLICA, Role.WORKER, Role.MASK)
         server_names = [x509.DNSName(get_wildcard_name(peer.name))] if is_server else []
         return self._sign_certificate(build_subject(peer), public_key, server_names, validity)
 

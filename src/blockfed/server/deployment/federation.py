@@ -1,12 +1,14 @@
 """What every node knows about its federation from the start, and what never changes."""
 
 from functools import cached_property
+from typing import Annotated
 
-from blockfed.model.config import ClusterConfig, Settings
+from blockfed.model.config import ClusterConfig, SecureAggregationConfig, Settings
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Digest, Record, compute_digest
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Record, compute_digest
 from blockfed.model.schema import Schema
+from blockfed.protocol.rpc import Address
 
 
 class Federation(Record):
@@ -16,6 +18,8 @@ class Federation(Record):
     # The state of a cluster that starts for the first time.
     initial_version: VersionId
     initial_settings: Settings
+    secure_aggregation: Annotated[SecureAggregationConfig | None, OMIT_IF_NONE] = None  # if enabled
+    mask_nodes: Annotated[tuple[Address, ...], OMIT_IF_EMPTY] = ()
 
     @cached_property
     def layout(self) -> Layout:

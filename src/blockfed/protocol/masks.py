@@ -1,0 +1,164 @@
+"""The envelope of a masked update, and what the servers exchange with the mask service."""
+
+from collections.abc import Collection, Mapping, Sequence
+from enum import StrEnum
+from functools import cached_property
+from typing import Annotated, NamedTuple
+
+from pydantic import Field, StringConstraints
+
+from blockfed.model.capacity import MAX_RECORD_BYTES
+from blockfed.model.config import MAX_CHUNK_BYTES
+from blockfed.model.layout import Layout
+from blockfed.model.record import (
+    Count,
+    Digest,
+    Name,
+    PositiveCount,
+    PositiveNumber,
+    Record,
+    compute_digest,
+)
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Role
+
+MAX_HEADER_LENGTH = 768 << 10
+MAX_CHUNK_INDEX = 1 << 20
+
+PublicKey = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]  # X25519 or Ed25519
+ChunkIndex = Annotated[Count, Field(le=MAX_CHUNK_INDEX)]
+ValueCount = Annotated[Count, Field(le=MAX_CHUNK_BYTES // 4)]
+
+
+class SectionId(NamedTuple):
+    """The parameters or the buffers of one block: the unit that is released or held."""
+
+    block: Name
+    kind: TensorKind
+
+
+class MaskedSection(NamedTuple):
+    """The chunks `start:stop` of an update, which hold `round(weight * value / scale) + mask`."""
+
+    block: Name
+    kind: TensorKind
+    start: ChunkIndex
+    stop: ChunkIndex
+    scale: PositiveNumber
+    weight: PositiveNumber
+
+    @property
+    def id(self) -> SectionId:
+        return SectionId(self.block, self.kind)
+
+
+def list_masked_sections(
+    layout: Layout,
+    weights: Mapping[str, float],
+    buffer_only_blocks: Collection[str],
+    scales: Mapping[TensorKind, float],
+) -> tuple[MaskedSection, ...]:
+    """Return the sections of an update of the blocks in `weights`, in chunk order."""
+    indexes: dict[SectionId, list[int]] = {}
+    for chunk in layout.get_trainable_chunks(weights, buffer_only_blocks):
+        indexes.setdefault(SectionId(chunk.block, chunk.kind), []).append(chunk.index)
+    return tuple(
+        MaskedSection(block, kind, run[0], run[-1] + 1, scales[kind], weights[block])
+        for (block, kind), run in indexes.items()
+    )
+
+
+class EnvelopeHeader(Record):
+    service_key: PublicKey  # as the site pinned it; it also identifies the federation
+    site: Name
+    base_number: Count
+    min_contributors: PositiveCount  # the site's own minimum K
+    weight_capacity: PositiveNumber  # from which the scales were computed
+    sections: tuple[MaskedSection, ...]
+
+
+class Envelope(Record):
+    """A site's signed statement about one masked update, with the seed of its mask."""
+
+    header_json: Annotated[str, StringConstraints(max_length=MAX_HEADER_LENGTH)]
+    encrypted_seed: Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{160}$")]
+    signature: Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{128}$")]
+
+    @cached_property
+    def header(self) -> EnvelopeHeader:
+        """Raises ValueError for an invalid `header_json`."""
+        return EnvelopeHeader.decode(self.header_json)
+
+    @cached_property
+    def digest(self) -> Digest:
+        return compute_digest(self.encode())
+
+
+class MaskLimits(Record):
+    """The public part of the mask service's configuration and roster."""
+
+    service_key: PublicKey
+    min_contributors: int
+    max_weight_share: float
+    weight_limits: dict[str, float]  # by registered site
+    weight_capacity: float  # the sum of `weight_limits`, rounded up to a power of two
+
+
+class Envelopes(Record):
+    envelopes: tuple[Envelope, ...]
+
+
+class EnvelopeFaults(Record):
+    faults: tuple[str | None, ...]  # for each envelope: why it cannot be sealed
+
+
+class PrepareMasks(Envelopes):
+    """A hint that `envelopes` will probably be sealed, in addition to those of earlier hints."""
+
+    round_number: PositiveCount
+    value_counts: tuple[ValueCount, ...]  # by chunk index
+
+
+class SealRequest(Envelopes):
+    """Repeating it returns the first reply. Other `envelopes` for the round are `forbidden`."""
+
+    round_number: PositiveCount  # of the version that the round will commit
+    sections: tuple[SectionId, ...]  # those that the coordinator's own rules let advance
+
+
+class HoldRule(StrEnum):
+    TOO_FEW_CONTRIBUTORS = "too_few_contributors"
+    DOMINANT_WEIGHT = "dominant_weight"
+    INCONSISTENT_SECTIONS = "inconsistent_sections"  # the members' chunks or scales differ
+    INVALID_ENVELOPE = "invalid_envelope"  # of a member; see `SealReply.faults`
+
+
+class SealReply(Record):
+    released: tuple[SectionId, ...]
+    held: tuple[tuple[SectionId, HoldRule], ...]  # the other requested sections
+    faults: tuple[str, ...] = ()
+
+
+class ReadMaskSums(Record):
+    """The reply has one frame of little-endian uint32 for each chunk, in the request's order."""
+
+    round_number: PositiveCount
+    value_counts: dict[int, ValueCount]  # by chunk index; each in a released section
+
+
+def list_mask_nodes(nodes: Sequence[Address], chunk_index: int) -> list[Address]:
+    """Return `nodes` in order of preference. The first one prepares the chunk's mask sum."""
+    first = chunk_index % len(nodes)
+    return [*nodes[first:], *nodes[:first]]
+
+
+_LEADER, _LIMIT = {Role.REPLICA}, MAX_RECORD_BYTES
+
+# Served by every mask node. Without a majority of them, a request fails with `no_quorum`.
+GET_MASK_LIMITS = Call("/v1/masks/limits", {Role.REPLICA, Role.OPERATOR}, Empty, MaskLimits)
+CHECK_ENVELOPES = Call(
+    "/v1/masks/check", _LEADER, Envelopes, EnvelopeFaults, max_request_bytes=_LIMIT
+)
+PREPARE_MASKS = Call("/v1/masks/prepare", _LEADER, PrepareMasks, Empty, max_request_bytes=_LIMIT)
+SEAL_ROUND = Call("/v1/masks/seal", _LEADER, SealRequest, SealReply, max_request_bytes=_LIMIT)
+READ_MASK_SUMS = Download("/v1/masks/sums", {Role.WORKER}, ReadMaskSums, max_request_bytes=_LIMIT)
