@@ -49,6 +49,7 @@ class Profile:
     feature_level: int = 1  # as of the last fetch
     upload_encodings: tuple[str, ...] = ()  # likewise
     frozen_blocks: tuple[str, ...] = ()  # likewise
+    is_masked: bool = False
 
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
@@ -62,6 +63,7 @@ async def fetch_profile(leader: LeaderClient) -> Profile:
         reply.feature_level,
         reply.upload_encodings,
         reply.frozen_blocks,
+        reply.is_masked,
     )
 
 

@@ -15,6 +15,7 @@ from blockfed.model.codec import Encoding, Payload
 SEED_BYTES = 32
 MAX_SUM_MAGNITUDE = 2**30  # half of the values under a wrong mask exceed it
 PRODUCT_ERROR_UNITS = 2**10  # bounds the float32 rounding of all products in one sum
+MAX_TERM_COUNT = 2**20  # fixed, so that a new site does not change the scale of a pending update
 PIECE_VALUE_COUNT = 2**15  # a piece and its temporary arrays fit in the L2 cache
 AES_BLOCK_VALUE_COUNT = 4
 
@@ -27,13 +28,13 @@ class ValueRangeError(ValueError):
     """A value is not finite, or so large that a sum could overflow the ring."""
 
 
-def compute_scale(max_value: float, total_weight_limit: float, site_count: int) -> float:
+def compute_scale(max_value: float, weight_capacity: float) -> float:
     """Return the weighted value of one unit of the ring.
 
-    No sum overflows that has at most `site_count` terms, whose weights total at most
-    `total_weight_limit` and whose values have a magnitude of at most `max_value`.
+    No sum overflows that has at most `MAX_TERM_COUNT` terms, whose weights total at most
+    `weight_capacity` and whose values have a magnitude of at most `max_value`.
     """
-    return max_value * total_weight_limit / (MAX_SUM_MAGNITUDE - PRODUCT_ERROR_UNITS - site_count)
+    return max_value * weight_capacity / (MAX_SUM_MAGNITUDE - PRODUCT_ERROR_UNITS - MAX_TERM_COUNT)
 
 
 def mask_values(

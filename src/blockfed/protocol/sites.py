@@ -28,6 +28,7 @@ from blockfed.model.record import (
     is_unknown_code,
 )
 from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.masks import Envelope, PublicKey
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Frame, Role, Upload
 from blockfed.protocol.signed import SignedRecord
 from blockfed.protocol.witnesses import Attestation, WitnessReport
@@ -48,6 +49,9 @@ MAX_POLL_SECONDS = 120  # that a site may ask for instead
 Label = Annotated[str, StringConstraints(min_length=1, max_length=MAX_LABEL_LENGTH)]
 PollSeconds = Annotated[float, Field(ge=POLL_SECONDS, le=MAX_POLL_SECONDS)]
 Metrics = Annotated[dict[Label, FiniteFloat], Field(max_length=MAX_METRIC_COUNT)]
+Norms = Annotated[
+    dict[Label, Annotated[FiniteFloat, Field(ge=0)]], Field(max_length=MAX_BLOCK_COUNT)
+]
 
 
 class SequenceId(NamedTuple):
@@ -77,6 +81,10 @@ class Declaration(Record):
     unchanged_mask: Annotated[
         str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
     ] = ""
+    # Only a masked update has these three. The L2 norms are unweighted, by block.
+    envelope: Annotated[Envelope | None, OMIT_IF_EMPTY] = None
+    norms: Annotated[Norms, OMIT_IF_EMPTY] = {}
+    buffer_norms: Annotated[Norms, OMIT_IF_EMPTY] = {}
 
 
 class GrantClaims(Record):
@@ -223,6 +231,20 @@ class SiteProfile(Record):
     feature_level: int = 1  # a request may have the fields of protocol versions up to this one
     upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's
     frozen_blocks: tuple[str, ...] = ()
+    is_masked: Annotated[bool, OMIT_IF_EMPTY] = False  # whether secure aggregation is enabled
+
+
+class MaskingParameters(Record):
+    """What a site needs to weight and scale one masked update."""
+
+    site: Name
+    service_key: PublicKey  # only to report a mismatch: a site encrypts for its pinned key
+    latest_number: Count
+    weight_multiplier: PositiveNumber
+    weight_limit: PositiveNumber | None  # None: the mask service has not registered the site
+    weight_capacity: PositiveNumber
+    max_delta: PositiveNumber
+    max_buffer_value: PositiveNumber
 
 
 class VersionRequest(WitnessReport):
@@ -259,6 +281,7 @@ _READERS = {Role.SITE, Role.OPERATOR}
 # Served by the coordinator.
 GET_PROFILE = Call("/v1/profile", _READERS, Empty, SiteProfile)
 GET_VERSION = Call("/v1/version", _READERS, VersionRequest, VersionOffer)
+GET_MASKING_PARAMETERS = Call("/v1/masking", _SITES, Empty, MaskingParameters)
 SUBMIT_UPDATE = Call("/v1/update", _SITES, SubmitRequest, UpdateStatus)
 # Served by workers.
 STAGE_CHUNKS = Upload("/v1/staging/put", _SITES, Grant, Empty)

@@ -25,6 +25,7 @@ async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfi
         feature_level=context.state_store.state.feature_level,
         upload_encodings=context.state_store.encodings.upload,
         frozen_blocks=context.state_store.state.settings.frozen_blocks,
+        is_masked=context.federation.secure_aggregation is not None,
     )
 
 
