@@ -18,8 +18,6 @@ from blockfed.client.version_cache import Version
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
-from blockfed.protocol.errors import UpdateRefusedError
-from blockfed.protocol.evaluation import REPORT_EVALUATION
 from blockfed.protocol.sites import Outcome
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.exit_hook import exit_handlers
@@ -281,14 +279,12 @@ class Client(Session):
         """Record the `metrics` of `version` on `example_count` of the site's examples, durably.
 
         `example_count` may give a count for each metric name. A further call adds metrics. Raises
-        `UpdateRefusedError` if the version is too old, or a metric already has another value.
+        `PolicyError`, or `UpdateRefusedError` if the version is too old or a metric already has
+        another value.
         """
         version_id = version if isinstance(version, VersionId) else version.id
         request = build_evaluation_request(version_id, metrics, example_count)
-        if refusal := self.run_coroutine(
-            self._leader.call(REPORT_EVALUATION, request), timeout
-        ).refusal:
-            raise UpdateRefusedError(refusal.reason, refusal.detail)
+        self.run_coroutine(self._site.report_evaluation(request), timeout)
 
     def _start_threads(self, layout: Layout) -> None:
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):

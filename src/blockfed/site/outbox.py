@@ -12,7 +12,7 @@ import time
 import weakref
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import numpy as np
 
@@ -31,7 +31,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Record, compute_digest
+from blockfed.model.record import OMIT_IF_EMPTY, Record, compute_digest
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.sites import Declaration
 from blockfed.site.delta import DeltaEncoder
@@ -61,6 +61,7 @@ class OutboxRecord(Record):
     checksums: dict[int, int]  # by chunk index
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
     encodings: dict[int, Encoding] = {}  # likewise; empty before release 0.3.0
+    changed_tables: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # for the policy of a resend
 
 
 class OutboxEntry:
@@ -102,6 +103,7 @@ class Outbox:
         trained_counts: Mapping[str, int] | None = None,
         is_size_fixed: bool = False,
         omitted_blocks: Collection[str] = (),
+        changed_tables: tuple[str, ...] = (),
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored.
 
@@ -168,6 +170,7 @@ class Outbox:
             checksums=dict(sorted(checksums.items())),
             sizes=sizes,
             encodings=encodings,
+            changed_tables=changed_tables,
         )
         if not encoder.faults:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())

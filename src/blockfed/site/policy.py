@@ -1,9 +1,13 @@
 """What a site may send: `policy.toml` in its directory, which no server message changes."""
 
+import contextlib
+import hashlib
+import operator
+import os
 import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from pydantic import StrictBool, ValidationError
@@ -12,8 +16,14 @@ from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Layout
-from blockfed.model.record import Digest, PositiveCount, Record, describe_validation_error
+from blockfed.model.record import (
+    Digest,
+    PositiveCount,
+    Record,
+    describe_validation_error,
+)
 from blockfed.model.schema import TensorKind, format_names
+from blockfed.protocol.sites import Declaration
 from blockfed.site.rounding import round_base
 from blockfed.storage.files import write_file_durably
 
@@ -32,6 +42,17 @@ EGRESS_STATEMENT = (
 DEFAULT_POLICY = """\
 # What this site may send. Only the site changes this file.
 
+# The shared blocks and the metrics that this site sends, by exact name. Without the key, all are
+# allowed, including blocks that the operator appends to the model later.
+# allowed_blocks = ["trunk", "head"]
+# allowed_metrics = ["loss", "auc"]
+
+# No block or metric is sent that was computed from fewer examples. The default is 1.
+# min_example_count = 20
+
+# Example counts are rounded down to a multiple of this before they are sent. The default is 1.
+# round_counts_to = 10
+
 # The lookup tables whose training this site sends, by exact tensor name. The rows that change
 # reveal the words or codes in the site's records to every member of the federation.
 allowed_lookup_tables = []
@@ -42,10 +63,14 @@ fixed_upload_size = false
 
 
 class PolicyError(BlockfedError):
-    """The site's policy forbids an update. No part of it was sent."""
+    """The site's policy forbids an update or an evaluation, so it is not sent."""
 
 
 class SitePolicy(Record):
+    allowed_blocks: tuple[str, ...] | None = None  # None: all
+    allowed_metrics: tuple[str, ...] | None = None  # likewise
+    min_example_count: PositiveCount = 1
+    round_counts_to: PositiveCount = 1
     allowed_lookup_tables: tuple[str, ...] = ()
     # Conceals from the network how many values changed. It is off because frozen tensors are then
     # uploaded whole; turn it on behind an untrusted proxy. See journal/lookup-tables.md.
@@ -53,56 +78,111 @@ class SitePolicy(Record):
     mask_service_key: Digest | None = None  # if set, only masked updates are sent
     min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
 
+    def round_counts(self, counts: Mapping[str, Any]) -> dict[str, Any]:
+        """Round down, so that no count overstates. A later check refuses one that is left as is."""
+        multiple, rounded_counts = self.round_counts_to, dict(counts)
+        for name, count in counts.items():
+            with contextlib.suppress(TypeError):
+                if 1 < multiple <= operator.index(count):
+                    rounded_counts[name] = operator.index(count) // multiple * multiple
+        return rounded_counts
+
+
+class PolicyFile:
+    """One reading of a site's policy. Each `check_` method raises `PolicyError`."""
+
+    def __init__(self, site_directory: Path) -> None:
+        self.path = path = site_directory / POLICY_FILE_NAME
+        try:
+            # A link to a missing file is an error, because the default allows more.
+            content = path.read_bytes() if os.path.lexists(path) else DEFAULT_POLICY.encode()
+            self.policy = SitePolicy.model_validate(tomllib.loads(content.decode("utf-8-sig")))
+        except ValidationError as error:
+            raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
+        except (OSError, ValueError) as error:
+            raise ConfigurationError(f"{path}: {error}") from None
+        self.digest = hashlib.sha256(content).hexdigest()
+
+    def check_declaration(self, declaration: Declaration) -> None:
+        if names := _find_forbidden(declaration.example_counts, self.policy.allowed_blocks):
+            self.refuse_egress(
+                f"the update has the blocks {names}",
+                "Give them an example count of 0, or add them to allowed_blocks",
+            )
+        self.check_metrics(declaration.metrics)
+        self.check_counts(declaration.example_counts)
+        self.check_counts(declaration.trained_counts)
+
+    def check_lookup_tables(self, changed_tables: Collection[str]) -> None:
+        if names := _find_forbidden(changed_tables, self.policy.allowed_lookup_tables):
+            self.refuse_egress(
+                f"the update changes the lookup tables {names}, whose rows can reveal the words "
+                "or codes in this site's records",
+                "Freeze them before training, or add them to allowed_lookup_tables",
+            )
+
+    def check_metrics(self, metric_names: Collection[str]) -> None:
+        if names := _find_forbidden(metric_names, self.policy.allowed_metrics):
+            self.refuse_egress(
+                f"the metrics {names} are not allowed", "Omit them, or add them to allowed_metrics"
+            )
+
+    def check_counts(self, counts: Mapping[str, int]) -> None:
+        minimum, multiple = self.policy.min_example_count, self.policy.round_counts_to
+        for name, count in counts.items():
+            if 0 < count < minimum:
+                self.refuse_egress(
+                    f"{name!r} has {count} examples, and the minimum is {minimum}",
+                    "Use more examples, or lower min_example_count",
+                )
+            if count > 0 and count % multiple:
+                self.refuse_egress(
+                    f"the example count {count} of {name!r} is not a multiple of {multiple}",
+                    f"Submit again with at least {multiple} examples, or lower round_counts_to",
+                )
+
+    def refuse_egress(self, cause: str, remedy: str) -> NoReturn:
+        raise PolicyError(f"{cause}; nothing was sent. {remedy} in {self.path}")
+
 
 def write_default_policy(site_directory: Path) -> None:
     """Create the policy file, unless it exists."""
-    if not (path := site_directory / POLICY_FILE_NAME).exists():
+    if not os.path.lexists(path := site_directory / POLICY_FILE_NAME):
         write_file_durably(path, DEFAULT_POLICY.encode())
 
 
 def read_policy(site_directory: Path) -> SitePolicy:
     """Return the site's policy. A directory without the file has the default one."""
-    path = site_directory / POLICY_FILE_NAME
-    try:
-        return SitePolicy.model_validate(tomllib.loads(path.read_text("utf-8-sig")))
-    except FileNotFoundError:
-        return SitePolicy()
-    except ValidationError as error:
-        raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
-    except (OSError, ValueError) as error:
-        raise ConfigurationError(f"{path}: {error}") from None
+    return PolicyFile(site_directory).policy
 
 
-def check_lookup_tables(
-    site_directory: Path,
+def find_changed_tables(
     layout: Layout,
     base: Version,
     tensors: Mapping[str, Any],
     declared_blocks: Collection[str],
     module_tables: Collection[str] = (),
-) -> None:
-    """Raise if the update would send a change of a lookup table that the policy does not allow.
+) -> tuple[str, ...]:
+    """Return the lookup tables of which the update would send a change.
 
     `module_tables` names the tables of the site's own model, whatever the schema lists.
     """
     schema = layout.schema
     if unknown_names := set(module_tables) - schema.tensors.keys():
         raise ConfigurationError(f"lookup_tables has unknown tensors {format_names(unknown_names)}")
-    allowed_names = read_policy(site_directory).allowed_lookup_tables
-    names = [
+    return tuple(
         name
-        for name in {*schema.lookup_tables, *module_tables}.difference(allowed_names)
+        for name in sorted({*schema.lookup_tables, *module_tables})
         if (tensor := schema.tensors[name]).kind is not TensorKind.CONSTANT
         and tensor.block in declared_blocks
         and tensor.block in base.block_revisions
-    ]
-    if forbidden_names := [name for name in names if _has_changed(layout, base, name, tensors)]:
-        raise PolicyError(
-            f"the update changes the lookup tables {format_names(forbidden_names)}, whose rows "
-            "can reveal the words or codes in this site's records; nothing was sent. Freeze them "
-            f"before training, or add them to allowed_lookup_tables in "
-            f"{site_directory / POLICY_FILE_NAME}"
-        )
+        and _has_changed(layout, base, name, tensors)
+    )
+
+
+def _find_forbidden(names: Collection[str], allowed_names: Collection[str] | None) -> str:
+    """Return the formatted `names` that `allowed_names` lacks. None allows all."""
+    return "" if allowed_names is None else format_names(set(names).difference(allowed_names))
 
 
 def _has_changed(layout: Layout, base: Version, name: str, tensors: Mapping[str, Any]) -> bool:

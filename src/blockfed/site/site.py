@@ -22,6 +22,7 @@ from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.protocol.evaluation import REPORT_EVALUATION, EvaluationRequest
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     SUBMIT_UPDATE,
@@ -35,10 +36,11 @@ from blockfed.protocol.sites import (
 from blockfed.site.attestation import read_attestation
 from blockfed.site.counts import validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
+from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
-from blockfed.site.policy import check_lookup_tables, read_policy
+from blockfed.site.policy import PolicyError, PolicyFile, find_changed_tables, write_default_policy
 from blockfed.site.precision import PrecisionSelector, RateSample, list_precisions
 from blockfed.site.upload import UpdateSender
 from blockfed.transport.leader import LeaderClient
@@ -83,6 +85,9 @@ class Site:
         leader.attestation = read_attestation(directory)
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
+        self._egress = EgressGuard(directory)
+        with contextlib.suppress(OSError):  # the default also applies without the file
+            write_default_policy(directory)
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
         self._selector = PrecisionSelector(leader)
@@ -103,6 +108,7 @@ class Site:
     async def get_profile(self) -> Profile:
         if self._profile is None:
             profile = await fetch_profile(self._leader)
+            self._egress.check_profile(profile)
             self._profile = self._profile or profile  # a concurrent fetch may have a newer one
             self._on_layout(self._profile.layout)
         return self._profile
@@ -140,6 +146,7 @@ class Site:
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
                 continue
+            self._egress.check_profile(profile)
             attestation = self._leader.attestation
             # A concurrent fetch, even by another process, may have exposed a higher version.
             if await asyncio.to_thread(record_version, self._directory, version, attestation):
@@ -190,6 +197,10 @@ class Site:
         profile = await self.get_profile()
         layout = profile.layout
         valid_counts = validate_trained_counts(layout.schema, trained_counts or {})
+        policy_file = PolicyFile(self._directory)
+        policy = policy_file.policy
+        example_counts, valid_counts = map(policy.round_counts, (example_counts, valid_counts))
+        policy_file.check_counts(valid_counts)  # a declaration has them only from feature level 2
         valid_metrics = validate_metrics(metrics or {})
         step_count = validate_step_count(step_count)
         # An update of only frozen blocks is sent, because its caller waits for an outcome.
@@ -197,9 +208,10 @@ class Site:
         omitted_blocks = profile.frozen_blocks if sent_counts else ()
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
-            check_lookup_tables(
-                self._directory, layout, base, tensors, sent_counts or example_counts, lookup_tables
+            changed_tables = find_changed_tables(
+                layout, base, tensors, sent_counts or example_counts, lookup_tables
             )
+            policy_file.check_lookup_tables(changed_tables)
             encoder = DeltaEncoder(
                 layout, base, tensors, example_counts, buffer_only_blocks, precision
             )
@@ -209,8 +221,9 @@ class Site:
                 valid_metrics,
                 step_count,
                 valid_counts if profile.feature_level >= 2 else None,
-                read_policy(self._directory).fixed_upload_size,
+                policy.fixed_upload_size,
                 omitted_blocks,
+                changed_tables,
             )
 
         async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
@@ -237,6 +250,12 @@ class Site:
         if precision is not precisions[0]:
             await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
             entry, temporary_path = await write_draft(precision)
+        try:
+            if entry.declaration.update_id not in self.pending_updates:  # a retry sends nothing
+                await asyncio.to_thread(self._egress.authorize_update, profile, entry)
+        except BlockfedError:
+            self._outbox.discard_draft(temporary_path)
+            raise
         # The upload overlaps the sync, but reports its completion only after it.
         storing = asyncio.create_task(
             asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
@@ -246,6 +265,11 @@ class Site:
         update.size_ratios = tuple(other / size for other in sizes.values() if other > size)
         await asyncio.shield(storing)
         return update
+
+    async def report_evaluation(self, request: EvaluationRequest) -> None:
+        request = self._egress.authorize_evaluation(request)
+        if refusal := (await self._leader.call(REPORT_EVALUATION, request)).refusal:
+            raise UpdateRefusedError(refusal.reason, refusal.detail)
 
     def describe_wait(self) -> str | None:
         """Return the last reason why an operation could not proceed."""
@@ -259,8 +283,13 @@ class Site:
             await asyncio.wait([update.task])
             return True
 
+        async def authorize_update() -> Profile:
+            profile = await self.get_profile()
+            self._egress.authorize_update(profile, update.entry, update.is_resumed)
+            return profile
+
         accepted = update.accepted_or_done
-        persister = UpdatePersister(self._leader, self.get_profile, update.entry, accepted)
+        persister = UpdatePersister(self._leader, authorize_update, update.entry, accepted)
         async with contextlib.AsyncExitStack() as stack:
             # A second connection from each of thousands of exiting sites would overload the leader.
             if update.sender and self._leader.poll_seconds > POLL_SECONDS:
@@ -303,7 +332,11 @@ class Site:
             if storing:
                 await asyncio.shield(storing)
 
-        layout = (await self.get_profile()).layout
+        def authorize_update() -> None:
+            self._egress.authorize_update(self._profile or profile, entry, update.is_resumed)
+
+        profile = await self.get_profile()
+        layout = profile.layout
         # The sender's rate counts the bytes of the schema's encoding, and a sample those sent.
         schema_bytes = sum(layout.chunks[i].max_upload_bytes for i in entry.record.checksums)
         sent_bytes, sample = entry.estimate_size(layout), self._selector.sample
@@ -318,14 +351,16 @@ class Site:
             estimated_rate,
             wait_until_stored,
             entry.record.checksums,
+            authorize_update,
         )
         try:
+            authorize_update()
             await sender.wait_until_accepted()
             if (rate := sender.bytes_per_second) and rate != estimated_rate:
                 self._selector.sample = RateSample(sent_bytes, schema_bytes / rate)
             update.accepted_or_done.set()
             outcome = await sender.wait_until_committed()
-        except (UpdateRefusedError, CorruptOutboxError):
+        except (UpdateRefusedError, CorruptOutboxError, PolicyError):
             await wait_until_stored()
             self._outbox.remove_entry(entry)
             raise
@@ -346,7 +381,8 @@ class Site:
         if fault.reason is RefusalReason.SCHEMA_MISMATCH:  # an unknown key may be the site's data
             report = fault.replace(detail="a name, shape or dtype differs; see the site's error")
         request = SubmitRequest(declaration=declaration, fault=report)
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(TimeoutError, PolicyError):  # the caller still learns the fault
+            await asyncio.to_thread(self._egress.authorize_fault, declaration, report)
             async with asyncio.timeout(FAULT_REPORT_TIMEOUT_SECONDS):
                 refusal = (await self._leader.call(SUBMIT_UPDATE, request)).refusal
                 if refusal and refusal != report:

@@ -71,6 +71,7 @@ class UpdateSender:
         bytes_per_second: float | None = None,
         before_completion: Callable[[], Awaitable[None]] | None = None,
         checksums: Mapping[int, int] | None = None,  # by chunk index, if `source` verifies them
+        before_upload: Callable[[], object] = lambda: None,  # may raise, to prevent a resend
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -78,6 +79,7 @@ class UpdateSender:
         self._leader = leader
         self._source = source
         self._before_completion = before_completion
+        self._before_upload = before_upload
         self._chunks = layout.get_trainable_chunks(
             source.declaration.example_counts, source.declaration.buffer_only_blocks
         )
@@ -136,6 +138,7 @@ class UpdateSender:
                 self._outcome = status.outcome
                 return
             if status.plan:
+                self._before_upload()
                 open_streams: OpenStreams = {}
                 with short_switch_interval:
                     completion = await run_until_first(

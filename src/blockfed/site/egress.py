@@ -1,0 +1,80 @@
+"""The enforcement point: every update, evaluation and fault report is checked and logged here."""
+
+import hashlib
+import json
+import weakref
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from blockfed.client.fetch import Profile
+from blockfed.protocol.evaluation import EvaluationRequest
+from blockfed.protocol.sites import Declaration, Refusal
+from blockfed.site.egress_log import EgressRecord, append_record
+from blockfed.site.outbox import OutboxEntry, OutboxRecord
+from blockfed.site.pinned_profile import pin_profile
+from blockfed.site.policy import PolicyFile
+
+
+class EgressGuard:
+    """Each `authorize_` method raises, or returns once its record is in the log and synced.
+
+    Every call reads the policy again, and blocks.
+    """
+
+    def __init__(self, site_directory: Path) -> None:
+        self._directory = site_directory
+        self._pinned_profile: Profile | None = None
+        self._logged_entries: weakref.WeakSet[OutboxEntry] = weakref.WeakSet()
+
+    def check_profile(self, profile: Profile) -> None:
+        if profile != self._pinned_profile:
+            pin_profile(self._directory, profile)
+            self._pinned_profile = profile
+
+    def check_update(self, record: OutboxRecord) -> PolicyFile:
+        """Return the policy that allows the update. A dry run calls only this."""
+        policy_file = PolicyFile(self._directory)
+        policy_file.check_declaration(record.declaration)
+        policy_file.check_lookup_tables(record.changed_tables)
+        return policy_file
+
+    def authorize_update(
+        self, profile: Profile, entry: OutboxEntry, is_resumed: bool = False
+    ) -> None:
+        """Call this before each upload and persistence of `entry`. It is logged once."""
+        self.check_profile(profile)
+        policy_file = self.check_update(entry.record)
+        if entry not in self._logged_entries:
+            self._append_record(
+                policy_file,
+                kind="update",
+                is_resumed=is_resumed,
+                declaration=entry.declaration,
+                payload_bytes=entry.estimate_size(profile.layout),
+                payload_digest=compute_payload_digest(entry.record.checksums),
+            )
+            self._logged_entries.add(entry)
+
+    def authorize_fault(self, declaration: Declaration, fault: Refusal) -> None:
+        policy_file = PolicyFile(self._directory)
+        policy_file.check_declaration(declaration)
+        self._append_record(policy_file, kind="fault", declaration=declaration, fault=fault)
+
+    def authorize_evaluation(self, request: EvaluationRequest) -> EvaluationRequest:
+        """Return the request to send, whose counts are rounded."""
+        policy_file = PolicyFile(self._directory)
+        counts = policy_file.policy.round_counts(request.example_counts)
+        policy_file.check_metrics(request.metrics)
+        policy_file.check_counts(counts)
+        request = request.replace(example_counts=counts)
+        self._append_record(policy_file, kind="evaluation", evaluation=request)
+        return request
+
+    def _append_record(self, policy_file: PolicyFile, **fields: Any) -> None:
+        append_record(self._directory, EgressRecord(policy_digest=policy_file.digest, **fields))
+
+
+def compute_payload_digest(checksums: Mapping[int, int]) -> str:
+    """Hash the payloads' checksums, by chunk index, which saves a pass over the payloads."""
+    return hashlib.sha256(json.dumps(sorted(checksums.items())).encode()).hexdigest()
