@@ -24,7 +24,7 @@ from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.protocol.sites import Declaration, Refusal, build_refusal
 from blockfed.site.rounding import may_be_rounded, round_base
 
 _ChunkInput = tuple[Chunk, list[NDArray[Any]]]  # the trained values of each slice
@@ -124,6 +124,10 @@ class DeltaEncoder:
         )
         return f"{mask:0{len(tensors) // 4 + 1}x}" if mask or is_size_fixed else ""
 
+    def complete_declaration(self, declaration: Declaration) -> Declaration:
+        """Add the fields that only this kind of encoder has, once `encode_chunks` has returned."""
+        return declaration
+
     def _subtract_float32(
         self, chunk: Chunk, parts: list[NDArray[Any]], scratch: _ScratchBuffer
     ) -> _ChunkValues | None:
@@ -203,9 +207,14 @@ class DeltaEncoder:
         self.faults.append(build_refusal(reason, detail))
 
 
+def find_largest_tensor(chunk: Chunk, values: Values) -> str:
+    """Return the name of the tensor that has the largest magnitude in `values`."""
+    return max(chunk.slices, key=lambda piece: np.abs(values[piece.chunk_range]).max()).name
+
+
 def _describe_values(chunk: Chunk, values: Values, encoding: Encoding) -> str:
     """Name the tensors that make the payload of `values` non-finite."""
     if names := [p.name for p in chunk.slices if not np.isfinite(values[p.chunk_range]).all()]:
         return f"tensor {format_names(names)} has a NaN or an infinity"
-    name = max(chunk.slices, key=lambda piece: np.abs(values[piece.chunk_range]).max()).name
+    name = find_largest_tensor(chunk, values)
     return f"the delta of tensor {name!r} overflows the upload encoding {encoding}"

@@ -45,6 +45,7 @@ class EgressGuard:
         """Call this before each upload and persistence of `entry`. It is logged once."""
         self.check_profile(profile)
         policy_file = self.check_update(entry.record)
+        policy_file.check_envelope(entry.declaration.envelope)
         if entry not in self._logged_entries:
             self._append_record(
                 policy_file,

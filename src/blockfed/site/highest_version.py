@@ -1,11 +1,11 @@
 """The highest version that a site has exposed. Several processes may use one directory."""
 
-import fcntl
 from pathlib import Path
 
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.witnesses import Attestation
 from blockfed.site.attestation import store_attestation
+from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
 FILE_NAME = "highest-version.json"
@@ -18,13 +18,9 @@ def read_highest_version(directory: Path) -> VersionId | None:
 
 def record_version(directory: Path, version: VersionId, attestation: Attestation | None) -> bool:
     """Record `version` as exposed, durably. Returns False if a higher one was."""
-    with (directory / FILE_NAME).with_suffix(".lock").open("ab") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        try:
-            seen = read_highest_version(directory)
-            if seen is None or version.number > seen.number:
-                write_record(directory / FILE_NAME, version)
-                store_attestation(directory, attestation)
-        finally:
-            fcntl.flock(lock_file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
-        return seen is None or version.number >= seen.number
+    with hold_file_lock((directory / FILE_NAME).with_suffix(".lock")):
+        seen = read_highest_version(directory)
+        if seen is None or version.number > seen.number:
+            write_record(directory / FILE_NAME, version)
+            store_attestation(directory, attestation)
+    return seen is None or version.number >= seen.number

@@ -39,12 +39,14 @@ from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import (
     TEMPORARY_SUFFIX,
     create_directory,
+    hold_file_lock,
     sync_directory,
     sync_in_background,
 )
 from blockfed.storage.records import read_record
 
 DRAFT_SUFFIX = ".draft"
+LOCK_FILE_NAME = ".lock"
 MIN_BACKGROUND_SYNC_BYTES = 64 << 20
 ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
 
@@ -113,6 +115,7 @@ class Outbox:
         """
         temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
         uncompressed_checksums, encodings = {}, {}
+        is_compressed = not is_size_fixed and encoder.encoding is not Encoding.MASKED
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
         delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
 
@@ -121,7 +124,7 @@ class Outbox:
             uncompressed_checksums[index] = uncompressed_checksum
             if chunk.block in omitted_blocks or encoder.faults:
                 return
-            if chunk.kind is TensorKind.PARAMETER and not is_size_fixed:
+            if chunk.kind is TensorKind.PARAMETER and is_compressed:
                 payload = compress_payload(payload, is_legacy=trained_counts is None)
             checksums[index] = chunk_io.write_chunk(file, chunk, payload.content)
             sizes[index], encodings[index] = len(payload.content), payload.encoding
@@ -166,7 +169,7 @@ class Outbox:
                 unchanged_mask=encoder.format_unchanged_mask(is_size_fixed),
             )
         record = OutboxRecord(
-            declaration=declaration,
+            declaration=encoder.complete_declaration(declaration),
             checksums=dict(sorted(checksums.items())),
             sizes=sizes,
             encodings=encodings,
@@ -176,20 +179,21 @@ class Outbox:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
         return OutboxEntry(record, file), temporary_path
 
-    def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> None:
-        """Make the result of `encode_update` durable. Its chunks can be read meanwhile."""
-        path, draft_path = self._get_path(entry), temporary_path.with_suffix(DRAFT_SUFFIX)
-        try:
-            os.fsync(entry.file.descriptor)
-            with draft_path.open("rb") as file:
-                os.fsync(file.fileno())
-            # A crash between the two renames would leave one encoding's record on another's chunks.
-            if not _is_stored_in_other_encoding(entry, path):
-                temporary_path.replace(path.with_suffix(".chunks"))
-                draft_path.replace(path)
-        finally:
-            _delete_draft(temporary_path)
-        sync_directory(self._directory)
+    def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> OutboxEntry:
+        """Make the result of `encode_update` durable. Its chunks can be read meanwhile.
+
+        Returns the entry to send: for the retry of a masked update, the one with the first mask.
+        """
+        if entry.declaration.envelope is None:
+            self._store_draft(entry, temporary_path)
+            return entry
+        with hold_file_lock(self._directory / LOCK_FILE_NAME):
+            try:
+                entry = _open_entry(self._get_path(entry))
+            except (FileNotFoundError, ConfigurationError):
+                self._store_draft(entry, temporary_path)
+        _delete_draft(temporary_path)
+        return entry
 
     def discard_draft(self, temporary_path: Path) -> None:
         _delete_draft(temporary_path)
@@ -203,9 +207,8 @@ class Outbox:
         for path in list(self._directory.iterdir()):
             with contextlib.suppress(FileNotFoundError):
                 if path.suffix == ".json":
-                    file = open_locked_file(path.with_suffix(".chunks"), os.O_RDONLY)
                     try:
-                        entries.append(OutboxEntry(read_record(path, OutboxRecord), file))
+                        entries.append(_open_entry(path))
                     except ConfigurationError as error:
                         logger.error("skipping an update in the outbox: %s", error)
                 elif (
@@ -224,6 +227,20 @@ class Outbox:
         recycle_file(path.with_suffix(".chunks"))
         unlock_file(entry.file)
 
+    def _store_draft(self, entry: OutboxEntry, temporary_path: Path) -> None:
+        path, draft_path = self._get_path(entry), temporary_path.with_suffix(DRAFT_SUFFIX)
+        try:
+            os.fsync(entry.file.descriptor)
+            with draft_path.open("rb") as file:
+                os.fsync(file.fileno())
+            # A crash between the two renames would leave one encoding's record on another's chunks.
+            if not _is_stored_in_other_encoding(entry, path):
+                temporary_path.replace(path.with_suffix(".chunks"))
+                draft_path.replace(path)
+        finally:
+            _delete_draft(temporary_path)
+        sync_directory(self._directory)
+
     def _recover_draft(self, path: Path) -> None:
         """Store a dead process's draft. If a power loss corrupted it, `read_payload` finds that."""
         temporary_path = path.with_suffix(TEMPORARY_SUFFIX)
@@ -237,6 +254,11 @@ class Outbox:
 
     def _get_path(self, entry: OutboxEntry) -> Path:
         return self._directory / f"{entry.declaration.update_id}.json"
+
+
+def _open_entry(path: Path) -> OutboxEntry:
+    file = open_locked_file(path.with_suffix(".chunks"), os.O_RDONLY)
+    return OutboxEntry(read_record(path, OutboxRecord), file)
 
 
 def _is_stored_in_other_encoding(entry: OutboxEntry, path: Path) -> bool:

@@ -23,6 +23,7 @@ from blockfed.model.record import (
     describe_validation_error,
 )
 from blockfed.model.schema import TensorKind, format_names
+from blockfed.protocol.masks import Envelope
 from blockfed.protocol.sites import Declaration
 from blockfed.site.rounding import round_base
 from blockfed.storage.files import write_file_durably
@@ -112,6 +113,19 @@ class PolicyFile:
         self.check_metrics(declaration.metrics)
         self.check_counts(declaration.example_counts)
         self.check_counts(declaration.trained_counts)
+
+    def check_envelope(self, envelope: Envelope | None) -> None:
+        header = envelope and envelope.header
+        if self.policy.mask_service_key != (header and header.service_key):
+            self.refuse_egress(
+                "the update is not masked for the pinned key",
+                "Submit it again, or restore mask_service_key",
+            )
+        if header and header.min_contributors < self.policy.min_contributors:
+            self.refuse_egress(
+                f"the update allows a sum of {header.min_contributors} contributors",
+                "Submit it again, or lower min_contributors",
+            )
 
     def check_lookup_tables(self, changed_tables: Collection[str]) -> None:
         if names := _find_forbidden(changed_tables, self.policy.allowed_lookup_tables):

@@ -38,6 +38,7 @@ from blockfed.site.counts import validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
+from blockfed.site.masking import MaskingEncoder, UpdateMask, fetch_masking_parameters
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
 from blockfed.site.policy import PolicyError, PolicyFile, find_changed_tables, write_default_policy
@@ -206,15 +207,16 @@ class Site:
         # An update of only frozen blocks is sent, because its caller waits for an outcome.
         sent_counts = {k: v for k, v in example_counts.items() if k not in profile.frozen_blocks}
         omitted_blocks = profile.frozen_blocks if sent_counts else ()
+        masking = await fetch_masking_parameters(self._directory, self._leader, profile)
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             changed_tables = find_changed_tables(
                 layout, base, tensors, sent_counts or example_counts, lookup_tables
             )
             policy_file.check_lookup_tables(changed_tables)
-            encoder = DeltaEncoder(
-                layout, base, tensors, example_counts, buffer_only_blocks, precision
-            )
+            content = layout, base, tensors, example_counts, buffer_only_blocks
+            mask = masking and UpdateMask(self._directory, masking, base.number)
+            encoder = MaskingEncoder(mask, *content) if mask else DeltaEncoder(*content, precision)
             return encoder, *self._outbox.encode_update(
                 base.id,
                 encoder,
@@ -242,7 +244,7 @@ class Site:
             return entry, temporary_path
 
         # Only the encoded update shows what compression and unchanged tensors save.
-        precisions = list_precisions(profile)
+        precisions = [Encoding.MASKED] if masking else list_precisions(profile)
         entry, temporary_path = await write_draft(precision := precisions[0])
         sizes = {other: entry.estimate_size(layout, other) for other in precisions}
         if len(set(sizes.values())) > 1:
@@ -251,7 +253,9 @@ class Site:
             await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
             entry, temporary_path = await write_draft(precision)
         try:
-            if entry.declaration.update_id not in self.pending_updates:  # a retry sends nothing
+            if masking:  # the log has to name the stored mask, which a retry's draft lacks
+                self._egress.check_update(entry.record)
+            elif entry.declaration.update_id not in self.pending_updates:  # a retry sends nothing
                 await asyncio.to_thread(self._egress.authorize_update, profile, entry)
         except BlockfedError:
             self._outbox.discard_draft(temporary_path)
@@ -304,7 +308,7 @@ class Site:
         self,
         entry: OutboxEntry,
         on_progress: ProgressCallback | None,
-        storing: asyncio.Task[None] | None = None,
+        storing: asyncio.Task[OutboxEntry] | None = None,
     ) -> PendingUpdate:
         update_id = entry.declaration.update_id
         if update_id in self.pending_updates:
@@ -326,11 +330,14 @@ class Site:
         update: PendingUpdate,
         entry: OutboxEntry,
         on_progress: ProgressCallback | None,
-        storing: asyncio.Task[None] | None,
+        storing: asyncio.Task[OutboxEntry] | None,
     ) -> Outcome:
         async def wait_until_stored() -> None:
             if storing:
                 await asyncio.shield(storing)
+
+        if storing and entry.declaration.envelope:  # a sealed round takes no second mask
+            entry = update.entry = await asyncio.shield(storing)
 
         def authorize_update() -> None:
             self._egress.authorize_update(self._profile or profile, entry, update.is_resumed)
@@ -380,6 +387,8 @@ class Site:
         report = fault
         if fault.reason is RefusalReason.SCHEMA_MISMATCH:  # an unknown key may be the site's data
             report = fault.replace(detail="a name, shape or dtype differs; see the site's error")
+        elif fault.reason is RefusalReason.VALUE_OUT_OF_RANGE:  # only a masking site finds this
+            report = fault.replace(detail="a value is out of range; see the site's error")
         request = SubmitRequest(declaration=declaration, fault=report)
         with contextlib.suppress(TimeoutError, PolicyError):  # the caller still learns the fault
             await asyncio.to_thread(self._egress.authorize_fault, declaration, report)

@@ -1,6 +1,7 @@
 """Crash-safe file writes."""
 
 import contextlib
+import fcntl
 import os
 import tempfile
 import threading
@@ -43,6 +44,17 @@ def sync_in_background(path: Path) -> Iterator[None]:
         yield
     finally:
         is_finished.set()
+
+
+@contextlib.contextmanager
+def hold_file_lock(path: Path) -> Iterator[None]:
+    """Exclude other processes and threads. The file is created if it is missing."""
+    with path.open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            fcntl.flock(lock_file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
 
 
 def drop_cached_pages(descriptor: int) -> None:

@@ -1,0 +1,213 @@
+"""A site's part of secure aggregation: it weights, checks and masks its own update."""
+
+import hmac
+import logging
+import math
+import secrets
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping
+from pathlib import Path
+from typing import Any
+
+from blockfed.aggregation.value_range import describe_range_fault
+from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.client.fetch import Profile
+from blockfed.client.version_cache import Version
+from blockfed.codec.kernels import Values, compute_payload_squared_norm, view_values
+from blockfed.codec.masked import SEED_BYTES, ValueRangeError, compute_scale, mask_values
+from blockfed.errors import ConfigurationError
+from blockfed.model.codec import Encoding, Payload
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.masks import EnvelopeHeader, list_masked_sections
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.sites import (
+    GET_MASKING_PARAMETERS,
+    MAX_EXAMPLE_COUNT,
+    Declaration,
+    MaskingParameters,
+)
+from blockfed.security.envelopes import build_envelope, read_signing_key
+from blockfed.site.delta import DeltaEncoder, find_largest_tensor
+from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
+from blockfed.transport.leader import LeaderClient
+
+NORM_DIGIT_COUNT = 2  # enough for the norm guard; a tiny block's exact norm would reveal its values
+
+logger = logging.getLogger(__name__)
+
+
+class UpdateMask:
+    """The seed and the weights of one update. Each chunk may be masked with one content only."""
+
+    def __init__(
+        self, site_directory: Path, parameters: MaskingParameters, base_number: int
+    ) -> None:
+        policy = read_policy(site_directory)
+        if policy.mask_service_key != parameters.service_key:
+            raise PolicyError(
+                f"the servers name the mask service key {parameters.service_key}, which is not the "
+                f"mask_service_key in {site_directory / POLICY_FILE_NAME}; nothing was sent. "
+                "Accept a new key only from the organization that runs the mask service"
+            )
+        if parameters.weight_limit is None:
+            raise ConfigurationError(
+                f"the mask service has not registered site {parameters.site!r}; send the output of "
+                "`blockfed site mask-setup` to the organization that runs it"
+            )
+        self._parameters = parameters
+        self._weight_limit = min(parameters.weight_limit, parameters.weight_capacity)
+        self._base_number = base_number
+        self._min_contributors = policy.min_contributors
+        self._signing_key = read_signing_key(site_directory)
+        self._seed = secrets.token_bytes(SEED_BYTES)
+        self.staleness = max(0, parameters.latest_number - base_number)
+        self.max_values = {
+            TensorKind.PARAMETER: parameters.max_delta,
+            TensorKind.BUFFER: parameters.max_buffer_value,
+        }
+        self._scales = {
+            kind: compute_scale(max_value, parameters.weight_capacity)
+            for kind, max_value in self.max_values.items()
+        }
+
+    def is_weight_limited(self, example_count: int) -> bool:
+        return example_count * self._parameters.weight_multiplier > self._weight_limit
+
+    def compute_weight(self, example_count: int) -> float:
+        weight = min(example_count * self._parameters.weight_multiplier, self._weight_limit)
+        return compute_weight_factor(weight, self.staleness)
+
+    def mask_chunk(self, chunk: Chunk, values: Values, example_count: int) -> Payload:
+        """Overwrite `values` with their payload, or raise ValueRangeError."""
+        return mask_values(
+            values,
+            self._seed,
+            chunk.index,
+            weight=self.compute_weight(example_count),
+            scale=self._scales[chunk.kind],
+            max_value=self.max_values[chunk.kind],
+        )
+
+    def derive_update_id(self, content_id: str) -> str:
+        """Return an ID that is equal for a retry, but cannot confirm a guess of the content.
+
+        It covers the parameters, so that an update refused for them can be submitted again.
+        """
+        parameters = self._parameters.replace(latest_number=0).model_dump_json()
+        key = hmac.digest(self._signing_key.private_bytes_raw(), b"blockfed update ID", "sha256")
+        message = f"{content_id} {self._min_contributors} {parameters}".encode()
+        return hmac.digest(key, message, "sha256").hex()[:32]
+
+    def attach_envelope(self, layout: Layout, declaration: Declaration) -> Declaration:
+        weights = {block: self.compute_weight(n) for block, n in declaration.example_counts.items()}
+        header = EnvelopeHeader(
+            service_key=self._parameters.service_key,
+            site=self._parameters.site,
+            base_number=self._base_number,
+            min_contributors=self._min_contributors,
+            weight_capacity=self._parameters.weight_capacity,
+            sections=list_masked_sections(
+                layout, weights, declaration.buffer_only_blocks, self._scales
+            ),
+        )
+        return declaration.replace(envelope=build_envelope(header, self._seed, self._signing_key))
+
+
+class MaskingEncoder(DeltaEncoder):
+    """Gives only masked payloads, and makes the checks for which a worker needs plaintext."""
+
+    def __init__(
+        self,
+        mask: UpdateMask,
+        layout: Layout,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, Any],
+        buffer_only_blocks: Collection[str] = (),
+    ) -> None:
+        super().__init__(
+            layout, base, tensors, example_counts, buffer_only_blocks, Encoding.FLOAT32
+        )
+        self.encoding = Encoding.MASKED
+        self._mask = mask
+        self._squared_norms: dict[int, float] = {}  # by chunk index
+        for name, count in self.example_counts.items():
+            if not 1 <= count <= MAX_EXAMPLE_COUNT:
+                detail = f"block {name!r} has example count {count}, outside 1..{MAX_EXAMPLE_COUNT}"
+                self._add_fault(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+
+    def encode_chunks(self, consume: Callable[[Chunk, Payload, int], None]) -> None:
+        range_faults: dict[int, str] = {}
+
+        def mask_payload(chunk: Chunk, payload: Payload, checksum: int) -> None:
+            assert chunk.index not in self._squared_norms, "a mask must not be used twice"
+            squared_norm = self._squared_norms[chunk.index] = compute_payload_squared_norm(payload)
+            if self.faults or not math.isfinite(squared_norm):  # the base class reports these
+                return
+            if detail := describe_range_fault(chunk, payload.content, squared_norm):
+                range_faults[chunk.index] = detail
+                return
+            values = view_values(payload.content)
+            try:
+                masked = self._mask.mask_chunk(chunk, values, self.example_counts[chunk.block])
+            except ValueRangeError:
+                range_faults[chunk.index] = self._describe_overflow(chunk, values)
+            else:
+                consume(chunk, masked, checksum)
+
+        super().encode_chunks(mask_payload)
+        if range_faults:
+            self._add_fault(RefusalReason.VALUE_OUT_OF_RANGE, range_faults[min(range_faults)])
+
+    def complete_declaration(self, declaration: Declaration) -> Declaration:
+        update_id = self._mask.derive_update_id(declaration.update_id)
+        if self.faults:
+            return declaration.replace(update_id=update_id)
+        if any(map(self._mask.is_weight_limited, declaration.example_counts.values())):
+            logger.warning(
+                "update %s has less weight than its example counts: they exceed the site's "
+                "weight_limit, which the organization that runs the mask service can raise",
+                update_id,
+            )
+        return self._mask.attach_envelope(self._layout, declaration).replace(
+            update_id=update_id,
+            norms=self._compute_norms(TensorKind.PARAMETER, declaration.example_counts),
+            buffer_norms=self._compute_norms(TensorKind.BUFFER, declaration.example_counts),
+        )
+
+    def _compute_norms(self, kind: TensorKind, block_names: Collection[str]) -> dict[str, float]:
+        totals: dict[str, float] = defaultdict(float)
+        for chunk in self.chunks:
+            if chunk.kind is kind and chunk.block in block_names:
+                totals[chunk.block] += self._squared_norms[chunk.index]
+        return {b: float(f"{math.sqrt(total):.{NORM_DIGIT_COUNT}g}") for b, total in totals.items()}
+
+    def _describe_overflow(self, chunk: Chunk, values: Values) -> str:
+        is_buffer = chunk.kind is TensorKind.BUFFER
+        subject, key = ("value", "max_buffer_value") if is_buffer else ("delta", "max_delta")
+        return (
+            f"a {subject} of tensor {find_largest_tensor(chunk, values)!r} exceeds "
+            f"secure_aggregation.{key}={self._mask.max_values[chunk.kind]:g}"
+        )
+
+
+async def fetch_masking_parameters(
+    site_directory: Path, leader: LeaderClient, profile: Profile
+) -> MaskingParameters | None:
+    """Return None only if both the site's policy and the federation expect plaintext."""
+    path = site_directory / POLICY_FILE_NAME
+    is_pinned = read_policy(site_directory).mask_service_key is not None
+    if is_pinned and not profile.is_masked:
+        raise PolicyError(
+            f"{path} sets mask_service_key, but the servers do not offer secure aggregation; "
+            "nothing was sent"
+        )
+    if profile.is_masked and not is_pinned:
+        raise PolicyError(
+            f"the federation uses secure aggregation, but {path} has no mask_service_key; nothing "
+            "was sent. Get the key from the organization that runs the mask service, and run "
+            "`blockfed site mask-setup`"
+        )
+    return await leader.call(GET_MASKING_PARAMETERS, Empty()) if is_pinned else None
