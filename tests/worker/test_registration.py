@@ -8,6 +8,8 @@ import pytest
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.model.config import ClusterConfig
+from blockfed.model.layout import Layout
+from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest
@@ -38,7 +40,8 @@ def test_worker_reads_first_from_a_replica_that_answered_its_registration(
 ):
     async def read_chunk():
         info = SimpleNamespace(memory_bytes=0, disk_bytes=0)
-        federation = SimpleNamespace(layout=None, cluster=ClusterConfig())
+        layout = Layout(Schema(chunk_bytes=512, blocks=(), tensors={}))
+        federation = SimpleNamespace(layout=layout, cluster=ClusterConfig())
         worker = Worker(info, federation, REPLICAS, network, tmp_path)
         task = asyncio.create_task(worker.run())
         await asyncio.sleep(0.05)

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NoReturn, Protocol
 
@@ -32,6 +32,9 @@ from blockfed.transport.transfers import (
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
 
+# The names of blocks, or a function that selects them from the fetched version's layout.
+BlockSelection = Sequence[str] | Callable[[Layout], Iterable[str]]
+
 logger = logging.getLogger(__name__)
 
 
@@ -54,7 +57,7 @@ class Profile:
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
     reply = await leader.call(GET_PROFILE, Empty())
-    layout = Layout(Schema.decode_tolerantly(reply.encoded_schema))
+    layout = Layout(Schema.decode_tolerantly(reply.encoded_schema), reply.extensions)
     schema_digest = compute_digest(reply.encoded_schema.encode())
     return Profile(
         layout,
@@ -141,33 +144,30 @@ class VersionFetcher:
     async def fetch_version(
         self,
         sink: ChunkSink,
-        block_names: Sequence[str],
+        blocks: BlockSelection,
         *,
         number: int | None = None,
         after: int | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> tuple[VersionId, Manifest]:
-        """Put `block_names` of version `number`, or of the latest above `after`, into `sink`.
+        """Put `blocks` of version `number`, or of the latest above `after`, into `sink`.
 
         Once it holds a chunk of a version, the fetch completes that version while it is retained.
         """
         async with contextlib.aclosing(VersionLease(self._leader)) as lease:
             if number is not None:
                 await lease.select_version(number)
-            return await self._fetch_version(sink, block_names, number, after, on_progress, lease)
+            return await self._fetch_version(sink, blocks, number, after, on_progress, lease)
 
     async def _fetch_version(
         self,
         sink: ChunkSink,
-        block_names: Sequence[str],
+        blocks: BlockSelection,
         number: int | None,
         after: int | None,
         on_progress: ProgressCallback | None,
         lease: VersionLease,
     ) -> tuple[VersionId, Manifest]:
-        layout = self._profile.layout
-        chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
-        total_bytes = sum(chunk.size for chunk in chunks)
         backoff, policy = Backoff(), _SourcePolicy()
         offer: _Offer | None = None
         started_offer: _Offer | None = None  # the last one of which a chunk was downloaded
@@ -177,6 +177,10 @@ class VersionFetcher:
                 started_offer = await self._resume_version(started_offer, lease)
                 offer = started_offer or offer
                 await lease.select_version(offer.version.number)
+            layout = self._profile.layout.select_extensions(offer.manifest.extensions)
+            block_names = blocks(layout) if callable(blocks) else blocks
+            chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
+            total_bytes = sum(chunk.size for chunk in chunks)
             missing_chunks = list(await sink.begin_version(offer.version, offer.manifest, chunks))
             progress = Progress(total_bytes, on_progress)
             progress.add_bytes(total_bytes - sum(chunk.size for chunk in missing_chunks))

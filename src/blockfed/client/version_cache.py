@@ -147,6 +147,7 @@ class VersionCache:
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> list[Chunk]:
         """Fill the version's file from the local ones, and return the chunks that remain."""
+        self._layout = self._layout.select_extensions(manifest.extensions)
         self._expected = manifest.index_chunks(self._layout)
         self._step_bases = {}
         missing = list(chunks)
@@ -215,7 +216,7 @@ class VersionCache:
         path = manifest_path.with_suffix(".chunks")
         file = self._file if is_own_file else ChunkFile(os.open(path, os.O_RDONLY))
         equal_chunks = []
-        for chunk in chunks:
+        for chunk in (chunk for chunk in chunks if chunk.index in available):
             digest = available[chunk.index].digest
             if digest == self._expected[chunk.index].digest:
                 equal_chunks.append(chunk)

@@ -5,6 +5,7 @@ block's tensors of one kind and dtype in name order, and each section is cut int
 Parameters and buffers are stored as float32 whatever their dtype; constants keep their bytes.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig, EncodingConfig
 from blockfed.model.dtypes import get_dtype
-from blockfed.model.schema import Schema, TensorKind, TensorSchema
+from blockfed.model.schema import Schema, SchemaExtension, TensorKind, TensorSchema
 
 SECTION_ALIGNMENT_BYTES = 64
 
@@ -99,19 +100,35 @@ def get_storage_dtype(kind: TensorKind, dtype: str) -> np.dtype[Any]:
 class Layout:
     """The chunks of a schema. Every node and site derives the same layout from it."""
 
-    def __init__(self, schema: Schema) -> None:
-        self.schema = schema
+    def __init__(self, schema: Schema, extensions: tuple[SchemaExtension, ...] = ()) -> None:
+        self._initial_schema = schema
+        self._last_variant: Layout | None = None
+        self.extensions = extensions
+        self.schema = schema = functools.reduce(Schema.append_extension, extensions, schema)
         self.chunks: list[Chunk] = []
         self.blocks: dict[str, Block] = {}  # shared blocks only
         self.size = 0
+        self.extension_offsets: list[int] = []  # the size before each extension
         self._tensor_offsets: dict[str, int] = {}
 
         names_by_block = defaultdict(list)
         for name, tensor in sorted(schema.tensors.items()):
             names_by_block[tensor.block].append(name)
+        first_names = {extension.blocks[0].name for extension in extensions}
         for config in schema.blocks:
+            if config.name in first_names:
+                self.extension_offsets.append(self.size)
             if not config.private:
                 self._add_block(config, names_by_block[config.name])
+
+    def select_extensions(self, extensions: tuple[SchemaExtension, ...]) -> "Layout":
+        """Return the layout of the initial schema with exactly `extensions`."""
+        if extensions == self.extensions:
+            return self
+        variant = self._last_variant
+        if variant is None or variant.extensions != extensions:
+            self._last_variant = variant = Layout(self._initial_schema, extensions)
+        return variant
 
     def get_trainable_chunks(
         self, block_names: Iterable[str], buffer_only_blocks: Collection[str] = ()
@@ -174,3 +191,10 @@ class Layout:
             )
             self.size += size
         self.size += -self.size % SECTION_ALIGNMENT_BYTES
+
+
+class MutableLayout(Layout):
+    """One layout for all components of a process. Existing chunks keep their index and offset."""
+
+    def set_extensions(self, extensions: tuple[SchemaExtension, ...]) -> None:
+        vars(self).update(vars(self.select_extensions(extensions)))  # atomic for other threads

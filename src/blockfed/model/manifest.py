@@ -2,13 +2,15 @@
 
 import operator
 from collections.abc import Iterable
-from typing import Any, Literal, Self
+from functools import cached_property
+from typing import Annotated, Any, Literal, Self
 
 from pydantic import ConfigDict, Field, PrivateAttr, ValidationInfo, field_validator
 
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Chunk, Layout
-from blockfed.model.record import Count, Digest, Record, is_unknown_code
+from blockfed.model.record import OMIT_IF_EMPTY, Count, Digest, Record, is_unknown_code
+from blockfed.model.schema import SchemaExtension
 
 _ENCODINGS = frozenset(Encoding)
 
@@ -80,7 +82,7 @@ class ManifestHeader(Record):
     format_version: Literal[1] = 1
     number: int
     parent_digest: Digest | None
-    schema_digest: Digest
+    schema_digest: Digest  # of the initial schema
     ledger_digest: Digest
 
     @property
@@ -91,16 +93,29 @@ class ManifestHeader(Record):
 
 
 class Manifest(ManifestHeader):
-    model_config = ConfigDict(extra="forbid")
+    model_config = ConfigDict(extra="forbid", serialize_by_alias=True)
 
     created_at: float  # Unix time
     rollback_of: int | None = None  # the version whose content this one restores
-    blocks: dict[str, BlockEntry]
+    initial_blocks: dict[str, BlockEntry] = Field(alias="blocks")
+    # A site of release 0.2.0 ignores these, and so keeps training the initial model.
+    extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
+    appended_blocks: Annotated[dict[str, BlockEntry], OMIT_IF_EMPTY] = {}
+
+    @cached_property
+    def blocks(self) -> dict[str, BlockEntry]:
+        return self.initial_blocks | self.appended_blocks
+
+    @property
+    def new_extension(self) -> SchemaExtension | None:
+        """The extension that this version added."""
+        return next((e for e in self.extensions if e.version_number == self.number), None)
 
     def index_chunks(
         self, layout: Layout, block_names: Iterable[str] | None = None
     ) -> dict[int, StoredChunk]:
         """Return the stored chunks of `block_names`, by default all blocks, by chunk index."""
+        layout = layout.select_extensions(self.extensions)
         return {
             chunk.index: stored
             for name in (self.blocks if block_names is None else block_names)

@@ -8,6 +8,9 @@ import sys
 from collections.abc import Collection, Mapping, Sequence
 from enum import StrEnum
 from functools import cached_property
+from typing import Annotated
+
+from pydantic import Field
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
@@ -22,7 +25,7 @@ from blockfed.model.lookup_tables import (
     infer_index_source,
     select_large_tables,
 )
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 
 DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
 
@@ -47,16 +50,48 @@ class TensorSchema(TensorHeader):
     kind: TensorKind
 
 
+class SchemaExtension(Record):
+    """The blocks that one `model extend` appended."""
+
+    version_number: int = 0  # of the first version that has them; the leader sets it
+    blocks: Annotated[tuple[BlockConfig, ...], Field(min_length=1)]
+    tensors: dict[str, TensorSchema]
+    file_metadata: dict[str, str] = {}  # the new and the changed keys
+    lookup_tables: LookupTables = {}
+
+
 class Schema(Record):
-    """The immutable structure of a federation's model."""
+    """The structure of a federation's model. An extension only appends to it."""
 
     chunk_bytes: int
     blocks: tuple[BlockConfig, ...]
-    tensors: dict[str, TensorSchema]
+    tensors: dict[str, TensorSchema]  # the initial ones in name order, then each extension's
     encodings: EncodingConfig = EncodingConfig()  # for protocol 1; see `Settings.encodings`
     # The model file's metadata, which an export repeats.
     file_metadata: dict[str, str] = {}
     declared_tables: LookupTables | None = None  # None in a schema that release 0.1.0 stored
+    # By block of an extension: the number of the first version that has it.
+    appended_blocks: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
+
+    def append_extension(self, extension: SchemaExtension) -> "Schema":
+        numbers = {block.name: extension.version_number for block in extension.blocks}
+        existing_blocks = numbers.keys() & {block.name for block in self.blocks}
+        if names := existing_blocks | (extension.tensors.keys() & self.tensors.keys()):
+            raise ConfigurationError(f"the model already has {format_names(names)}")
+        return Schema(
+            chunk_bytes=self.chunk_bytes,
+            blocks=self.blocks + extension.blocks,
+            tensors=self.tensors | extension.tensors,
+            encodings=self.encodings,
+            file_metadata=self.file_metadata | extension.file_metadata,
+            declared_tables=self.lookup_tables | extension.lookup_tables,
+            appended_blocks=self.appended_blocks | numbers,
+        )
+
+    def list_absent_blocks(self, tensor_names: Collection[str]) -> set[str]:
+        """Return the appended blocks that a module with `tensor_names` does not have yet."""
+        blocks = {tensor.block for name, tensor in self.tensors.items() if name in tensor_names}
+        return self.appended_blocks.keys() - blocks
 
     @cached_property
     def lookup_tables(self) -> LookupTables:

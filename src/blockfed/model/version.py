@@ -6,6 +6,7 @@ from typing import Self
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, Manifest, ManifestHeader, VersionId
 from blockfed.model.record import Digest, Record, compute_digest
+from blockfed.model.schema import SchemaExtension
 
 
 class VersionRecord(Record):
@@ -21,7 +22,9 @@ class VersionRecord(Record):
         ledger: Ledger,
         created_at: float,
         rollback_of: int | None = None,
+        extensions: tuple[SchemaExtension, ...] = (),
     ) -> Self:
+        appended_names = {block.name for extension in extensions for block in extension.blocks}
         ledger_json = ledger.model_dump_json()
         manifest = Manifest(
             number=parent.number + 1 if parent else 0,
@@ -30,7 +33,9 @@ class VersionRecord(Record):
             ledger_digest=compute_digest(ledger_json.encode()),
             created_at=created_at,
             rollback_of=rollback_of,
-            blocks=blocks,
+            blocks={name: e for name, e in blocks.items() if name not in appended_names},
+            extensions=extensions,
+            appended_blocks={name: e for name, e in blocks.items() if name in appended_names},
         )
         return cls(manifest_json=manifest.model_dump_json(), ledger_json=ledger_json)
 

@@ -25,6 +25,7 @@ from blockfed.model.best_versions import (
 )
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
+from blockfed.model.layout import Layout
 from blockfed.model.record import Digest, describe_validation_error
 from blockfed.model.version import VersionRecord
 from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
@@ -214,8 +215,8 @@ class Operator(Session):
                 f"PEFT would ignore the tensor names of a whole version in {path}; "
                 "use --adapter DIRECTORY or Operator.export_adapter"
             )
-        version = self._download_version(profile, path.parent, number, timeout, on_progress)
-        write_version_file(path, schema, version)
+        version, layout = self._download_version(profile, path.parent, number, timeout, on_progress)
+        write_version_file(path, layout.schema, version)
         return version.number
 
     def export_adapter(
@@ -228,10 +229,10 @@ class Operator(Session):
     ) -> int:
         """Like `export_version`, but write a directory for `PeftModel.from_pretrained`."""
         profile = self.run_coroutine(fetch_profile(self._leader), timeout)
-        index = read_adapter_index(profile.layout)
+        read_adapter_index(profile.layout)  # raises before the download
         directory = create_directory(Path(output_directory))
-        version = self._download_version(profile, directory, number, timeout, on_progress)
-        write_adapters(directory, index, profile.layout.schema, version)
+        version, layout = self._download_version(profile, directory, number, timeout, on_progress)
+        write_adapters(directory, read_adapter_index(layout), layout.schema, version)
         return version.number
 
     def get_registry(self, timeout: float | None = None) -> membership.Registry:
@@ -315,8 +316,7 @@ class Operator(Session):
         number: int | None,
         timeout: float | None,
         on_progress: ProgressCallback | None,
-    ) -> Version:
-        block_names = list(profile.layout.blocks)
+    ) -> tuple[Version, Layout]:
         with contextlib.ExitStack() as stack:
             directory = stack.enter_context(
                 tempfile.TemporaryDirectory(dir=parent_directory, ignore_cleanup_errors=True)
@@ -328,10 +328,12 @@ class Operator(Session):
             cache = VersionCache(Path(directory), profile.layout)
             stack.callback(cache.close_files)  # NFS cannot remove a directory with an open file
             fetch = VersionFetcher(self._leader, profile).fetch_version(
-                cache, block_names, number=number, on_progress=on_progress
+                cache, lambda layout: layout.blocks, number=number, on_progress=on_progress
             )
             version_id, manifest = self.run_coroutine(fetch, timeout)
-            return replace(cache.open_version(version_id, manifest, block_names), file=None)
+            layout = profile.layout.select_extensions(manifest.extensions)
+            version = cache.open_version(version_id, manifest, list(layout.blocks))
+            return replace(version, file=None), layout
 
     async def _write_credential(self) -> None:
         """Sign locally if possible, which also replaces a certificate that has expired."""

@@ -27,6 +27,7 @@ from blockfed.model.record import (
     Record,
     is_unknown_code,
 )
+from blockfed.model.schema import SchemaExtension
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import Envelope, PublicKey
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Frame, Role, Upload
@@ -77,7 +78,7 @@ class Declaration(Record):
         Field(max_length=MAX_TRAINED_COUNT_KEYS),
         OMIT_IF_EMPTY,
     ] = {}
-    # The parameters whose delta is zero. Bit N stands for the schema's Nth tensor, by name.
+    # The parameters whose delta is zero. Bit N stands for the schema's Nth tensor.
     unchanged_mask: Annotated[
         str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
     ] = ""
@@ -226,7 +227,8 @@ class ChunkIndexes(Record):
 
 
 class SiteProfile(Record):
-    encoded_schema: str
+    encoded_schema: str  # the initial one
+    extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
     modalities: tuple[str, ...]
     feature_level: int = 1  # a request may have the fields of protocol versions up to this one
     upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's

@@ -7,6 +7,7 @@ from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import OMIT_IF_EMPTY, PositiveNumber, Record
+from blockfed.model.schema import SchemaExtension
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
@@ -86,6 +87,7 @@ class Assign(Command):
     mirror: WorkerInfo | None  # receives the second copy of each persisted chunk
     heads: LastBatchIds
     sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
+    extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
 
 
 class ShardCommand(Command):

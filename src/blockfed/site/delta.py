@@ -117,7 +117,7 @@ class DeltaEncoder:
         blocks = set(self._block_names).difference(self.buffer_only_blocks)
         mask = sum(
             1 << index
-            for index, (name, tensor) in enumerate(sorted(tensors.items()))
+            for index, (name, tensor) in enumerate(tensors.items())
             if tensor.kind is TensorKind.PARAMETER
             and tensor.block in blocks
             and name not in self.changed_tensors

@@ -123,23 +123,27 @@ class Site:
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         profile = await self.get_profile()
-        layout = profile.layout
+
+        def select_blocks(layout: Layout) -> list[str]:
+            if site_blocks_only:
+                return layout.get_permitted_blocks(profile.modalities)
+            return list(layout.blocks)
+
         self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
         while True:
-            block_names = list(layout.blocks)
-            if site_blocks_only:
-                block_names = layout.get_permitted_blocks(profile.modalities)
             fetcher.highest_seen = read_highest_version(self._directory)
-            cache = VersionCache(self._directory / "cache", layout)
+            cache = VersionCache(self._directory / "cache", profile.layout)
             try:
                 version, manifest = await fetcher.fetch_version(
-                    cache, block_names, number=number, after=after, on_progress=on_progress
+                    cache, select_blocks, number=number, after=after, on_progress=on_progress
                 )
             except BaseException:
                 cache.close_files()
                 raise
+            layout = profile.layout.select_extensions(manifest.extensions)
             self._profile = profile = replace(
                 profile,
+                layout=self._select_newest_layout(layout, version.number),
                 feature_level=fetcher.feature_level,
                 upload_encodings=fetcher.upload_encodings,
                 frozen_blocks=fetcher.frozen_blocks,
@@ -151,6 +155,7 @@ class Site:
             attestation = self._leader.attestation
             # A concurrent fetch, even by another process, may have exposed a higher version.
             if await asyncio.to_thread(record_version, self._directory, version, attestation):
+                block_names = select_blocks(layout)
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
 
     async def reopen_version(
@@ -165,22 +170,28 @@ class Site:
         if seen is None or version.number > seen.number:
             raise unknown_base
         profile = await self.get_profile()
-        layout = profile.layout
-        block_names = layout.get_permitted_blocks(profile.modalities)
-        chunks = [chunk for name in block_names for chunk in layout.blocks[name].chunks]
-        cache = VersionCache(self._directory / "cache", layout)
+
+        def select_blocks(layout: Layout) -> list[str]:
+            return layout.get_permitted_blocks(profile.modalities)
+
+        cache = VersionCache(self._directory / "cache", profile.layout)
         actual, manifest = version, cache.find_manifest(version)
+        layout = profile.layout.select_extensions(manifest.extensions if manifest else ())
+        chunks = [chunk for name in select_blocks(layout) for chunk in layout.blocks[name].chunks]
         if manifest is None or await cache.begin_version(version, manifest, chunks):
             try:  # with a new fetcher, which allows a number below the highest one seen
                 actual, manifest = await VersionFetcher(self._leader, profile).fetch_version(
-                    cache, block_names, number=version.number, on_progress=on_progress
+                    cache, select_blocks, number=version.number, on_progress=on_progress
                 )
             except VersionUnavailableError as error:
                 detail = f"{error}; fetch the latest version and retrain"
                 raise UpdateRefusedError(RefusalReason.STALE_BASE_VERSION, detail) from None
         if actual != version or manifest.number != version.number:
             raise unknown_base
-        return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+        layout = profile.layout.select_extensions(manifest.extensions)
+        newest_layout = self._select_newest_layout(layout, version.number)
+        self._profile = replace(await self.get_profile(), layout=newest_layout)
+        return await asyncio.to_thread(cache.open_version, version, manifest, select_blocks(layout))
 
     async def submit_update(
         self,
@@ -282,6 +293,11 @@ class Site:
         causes = [*filter(None, errors), *(f"the update is {sender.state}" for sender in senders)]
         return str(causes[0]) if causes else None
 
+    def _select_newest_layout(self, layout: Layout, version_number: int) -> Layout:
+        """Return `layout`, unless the profile has an extension after version `version_number`."""
+        known = self._profile.layout if self._profile else layout
+        return known if any(e.version_number > version_number for e in known.extensions) else layout
+
     async def _persist_update(self, update: PendingUpdate) -> bool:
         async def wait_until_final() -> bool:
             await asyncio.wait([update.task])
@@ -344,6 +360,10 @@ class Site:
 
         profile = await self.get_profile()
         layout = profile.layout
+        if max(entry.record.checksums, default=-1) >= len(layout.chunks):
+            self._outbox.remove_entry(entry)
+            detail = "a restore has removed the model extension that the update belongs to"
+            raise UpdateRefusedError(RefusalReason.UNKNOWN_BASE_VERSION, detail)
         # The sender's rate counts the bytes of the schema's encoding, and a sample those sent.
         schema_bytes = sum(layout.chunks[i].max_upload_bytes for i in entry.record.checksums)
         sent_bytes, sample = entry.estimate_size(layout), self._selector.sample

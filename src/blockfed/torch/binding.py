@@ -54,7 +54,8 @@ class ModelMismatchError(ConfigurationError):
 class ModelBinding:
     """The tensors of `model` by their names in `schema`. The constructor validates the match.
 
-    The model may omit, as a whole, any block that needs a modality outside `site_modalities`.
+    The model may omit, as a whole, any block that needs a modality outside `site_modalities`, and
+    any that `model extend` has appended.
     """
 
     def __init__(self, model: nn.Module, schema: Schema, site_modalities: Collection[str]) -> None:
@@ -74,6 +75,8 @@ class ModelBinding:
         for name, tensor in self.tensors.items():
             self.block_tensors[schema.tensors[name].block][name] = tensor
 
+        self.absent_blocks = schema.list_absent_blocks({*self.tensors, *self.quantized_tensors})
+        self.permitted_blocks -= self.absent_blocks
         private_blocks = {block.name for block in schema.blocks if block.private}
         self.shared_blocks = self.block_tensors.keys() - private_blocks
         self.shared_tensors = self.get_tensors(self.shared_blocks)

@@ -116,6 +116,8 @@ class BlockSelector:
 def _is_eligible(binding: ModelBinding, block: str, block_counts: Mapping[str, int]) -> bool:
     if block_counts[block] == 0:
         logger.debug("block %s is not declared: its example count is 0", block)
+    elif block in binding.absent_blocks:
+        logger.debug("block %s is not declared: the module does not have it", block)
     elif block not in binding.permitted_blocks:
         logger.warning("block %s is not declared: the site lacks its modalities", block)
     return block_counts[block] > 0 and block in binding.permitted_blocks

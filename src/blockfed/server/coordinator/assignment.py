@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.model.manifest import Manifest
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.workers import (
     ASSIGN,
@@ -30,13 +31,18 @@ logger = logging.getLogger(__name__)
 
 
 async def assign_chunks(
-    context: LeaderContext, measured_weights: Mapping[str, float] | None, *, may_copy: bool
+    context: LeaderContext,
+    manifest: Manifest,
+    measured_weights: Mapping[str, float] | None,
+    *,
+    may_copy: bool,
 ) -> Assignment | None:
     """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
 
-    Returns None if no worker is eligible. `may_copy=False` discards the accumulators.
+    `manifest` is the latest version's, or that of a candidate that extends it. Returns None if no
+    worker is eligible. `may_copy=False` discards the accumulators.
     """
-    state_store = context.state_store
+    state_store, layout = context.state_store, context.layout.select_extensions(manifest.extensions)
     holders = await _locate_accumulators(context) if may_copy else None
     workers = context.pool.list_eligible_workers()
     if not workers:
@@ -45,9 +51,9 @@ async def assign_chunks(
         await reset_round(context, {}, "an accumulator is lost with its owner and its backup")
 
     placement = place_chunks(
-        context.layout, workers, state_store.site_counts, state_store.placement, measured_weights
+        layout, workers, state_store.site_counts, state_store.placement, measured_weights
     )
-    stored_chunks = state_store.round.parent.manifest.index_chunks(context.layout)
+    stored_chunks = manifest.index_chunks(layout)
     stamp = context.issue_stamp()
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Assign:
@@ -60,14 +66,15 @@ async def assign_chunks(
             mirror=placement.select_mirror(worker_index),
             heads=state_store.round.heads,
             sources=_select_sources(placement, worker_index, holders or {}),
+            extensions=manifest.extensions,
         )
 
-    bytes_per_worker = 2 * context.layout.size / len(workers)
+    bytes_per_worker = 2 * layout.size / len(workers)
     await context.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
     if placement != state_store.placement:
         await state_store.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
-    admission = Admission(context.layout, placement, state_store.site_counts)
+    admission = Admission(layout, placement, state_store.site_counts)
     previous_balancer = context.assignment.balancer if context.assignment else None
     balancer = Balancer(placement, get_monotonic_time(), previous_balancer)
     return Assignment(stamp, placement, admission, balancer)

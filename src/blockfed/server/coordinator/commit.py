@@ -115,4 +115,7 @@ async def _build_record(
     )
     ledger = ledger.replace(evaluations=evaluations)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
-    return VersionRecord.build(parent, schema_digest, entries, ledger, time.time(), rollback_of)
+    extensions = context.layout.extensions
+    return VersionRecord.build(
+        parent, schema_digest, entries, ledger, time.time(), rollback_of, extensions
+    )

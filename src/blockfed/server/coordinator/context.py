@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.model.layout import Layout
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
@@ -64,7 +65,6 @@ class LeaderContext:
         throttle: ReaderThrottle,
     ) -> None:
         self.federation = federation
-        self.layout = federation.layout
         self.replicas = replicas
         self.network = network
         self.leadership = leadership
@@ -101,6 +101,10 @@ class LeaderContext:
             self._handle_report,
             self.driver_signal.notify,
         )
+
+    @property
+    def layout(self) -> Layout:
+        return self.state_store.round.layout
 
     @property
     def routing(self) -> Routing | None:

@@ -197,7 +197,8 @@ class Driver:
             self._assignment_attempt_count += 1
             may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS
             context.set_activity("the workers to take over chunks and their accumulators")
-            new = await assign_chunks(context, weights, may_copy=may_copy)
+            manifest = context.state_store.round.parent.manifest
+            new = await assign_chunks(context, manifest, weights, may_copy=may_copy)
         self._assignment_attempt_count = 0
         if new:
             await resume_uploads(context, new)

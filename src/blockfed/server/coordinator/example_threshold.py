@@ -35,7 +35,7 @@ def find_smallest_cohorts(
         for update in updates
     ]
     tensor_bits: dict[str, dict[str, int]] = defaultdict(dict)
-    for index, (name, tensor) in enumerate(sorted(schema.tensors.items())):
+    for index, (name, tensor) in enumerate(schema.tensors.items()):
         if tensor.kind is TensorKind.PARAMETER:
             tensor_bits[tensor.block][name] = index
     cohorts = defaultdict(list)

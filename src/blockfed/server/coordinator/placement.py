@@ -78,8 +78,13 @@ def place_chunks(
     old_owners: list[int | None] = [None] * len(layout.chunks)
     may_rebalance = True
     if previous:
-        old_owners = [worker_indexes.get(previous.workers[i].worker_id) for i in previous.owners]
-        may_rebalance = bool(measured_weights) or not worker_indexes.keys() < previous.worker_ids
+        for index, owner in enumerate(previous.owners[: len(old_owners)]):
+            old_owners[index] = worker_indexes.get(previous.workers[owner].worker_id)
+        is_resized = len(previous.owners) != len(old_owners)  # by an extension of the model
+        may_rebalance = bool(measured_weights) or not (
+            worker_indexes.keys() < previous.worker_ids
+            or (is_resized and worker_indexes.keys() == previous.worker_ids)
+        )
     measured_weights = measured_weights or (previous.measured_weights if previous else {})
     weights = [measured_weights.get(worker.worker_id, worker.weight) for worker in workers]
     owners = _select_owners(layout, weights, site_counts, old_owners, may_rebalance=may_rebalance)

@@ -78,5 +78,11 @@ def build_successor(
     )
     ledger = append_actions(ledger, parent, actions)
     return VersionRecord.build(
-        parent.id, manifest.schema_digest, blocks, ledger, time.time(), restored_number
+        parent.id,
+        manifest.schema_digest,
+        blocks,
+        ledger,
+        time.time(),
+        restored_number,
+        manifest.extensions,
     )

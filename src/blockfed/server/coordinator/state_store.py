@@ -109,7 +109,8 @@ class StateStore:
         state: ClusterState,
     ) -> Self:
         await history.load_chain(state.latest)
-        open_round = OpenRound(layout, await history.read_record(state.latest))
+        latest = await history.read_record(state.latest)
+        open_round = OpenRound(layout.select_extensions(latest.manifest.extensions), latest)
         for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
             open_round.append_batch(BatchRecord.decode(value))
             await asyncio.sleep(0)  # a large round takes longer than the leader timeout
@@ -245,7 +246,7 @@ class StateStore:
             return False
         self.history.append_record(record)
         self.state = state
-        self.round = OpenRound(self.round.layout, record)
+        self._open_round(record)
         self.actions = list_new_actions(record.ledger, self.actions)
         self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
         self.refusals.round_counts.clear()
@@ -317,6 +318,14 @@ class StateStore:
                 Transaction(deletes=[record.key for record in part])
             )
             self.refusals.remove_records(part)
+
+    def _open_round(self, parent: VersionRecord) -> None:
+        if not parent.manifest.new_extension:
+            self.round = OpenRound(self.round.layout, parent)
+            return
+        layout = self.round.layout.select_extensions(parent.manifest.extensions)
+        self.round, self.sites, self.site_counts = OpenRound(layout, parent), {}, Counter()
+        self._index_sites(list(self.registry.values()))
 
     def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks

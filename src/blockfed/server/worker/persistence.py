@@ -1,13 +1,15 @@
 """The chunks of updates whose sites have exited, on disk until their outcomes are final.
 
 Each stream writes one file, `EPOCH-SEQUENCE-RANDOM`: the chunks at their offsets in the layout,
-then a footer. The processes of a machine share the directory, and read each other's files.
+then a footer. The footer follows the initial model, or the last extension that the file has a chunk
+of. The processes of a machine share the directory, and read each other's files.
 """
 
 import asyncio
 import contextlib
 import errno
 import hmac
+import itertools
 import logging
 import os
 import re
@@ -42,6 +44,7 @@ MAX_UNSYNCED_BYTES = 16 << 20  # of one stream, so that its last sync ends withi
 SCAN_INTERVAL_SECONDS = 1
 SCAN_SECONDS_PER_FILE = 1e-3  # of pause; a scan then takes about 1% of a core
 STAT_BLOCK_BYTES = 512
+FOOTER_PREFIX = b'{"checksums":'
 
 logger = logging.getLogger(__name__)
 
@@ -214,7 +217,9 @@ class PersistedChunks:
 
     def _finish_file(self, file: ChunkFile, footer: _Footer) -> None:
         content = footer.encode()
-        if os.pwrite(file.descriptor, content, self._layout.size) < len(content):
+        last_chunk = self._layout.chunks[max(footer.checksums)]
+        offset = min(o for o in self._list_footer_offsets() if o > last_chunk.offset)
+        if os.pwrite(file.descriptor, content, offset) < len(content):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         os.fsync(file.descriptor)
         drop_cached_pages(file.descriptor)
@@ -223,13 +228,18 @@ class PersistedChunks:
     def _read_footers(self, names: Iterable[str]) -> _Locations:
         """A file without a footer is incomplete."""
         locations: _Locations = {}
-        for path in map(self._directory.joinpath, names):
+        paths = map(self._directory.joinpath, names)
+        for path, offset in itertools.product(paths, self._list_footer_offsets()):
             with contextlib.suppress(OSError, ValidationError), path.open("rb") as file:
-                file.seek(self._layout.size)
-                footer = _Footer.decode(file.read())
-                for index in footer.checksums:
-                    locations.setdefault(index, []).append((path, footer))
+                file.seek(offset)
+                if file.read(len(FOOTER_PREFIX)) == FOOTER_PREFIX:
+                    footer = _Footer.decode(FOOTER_PREFIX + file.read())
+                    for index in footer.checksums:
+                        locations.setdefault(index, []).append((path, footer))
         return locations
+
+    def _list_footer_offsets(self) -> list[int]:
+        return sorted({*self._layout.extension_offsets, self._layout.size})
 
     def _read_chunk(self, index: int, path: Path, footer: _Footer) -> memoryview | None:
         try:

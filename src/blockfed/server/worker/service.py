@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from blockfed.codec.kernels import view_bytes, view_values
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
+from blockfed.model.layout import MutableLayout
 from blockfed.protocol import persistence, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Empty, Frame, FrameReader, Network, Peer, Role, Router
@@ -50,7 +51,7 @@ class Worker:
     ) -> None:
         self.info = info
         self._state = WorkerState(info)
-        self._layout = federation.layout
+        self._layout = MutableLayout(federation.layout.schema)
         self._replicas = replicas
         self._network = network
         self._timeout = federation.cluster.worker_timeout_seconds
@@ -197,6 +198,7 @@ class Worker:
         self._state.fence_command(command)
         if self._state.shard and command.stamp < self._state.shard.id:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
+        self._layout.set_extensions(command.extensions)
         shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
         self._state.shard, self._state.mirror = shard, command.mirror
         self.staging.remove_moved_chunks(shard.chunks)

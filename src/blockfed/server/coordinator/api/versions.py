@@ -21,6 +21,7 @@ async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfi
     modalities = await _get_modalities(context, peer)
     return SiteProfile(
         encoded_schema=context.federation.encoded_schema,
+        extensions=context.layout.extensions,
         modalities=modalities,
         feature_level=context.state_store.state.feature_level,
         upload_encodings=context.state_store.encodings.upload,
