@@ -17,6 +17,7 @@ from blockfed.client.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.diagnosis import Diagnosis
 from blockfed.site.enrollment import enroll_site
+from blockfed.site.mask_setup import parse_public_key, set_up_masking
 from blockfed.site.policy import EGRESS_STATEMENT, POLICY_FILE_NAME
 
 
@@ -46,3 +47,22 @@ def check_site(site_directory: SiteDirectoryArgument, as_json: JsonOption = Fals
     print_result(findings, "\n".join(map(str, findings)), as_json)
     if fault_count := sum(finding.remedy is not None for finding in findings):
         raise BlockfedError(f"{fault_count} of {len(findings)} checks failed")
+
+
+def configure_masking(
+    site_directory: SiteDirectoryArgument,
+    service_key: Annotated[
+        str, typer.Argument(help="From the mask service's organization, never from the operator.")
+    ],
+    may_replace: Annotated[bool, typer.Option("--replace", help="Replace a pinned key.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """At a hospital: pin the mask service's key and create the signing key. Safe to repeat."""
+    key = parse_public_key(service_key)
+    name, signing_key = set_up_masking(site_directory, key, may_replace=may_replace)
+    text = (
+        f"{site_directory / POLICY_FILE_NAME} pins the key, so this site sends only masked "
+        "updates.\nSend the mask service's organization this line, and the most examples that the "
+        f"site trains on in one round:\n{name} {signing_key}"
+    )
+    print_result({"name": name, "signing_key": signing_key}, text, as_json)

@@ -1,5 +1,6 @@
 """`blockfed init`: creates a federation's directory."""
 
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +9,7 @@ import typer
 from blockfed.cli.options import (
     CHECKPOINT_HELP,
     DEFAULT_DIRECTORY,
+    MASK_PORT,
     REPLICA_PORT,
     REPLICA_PORT_COUNT,
     WORKER_PORT,
@@ -20,7 +22,7 @@ from blockfed.model.config import Settings, list_modalities
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.model.thresholds import compute_thresholds, find_token_sources
 from blockfed.protocol.rpc import Address
-from blockfed.server.cluster.initialize import initialize_federation
+from blockfed.server.cluster.initialize import initialize_federation, read_config
 from blockfed.server.deployment import nodes
 from blockfed.server.metadata.peers import MemberSpec
 
@@ -45,6 +47,14 @@ def create_federation(
             help="Repeat for each worker machine. It uses one port for each core from PORT on.",
         ),
     ] = None,
+    mask_node: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="HOST[:PORT]",
+            help="With secure aggregation, repeat for each node of the second organization's mask "
+            "service. Default, if all replicas are local: a local service for trials.",
+        ),
+    ] = None,
     sites: Annotated[
         int,
         typer.Option(min=1, help="Refuse a model that has too many blocks for this many sites."),
@@ -54,12 +64,24 @@ def create_federation(
     replicas = _parse_addresses("replica", replica or LOCAL_REPLICAS, REPLICA_PORT)
     default_worker = Address(node="worker-0", host=replicas[0].host, port=WORKER_PORT)
     workers = _parse_addresses("worker", worker or [], WORKER_PORT) or [default_worker]
-    _check_ports(replicas, workers)
+    mask_nodes = _parse_addresses("mask", mask_node or [], MASK_PORT)
+    needs_local_service = not mask_nodes and read_config(config).secure_aggregation.enabled
+    local_mask_nodes = _list_local_mask_nodes(replicas) if needs_local_service else []
+    _check_ports(replicas, workers, mask_nodes or local_mask_nodes)
     members = [
         MemberSpec(address=a, etcd_peer_port=a.port + 1, etcd_client_port=a.port + 2)
         for a in replicas
     ]
-    federation = initialize_federation(config, model, directory, members, workers, sites)
+    federation = initialize_federation(
+        config,
+        model,
+        directory,
+        members,
+        workers,
+        sites,
+        mask_nodes=mask_nodes,
+        local_mask_nodes=local_mask_nodes,
+    )
     layout = federation.layout
     print(
         f"Created {federation.name!r} in {directory}: {len(layout.blocks)} shared blocks, "
@@ -68,6 +90,24 @@ def create_federation(
         f"each directory in {directory / nodes.NODES_DIRECTORY_NAME} to its machine."
     )
     _print_lookup_tables(layout.schema, federation.initial_settings)
+    if mask_nodes:
+        credentials_directory = directory / nodes.MASK_CREDENTIALS_DIRECTORY_NAME
+        print(f"Send {credentials_directory} to the organization that runs the mask service.")
+    elif local_mask_nodes:
+        service_directory = directory / nodes.MASK_SERVICE_DIRECTORY_NAME
+        print(
+            f"The mask service in {service_directory} is for trials: you hold its key, so it hides "
+            "no update from you. Register joined sites with `blockfed masks add-local-sites "
+            f"--directory {service_directory} SITE_DIRECTORY...`."
+        )
+
+
+def _list_local_mask_nodes(replicas: list[Address]) -> list[Address]:
+    """Return three addresses after the replicas' ports, or none unless every replica is local."""
+    if not all(ip_address(nodes.get_listen_host(a.host)).is_loopback for a in replicas):
+        return []
+    last = max(replicas, key=lambda address: address.port)
+    return [last.replace(node=f"mask-{n}", port=last.port + 10 * (n + 1)) for n in range(3)]
 
 
 def _print_lookup_tables(schema: Schema, settings: Settings) -> None:
@@ -108,14 +148,18 @@ def _parse_addresses(role: str, texts: list[str], default_port: int) -> list[Add
     ]
 
 
-def _check_ports(replicas: list[Address], workers: list[Address]) -> None:
+def _check_ports(
+    replicas: list[Address], workers: list[Address], mask_nodes: list[Address]
+) -> None:
     """Raise if two nodes need one port. A worker's process count is not known yet."""
     owners: dict[tuple[str, int], Address] = {}
-    for address in (*replicas, *workers):
-        port_count = REPLICA_PORT_COUNT if address in replicas else 1
+    port_counts = dict.fromkeys(replicas, REPLICA_PORT_COUNT) | dict.fromkeys(workers, 1)
+    port_counts |= dict.fromkeys(mask_nodes, nodes.MASK_PORT_COUNT)
+    for address, port_count in port_counts.items():
         for port in range(address.port, address.port + port_count):
             if (owner := owners.setdefault((address.host, port), address)) != address:
                 raise ConfigurationError(
                     f"{owner} and {address} both need port {port}; "
-                    f"a replica uses {REPLICA_PORT_COUNT} consecutive ports"
+                    f"a replica uses {REPLICA_PORT_COUNT} consecutive ports, and a mask node "
+                    f"{nodes.MASK_PORT_COUNT}"
                 )

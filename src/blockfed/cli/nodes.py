@@ -13,11 +13,11 @@ from blockfed.cli.options import (
     parse_size,
 )
 from blockfed.errors import ConfigurationError
-from blockfed.server.cluster.initialize import get_listen_host
 from blockfed.server.cluster.process import NodeProcess, supervise_processes
 from blockfed.server.cluster.replica_node import run_replica
 from blockfed.server.cluster.worker_node import count_cores, run_workers
 from blockfed.server.deployment import nodes
+from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.server.monitoring.logs import configure_logging
 from blockfed.storage.records import read_record
 
@@ -42,6 +42,9 @@ def start_cluster(
     ]
     if not commands:
         raise ConfigurationError(f"{nodes_directory} holds no node; run `blockfed init` first")
+    mask_directory = directory / nodes.MASK_SERVICE_DIRECTORY_NAME / nodes.NODES_DIRECTORY_NAME
+    for path in sorted(mask_directory.glob(f"*/{nodes.MASK_NODE_FILE_NAME}")):
+        commands.append(["masks", "node", str(path.parent)])
     supervise_processes([NodeProcess(command) for command in commands])
 
 

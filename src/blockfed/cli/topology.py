@@ -20,9 +20,9 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Role
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster import expansion
-from blockfed.server.cluster.initialize import get_listen_host
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.gateway import render_haproxy_config
+from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import write_record
 from blockfed.transport.tls import Credentials

@@ -204,8 +204,6 @@ class SecureAggregationConfig(Record):
     enabled: StrictBool = False
     max_delta: PositiveNumber = 1  # bounds each element of a parameter delta
     max_buffer_value: PositiveNumber = 1024  # bounds each element of a buffer
-    # The host:port of each mask node. If empty, `init` creates a local service for trials.
-    nodes: tuple[str, ...] = ()
     local_weight_limit: PositiveNumber = 4096  # of each site that a local service registers
 
 

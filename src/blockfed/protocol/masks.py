@@ -89,6 +89,14 @@ class Envelope(Record):
         """Raises ValueError for an invalid `header_json`."""
         return EnvelopeHeader.decode(self.header_json)
 
+    @property
+    def sections(self) -> tuple[MaskedSection, ...]:
+        """Empty for an invalid `header_json`."""
+        try:
+            return self.header.sections
+        except ValueError:
+            return ()
+
     @cached_property
     def digest(self) -> Digest:
         return compute_digest(self.encode())
@@ -148,8 +156,9 @@ class ReadMaskSums(Record):
 
 def list_mask_nodes(nodes: Sequence[Address], chunk_index: int) -> list[Address]:
     """Return `nodes` in order of preference. The first one prepares the chunk's mask sum."""
-    first = chunk_index % len(nodes)
-    return [*nodes[first:], *nodes[:first]]
+    cycle, first = divmod(chunk_index, len(nodes))
+    step = -1 if cycle % 2 else 1  # two nodes share the chunks of a failed one
+    return [nodes[(first + step * rank) % len(nodes)] for rank in range(len(nodes))]
 
 
 _LEADER, _LIMIT = {Role.REPLICA}, MAX_RECORD_BYTES

@@ -76,8 +76,8 @@ def read_signing_key(site_directory: Path) -> Ed25519PrivateKey:
     path = site_directory / SIGNING_KEY_FILE_NAME
     if not path.exists():
         raise ConfigurationError(
-            f"{path} does not exist; run `blockfed site mask-setup {site_directory}` with the key "
-            "of the mask service, and send its output to the organization that runs the service"
+            f"{path} does not exist; run `blockfed site mask-setup {site_directory} KEY` with "
+            "the mask service's key, and send its output to the organization that runs the service"
         )
     return read_private_key(path, Ed25519PrivateKey)  # type: ignore[type-abstract]
 

@@ -10,37 +10,43 @@ from typing import Self
 
 from blockfed.errors import BlockfedError
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
-from blockfed.operator.operator import Operator
+from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.rpc import Address
-from blockfed.server.cluster.initialize import initialize_federation, write_worker_directory
+from blockfed.server.cluster.initialize import (
+    initialize_federation,
+    read_config,
+    write_worker_directory,
+)
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.server.cluster.worker_node import resolve_staging_budgets
 from blockfed.server.deployment import nodes
 from blockfed.server.metadata.binary import find_etcd_binary
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.storage.records import read_record, write_record
+from blockfed.testing.masks import LocalOperator
 from blockfed.testing.ports import HOST, PortReservations
 from blockfed.testing.relay import Relay
 from blockfed.testing.relay_process import SITES
 
 START_TIMEOUT_SECONDS = 180
+MASK_NODE_COUNT = 3
 LOG_TAIL_CHARACTERS = 2000
 
 PathLike = str | os.PathLike[str]
 
 
 class LocalNode(NodeProcess):
-    """A replica with its etcd member, or one worker. Signals reach the etcd member too."""
+    """A replica, a worker or a mask node. Signals reach its etcd member too."""
 
     def __init__(
         self,
-        role: str,
+        command: str,
         address: Address,
         directory: Path,
         cores: Sequence[int] | None,
         relay: Relay | None,
     ) -> None:
-        super().__init__([role, str(directory)], directory / "log.txt", cores)
+        super().__init__([*command.split(), str(directory)], directory / "log.txt", cores)
         self.name = address.node
         self.address = address
         self.directory = directory
@@ -83,6 +89,8 @@ class LocalCluster:
         self.federation_directory = self.directory / "federation"
         self.replicas: list[LocalNode] = []
         self.workers: list[LocalNode] = []
+        self.mask_nodes: list[LocalNode] = []  # with secure aggregation
+        self.mask_service_directory = self.federation_directory / nodes.MASK_SERVICE_DIRECTORY_NAME
         self._paths = Path(config_path), Path(model_path)
         self._node_counts = replica_count, worker_count
         self._staging_budgets = staging_memory_bytes, staging_disk_bytes
@@ -102,7 +110,7 @@ class LocalCluster:
                 resources.callback(self._relay.close)
             resources.callback(self._kill_nodes)
             self._start_nodes()
-            self.operator = resources.enter_context(Operator(self.federation_directory))
+            self.operator = resources.enter_context(LocalOperator(self.federation_directory))
             self.wait_until_ready(all_replicas=True)
             self._resources = resources.pop_all()
         return self
@@ -112,17 +120,26 @@ class LocalCluster:
 
     @property
     def nodes(self) -> list[LocalNode]:
-        return [*self.replicas, *self.workers]
+        return [*self.replicas, *self.workers, *self.mask_nodes]
 
     def enroll_site(
-        self, name: str, modalities: Sequence[str] = (), weight_multiplier: float = 1
+        self,
+        name: str,
+        modalities: Sequence[str] = (),
+        weight_multiplier: float = 1,
+        *,
+        weight_limit: float | None = None,
     ) -> Path:
-        """Enroll a site, and return the directory for its `Client`."""
+        """Enroll a site, and return the directory for its `Client`.
+
+        With secure aggregation, the mask service also registers it, with `weight_limit`.
+        """
         return self.operator.enroll_sites(
             {name: modalities},
             self.directory / "sites",
             weight_multiplier=weight_multiplier,
             timeout=START_TIMEOUT_SECONDS,
+            weight_limits=None if weight_limit is None else {name: weight_limit},
         )[name]
 
     def close_round(self, timeout: float | None = 60) -> int:
@@ -209,6 +226,8 @@ class LocalCluster:
                 cause = f"{len(assigned)} workers have chunks"
             elif all_replicas and joining_names:
                 cause = f"replicas {joining_names} have not joined"
+            elif all_replicas and (joining_names := self._list_joining_mask_nodes()):
+                cause = f"mask nodes {joining_names} have not joined"
             else:
                 return
             time.sleep(0.05)
@@ -225,9 +244,21 @@ class LocalCluster:
             )
             for index in range(replica_count)
         ]
+        is_masked = read_config(self._paths[0]).secure_aggregation.enabled
+        mask_nodes = [
+            self._reserve_address(f"mask-{index}", nodes.MASK_PORT_COUNT)
+            for index in range(MASK_NODE_COUNT if is_masked else 0)
+        ]
         self._federation = initialize_federation(
-            *self._paths, self.federation_directory, members, [], self._planned_site_count
+            *self._paths,
+            self.federation_directory,
+            members,
+            [],
+            self._planned_site_count,
+            local_mask_nodes=mask_nodes,
         )
+        for address in mask_nodes:
+            self._start_mask_node(address)
         for member in members:
             directory = self.federation_directory / nodes.NODES_DIRECTORY_NAME / member.address.node
             config = read_record(directory / nodes.REPLICA_FILE_NAME, nodes.ReplicaConfig).replace(
@@ -242,8 +273,29 @@ class LocalCluster:
         for _ in range(worker_count):
             self.add_worker()
 
-    def _reserve_address(self, name: str) -> Address:
-        return Address(node=name, host=HOST, port=self._ports.reserve_port())
+    def _start_mask_node(self, address: Address) -> None:
+        directory = self.mask_service_directory / nodes.NODES_DIRECTORY_NAME / address.node
+        config = read_record(directory / nodes.MASK_NODE_FILE_NAME, nodes.MaskNodeConfig)
+        member = config.members[len(self.mask_nodes)]
+        config = config.replace(
+            public_listen_port=self._add_route(address.node, address.port) or address.port,
+            listen_port=self._add_route(address.node, member.address.port),
+            etcd_peer_listen_port=self._add_route(address.node, member.etcd_peer_port),
+        )
+        write_record(directory / nodes.MASK_NODE_FILE_NAME, config)
+        node = LocalNode("masks node", address, directory, self._server_cores, self._relay)
+        self.mask_nodes.append(node)
+        node.start()
+
+    def _list_joining_mask_nodes(self) -> list[str]:
+        if not self.mask_nodes:
+            return []
+        with MaskAdministrator(self.mask_service_directory) as administrator:
+            statuses = administrator.get_status()
+        return [n.name for n in self.mask_nodes if n.is_running and not statuses[n.name].has_quorum]
+
+    def _reserve_address(self, name: str, port_count: int = 1) -> Address:
+        return Address(node=name, host=HOST, port=self._ports.reserve_ports(port_count))
 
     def _add_route(self, name: str, advertised_port: int) -> int | None:
         """Return the port that node `name` must bind in place of `advertised_port`, if any."""
@@ -263,5 +315,5 @@ class LocalCluster:
         self._relay.set_blocked_links(self._blocked_links)
 
     def _kill_nodes(self) -> None:
-        for node in (*self.workers, *self.replicas):
+        for node in (*self.workers, *self.replicas, *self.mask_nodes):
             node.kill()

@@ -1,9 +1,11 @@
-"""Locks a node's data directory or a backup, and moves one that no process uses."""
+"""Creates, locks and moves the directories of nodes, federations and backups."""
 
 import contextlib
 import fcntl
 import itertools
 import os
+import shutil
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -40,3 +42,23 @@ def move_data_directory(directory: Path, parent_directory: Path, name: str) -> P
     sync_directory(parent_directory)
     sync_directory(directory.parent)
     return target
+
+
+def check_unused_directory(directory: Path) -> None:
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise ConfigurationError(f"{directory} already exists and is not empty")
+
+
+@contextlib.contextmanager
+def create_directory_atomically(directory: Path) -> Iterator[Path]:
+    """Yield a temporary directory, which becomes `directory` unless the block raises."""
+    check_unused_directory(directory)
+    directory = directory.absolute()
+    parent_directory = create_directory(directory.parent)
+    draft = Path(tempfile.mkdtemp(prefix=f".{directory.name}-", dir=parent_directory))
+    try:
+        yield draft
+        draft.replace(directory)
+        sync_directory(parent_directory)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)

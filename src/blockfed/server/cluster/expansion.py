@@ -9,11 +9,11 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.rpc import Address
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster.data_directory import move_data_directory
-from blockfed.server.cluster.initialize import get_listen_host, write_worker_directory
+from blockfed.server.cluster.initialize import write_worker_directory
 from blockfed.server.cluster.keys import issue_node_credentials
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
-from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
+from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig, get_listen_host
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.storage.records import read_record, write_record
 from blockfed.transport.tls import Credentials

@@ -1,8 +1,6 @@
 """Creates a federation's directory: authorities, node directories and version 0."""
 
-import ipaddress
 import shutil
-import tempfile
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 
-from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import (
     DEFAULT_PLANNED_SITE_COUNT,
@@ -26,21 +23,22 @@ from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorKind, build_schema
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.rpc import Address, Peer, Role
-from blockfed.security.authority import (
-    AUTHORITY_DIRECTORY_NAME,
-    CertificateAuthority,
-    generate_credential_id,
+from blockfed.protocol.mask_administration import ReleaseRules
+from blockfed.protocol.rpc import Address
+from blockfed.server.cluster.data_directory import (
+    check_unused_directory,
+    create_directory_atomically,
 )
-from blockfed.server.cluster.keys import issue_node_credentials
+from blockfed.server.cluster.keys import create_authorities, issue_node_credentials
+from blockfed.server.cluster.mask_service import initialize_mask_service, write_mask_credentials
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
-from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
+from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig, get_listen_host
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.record_store import RecordStore
 from blockfed.storage.checkpoint import Checkpoint
-from blockfed.storage.files import create_directory, sync_directory
+from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
 
 PARALLEL_WRITES = 16
@@ -61,10 +59,16 @@ def initialize_federation(
     members: Sequence[MemberSpec],
     workers: Sequence[Address],
     planned_site_count: int = DEFAULT_PLANNED_SITE_COUNT,
+    *,
+    mask_nodes: Sequence[Address] = (),
+    local_mask_nodes: Sequence[Address] = (),
 ) -> Federation:
-    """Create `directory` whole or not at all. It must not exist, or be empty."""
-    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-        raise ConfigurationError(f"{directory} already exists and is not empty")
+    """Create `directory` whole or not at all. It must not exist, or be empty.
+
+    Secure aggregation uses another organization's `mask_nodes`. Without them, a mask service for
+    trials is created in `directory`, at `local_mask_nodes`.
+    """
+    check_unused_directory(directory)
     if len(members) % 2 == 0:
         raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
     config, model = read_config(config_path), Checkpoint(model_path)
@@ -82,11 +86,13 @@ def initialize_federation(
             f"{max_site_count} if no more sites than that will train every block"
         )
 
-    directory = directory.absolute()
-    draft = Path(
-        tempfile.mkdtemp(prefix=f".{directory.name}-", dir=create_directory(directory.parent))
-    )
-    try:
+    is_masked = config.secure_aggregation.enabled
+    if mask_nodes and not is_masked:
+        raise ConfigurationError(f"mask nodes need secure_aggregation.enabled in {config_path}")
+    if is_masked and not (mask_nodes or local_mask_nodes):
+        raise ConfigurationError("secure_aggregation.enabled needs the option --mask-node")
+
+    with create_directory_atomically(directory) as draft:
         first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
         record = _store_initial_version(layout, model, first_replica / nodes.DATA_DIRECTORY_NAME)
         federation = Federation(
@@ -95,17 +101,21 @@ def initialize_federation(
             cluster=config.cluster,
             initial_version=record.id,
             initial_settings=config.settings,
+            secure_aggregation=config.secure_aggregation if is_masked else None,
+            mask_nodes=tuple(mask_nodes or local_mask_nodes) if is_masked else (),
         )
         shutil.copyfile(config_path, draft / "federation.toml")
-        _write_operator_files(draft, federation, members)
+        create_authorities(draft, federation.name, members)
+        write_record(draft / nodes.FEDERATION_FILE_NAME, federation)
+        if is_masked:
+            credentials = write_mask_credentials(draft, federation.name, federation.mask_nodes)
+            if not mask_nodes:
+                service_directory = draft / nodes.MASK_SERVICE_DIRECTORY_NAME
+                initialize_mask_service(credentials, service_directory, ReleaseRules())
         for member in members:
             write_replica_directory(draft, federation, members, member.address)
         for address in workers:
             write_worker_directory(draft, federation, [m.address for m in members], address)
-        draft.replace(directory)
-        sync_directory(directory.parent)
-    finally:
-        shutil.rmtree(draft, ignore_errors=True)
     return federation
 
 
@@ -129,30 +139,6 @@ def write_worker_directory(
     node_directory = _write_node_files(directory, federation, config)
     write_record(node_directory / nodes.WORKER_FILE_NAME, config)
     return node_directory
-
-
-def get_listen_host(host: str) -> str:
-    """Return what to bind: a node that advertises a loopback address stays off the network."""
-    try:
-        address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
-    except ValueError:
-        return "0.0.0.0"
-    return str(address if address.is_loopback else type(address)(0))
-
-
-def _write_operator_files(
-    directory: Path, federation: Federation, members: Sequence[MemberSpec]
-) -> None:
-    CertificateAuthority.create(directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME, "etcd")
-    authority = CertificateAuthority.create(directory / AUTHORITY_DIRECTORY_NAME, federation.name)
-    authority.issue_credentials(
-        Peer(Role.OPERATOR, "operator", generate_credential_id()), directory
-    )
-    replicas = tuple(member.address for member in members)
-    write_record(
-        directory / CONNECTION_FILE_NAME, Connection(federation=federation.name, replicas=replicas)
-    )
-    write_record(directory / nodes.FEDERATION_FILE_NAME, federation)
 
 
 def _write_node_files(

@@ -1,9 +1,11 @@
 """The keys in a node's directory. Only replicas hold signing keys."""
 
 import asyncio
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
+from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import (
@@ -15,7 +17,19 @@ from blockfed.security.renewal import Renewer
 from blockfed.security.revocation import build_next_id
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
+from blockfed.server.metadata.peers import MemberSpec
+from blockfed.storage.records import write_record
 from blockfed.transport.tls import Credentials
+
+
+def create_authorities(directory: Path, name: str, members: Sequence[MemberSpec]) -> None:
+    """Write the authorities of a new cluster, and its operator's credentials and connection."""
+    CertificateAuthority.create(directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME, "etcd")
+    authority = CertificateAuthority.create(directory / AUTHORITY_DIRECTORY_NAME, name)
+    operator = Peer(Role.OPERATOR, "operator", generate_credential_id())
+    authority.issue_credentials(operator, directory)
+    connection = Connection(federation=name, replicas=tuple(member.address for member in members))
+    write_record(directory / CONNECTION_FILE_NAME, connection)
 
 
 def issue_node_credentials(

@@ -1,11 +1,13 @@
 """A node's directory: its configuration, its credentials and its data."""
 
+import ipaddress
 from pathlib import Path
 from typing import Literal
 
 from blockfed.client.connection import NODES_DIRECTORY_NAME as NODES_DIRECTORY_NAME
 from blockfed.client.connection import REPLICA_FILE_NAME as REPLICA_FILE_NAME
 from blockfed.model.record import Count, PositiveCount, PositiveNumber, Record
+from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
 from blockfed.server.metadata.peers import MemberSpec
 
@@ -15,6 +17,12 @@ FEDERATION_FILE_NAME = "federation.json"
 WORKER_FILE_NAME = "worker.json"
 ETCD_CREDENTIALS_DIRECTORY_NAME = "etcd-credentials"
 DATA_DIRECTORY_NAME = "data"
+
+MASK_SERVICE_DIRECTORY_NAME = "mask-service"  # in a federation's directory only for a trial
+MASK_CREDENTIALS_DIRECTORY_NAME = "mask-credentials"  # issued by the federation's authority
+MASK_NODE_FILE_NAME = "mask-node.json"
+MASK_KEY_FILE_NAME = "mask-key.pem"
+MASK_PORT_COUNT = 4  # the public and the internal port, and etcd's peer and client ports
 
 
 class NodeConfig(Record):
@@ -39,6 +47,13 @@ class ReplicaConfig(NodeConfig):
         return next(address for address in self.replicas if address.node == self.name)
 
 
+class MaskNodeConfig(ReplicaConfig):
+    """`members` has the internal addresses, which only the service's own organization uses."""
+
+    public_listen_port: int
+    rules: ReleaseRules
+
+
 class WorkerConfig(NodeConfig):
     address: Address  # of the first process; each further one takes the next port
     replicas: tuple[Address, ...]
@@ -47,3 +62,12 @@ class WorkerConfig(NodeConfig):
     staging_memory_bytes: Count | None = None  # for each process
     staging_disk_bytes: Count | None = None
     weight: PositiveNumber = 1  # of each process, in the placement of chunks
+
+
+def get_listen_host(host: str) -> str:
+    """Return what to bind: a node that advertises a loopback address stays off the network."""
+    try:
+        address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
+    except ValueError:
+        return "0.0.0.0"
+    return str(address if address.is_loopback else type(address)(0))

@@ -60,8 +60,13 @@ class MemberSupervisor:
         network: Network,
         listen_host: str,
         peer_listen_port: int | None = None,
+        requires_verified_disk: bool = False,
     ) -> None:
-        """`peer_listen_port` is the port to bind if a relay or NAT forwards the advertised one."""
+        """`peer_listen_port` is the port to bind if a relay or NAT forwards the advertised one.
+
+        With `requires_verified_disk`, etcd starts only once a member of every other quorum has
+        answered, however long that takes.
+        """
         names = [member.address.node for member in members]
         if name not in names or len(set(names)) < len(names):
             raise ValueError(f"member {names=} must be distinct and include {name=}")
@@ -69,6 +74,7 @@ class MemberSupervisor:
         self.client_url = format_url("127.0.0.1", own_spec.etcd_client_port)
         self.disk_evidence = DiskEvidence()
         self._name = name
+        self._requires_verified_disk = requires_verified_disk
         self._peer_urls = {member.address.node: member.peer_url for member in members}
         self._peers = PeerGroup(name, members, network)
         self._launcher = EtcdLauncher(
@@ -168,6 +174,7 @@ class MemberSupervisor:
                 has_run=self._has_run,
                 is_absence_confirmed=self._peers.is_absence_confirmed,
                 witness=self.disk_evidence.find_witness(identity_file.identity),
+                requires_verified_disk=self._requires_verified_disk,
             )
             if cluster := await self._perform_startup_action(view, identity_file):
                 return cluster

@@ -34,6 +34,7 @@ class StartupView:
     has_run: bool = False  # this process has already run etcd on this disk
     is_absence_confirmed: bool = False  # peers saw this disk run while the absent peers were down
     witness: str | None = None  # a worker or site that has seen a newer generation of this disk
+    requires_verified_disk: bool = False  # as in `MemberSupervisor`
 
 
 def compute_majority(member_count: int) -> int:
@@ -85,8 +86,8 @@ def _is_disk_verified(view: StartupView) -> bool:
     )
     if valid_peer_count >= compute_majority(view.member_count):
         return True
-    if view.witness:  # an absent member may be the only one with what this disk has lost
-        return False
+    if view.witness or view.requires_verified_disk:
+        return False  # an absent member may be the only one with what this disk has lost
     if view.is_absence_confirmed and valid_peer_count + 1 >= compute_majority(view.member_count):
         return True
     return view.majority_seconds >= GRACE_PERIOD_SECONDS

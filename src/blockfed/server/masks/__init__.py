@@ -1,0 +1,1 @@
+"""The mask service of secure aggregation, which a second organization runs."""

@@ -1,0 +1,114 @@
+"""The roster and the latest seal, in the mask service's own etcd. Every read needs a quorum."""
+
+from collections.abc import Sequence
+
+from blockfed.model.capacity import MAX_SITE_COUNT
+from blockfed.model.record import Digest, Record, compute_digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.mask_administration import MaskSite
+from blockfed.server.masks.rules import Roster, Seal
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+
+ROSTER_REVISION_KEY = "masks/roster-revision"
+SITE_PREFIX = "masks/sites/"
+SEAL_KEY = "masks/seal"
+PART_BYTES = 1 << 20  # a seal can exceed the size of an etcd value
+
+
+class SealReference(Record):
+    round_number: int
+    digest: Digest
+
+    @property
+    def part_prefix(self) -> str:
+        return f"{_get_round_prefix(self.round_number)}{self.digest}/"
+
+
+class MaskStore:
+    """Each method raises `StoreUnavailableError` without a quorum."""
+
+    def __init__(self, store: MetadataStore) -> None:
+        self._store = store
+        self._cached_roster: tuple[bytes | None, Roster] = None, {}
+        self._cached_seal: tuple[bytes | None, Seal] = None, Seal()
+
+    async def read_roster(self) -> Roster:
+        return (await self._read_versioned_roster())[1]
+
+    async def add_site(self, site: MaskSite) -> None:
+        await self.change_roster([site], [])
+
+    async def change_roster(self, sites: Sequence[MaskSite], removed_names: Sequence[str]) -> None:
+        """Add `sites`, or change their weight limits, and remove `removed_names`. Idempotent."""
+        while True:
+            revision, roster = await self._read_versioned_roster()
+            _check_new_sites(roster, sites)
+            puts = {SITE_PREFIX + site.name: site.encode() for site in sites}
+            puts[ROSTER_REVISION_KEY] = b"%d" % (int(revision or 0) + 1)
+            deletes = [SITE_PREFIX + name for name in removed_names]
+            transaction = Transaction({ROSTER_REVISION_KEY: revision}, puts, deletes)
+            if (await self._store.transact(transaction)).succeeded:
+                return
+
+    async def read_seal(self) -> Seal:
+        value = await self._store.get(SEAL_KEY)
+        cached_value, seal = self._cached_seal
+        if value is not None and value != cached_value:
+            reference = SealReference.decode(value)
+            content = b"".join((await self._store.get_prefix(reference.part_prefix)).values())
+            if compute_digest(content) != reference.digest:
+                raise StoreUnavailableError(f"the seal of round {reference.round_number} is gone")
+            self._cached_seal = value, (seal := Seal.decode(content))
+        return seal
+
+    async def replace_seal(self, last_seal: Seal, seal: Seal) -> bool:
+        """Store `seal` if `last_seal` is still the latest one, and return whether it was."""
+        last_value = await self._store.get(SEAL_KEY)
+        last_number = SealReference.decode(last_value).round_number if last_value else 0
+        if last_number != last_seal.round_number:
+            return False
+        content = seal.encode()
+        reference = SealReference(round_number=seal.round_number, digest=compute_digest(content))
+        expected = {SEAL_KEY: last_value}
+        *first_parts, last_part = (
+            {f"{reference.part_prefix}{offset:012}": content[offset : offset + PART_BYTES]}
+            for offset in range(0, len(content), PART_BYTES)
+        )
+        commit = Transaction(
+            expected,
+            last_part | {SEAL_KEY: reference.encode()},
+            deleted_prefixes=[_get_round_prefix(last_number)],
+        )
+        for transaction in (*(Transaction(expected, part) for part in first_parts), commit):
+            if not (await self._store.transact(transaction)).succeeded:
+                return False
+        self._cached_seal = reference.encode(), seal
+        return True
+
+    async def _read_versioned_roster(self) -> tuple[bytes | None, Roster]:
+        """Return a revision, and a roster that is at least as new."""
+        revision = await self._store.get(ROSTER_REVISION_KEY)
+        if revision != self._cached_roster[0]:
+            sites = map(MaskSite.decode, (await self._store.get_prefix(SITE_PREFIX)).values())
+            self._cached_roster = revision, {site.name: site for site in sites}
+        return self._cached_roster
+
+
+def _get_round_prefix(round_number: int) -> str:
+    return f"masks/parts/{round_number}/"
+
+
+def _check_new_sites(roster: Roster, sites: Sequence[MaskSite]) -> None:
+    """Raise unless each name has one key and each key one name, so that no site counts twice."""
+    keys = {site.name: site.signing_key for site in roster.values()}
+    names = {key: name for name, key in keys.items()}
+    for site in sites:
+        if keys.setdefault(site.name, site.signing_key) != site.signing_key:
+            detail = f"site {site.name!r} is registered with another key; remove it first"
+        elif (name := names.setdefault(site.signing_key, site.name)) != site.name:
+            detail = f"the key of site {site.name!r} is registered for site {name!r}"
+        elif len(keys) > MAX_SITE_COUNT:
+            detail = f"a roster has at most {MAX_SITE_COUNT} sites"
+        else:
+            continue
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)

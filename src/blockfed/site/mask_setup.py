@@ -1,0 +1,44 @@
+"""A hospital's side of the key exchange with the mask service's organization."""
+
+import re
+from pathlib import Path
+
+from blockfed.errors import ConfigurationError
+from blockfed.protocol.masks import PublicKey
+from blockfed.protocol.rpc import Role
+from blockfed.security.envelopes import ensure_signing_key
+from blockfed.site.policy import POLICY_FILE_NAME, read_policy, write_default_policy
+from blockfed.storage.files import write_file_durably
+from blockfed.transport.tls import Credentials
+
+_PINNED_KEY_LINE = re.compile(r"""^[ \t]*["']?mask_service_key\b.*\n?""", re.MULTILINE)
+
+
+def parse_public_key(text: str) -> PublicKey:
+    """Ignore whitespace and letter case, which a key may acquire in a message."""
+    key = "".join(text.split()).lower()
+    if not re.fullmatch(r"[0-9a-f]{64}", key):
+        raise ConfigurationError(f"a key has 64 hexadecimal digits; got {text!r:.100}")
+    return key
+
+
+def set_up_masking(
+    site_directory: Path, service_key: PublicKey, *, may_replace: bool = False
+) -> tuple[str, PublicKey]:
+    """Pin `service_key` in the policy. Return the site's name and its public signing key."""
+    peer = Credentials(site_directory).peer
+    if peer.role is not Role.SITE:
+        raise ConfigurationError(f"{site_directory} belongs to {peer.role} {peer.name!r}, no site")
+    write_default_policy(site_directory)
+    path = (site_directory / POLICY_FILE_NAME).resolve()  # it may be a link to a shared policy
+    pinned_key = read_policy(site_directory).mask_service_key
+    if pinned_key not in (None, service_key) and not may_replace:
+        raise ConfigurationError(
+            f"{path} pins the key {pinned_key}; pass --replace only if the mask service's "
+            "organization itself, not the federation's operator, has announced the new key"
+        )
+    signing_key = ensure_signing_key(site_directory)
+    if pinned_key != service_key:
+        other_lines = _PINNED_KEY_LINE.sub("", path.read_text("utf-8-sig"))
+        write_file_durably(path, f'mask_service_key = "{service_key}"\n{other_lines}'.encode())
+    return peer.name, signing_key
