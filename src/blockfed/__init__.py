@@ -8,6 +8,7 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
+from blockfed.site.dry_run import DryRun, UpdatePreview
 from blockfed.site.policy import PolicyError
 from blockfed.site.rounds import RoundInfo
 
@@ -15,6 +16,7 @@ __all__ = [
     "BlockfedError",
     "Client",
     "ConfigurationError",
+    "DryRun",
     "Operator",
     "Outcome",
     "PolicyError",
@@ -22,6 +24,7 @@ __all__ = [
     "RequestError",
     "RoundInfo",
     "Submission",
+    "UpdatePreview",
     "UpdateRefusedError",
     "Version",
     "VersionUnavailableError",

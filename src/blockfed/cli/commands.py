@@ -30,6 +30,7 @@ COMMANDS = {
     "site join": "enrollment:join_with_token",
     "site check": "enrollment:check_site",
     "site mask-setup": "enrollment:configure_masking",
+    "site log": "egress:show_egress_log",
     "site list": "sites:list_sites",
     "site update": "sites:update_site",
     "site revoke": "sites:revoke_site",

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import typer
 
@@ -14,12 +14,16 @@ from blockfed.cli.options import (
 )
 from blockfed.cli.output import (
     print_json,
+    print_result,
     show_transfer,
 )
+from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
+from blockfed.model.schema import Schema
 from blockfed.site.block_changes import BlockChange, BlockClassifier
 from blockfed.site.client import Client
 from blockfed.site.counts import compute_block_counts, list_explicit_blocks
+from blockfed.site.dry_run import DryRun
 from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
 
 Number = TypeVar("Number", int, float)
@@ -73,6 +77,9 @@ def submit_update(
     step_count: Annotated[
         int | None, typer.Option(min=1, help="The optimizer steps taken, for the norm guard.")
     ] = None,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only list what would be sent. Opens no socket.")
+    ] = False,
     timeout: WaitOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -83,49 +90,27 @@ def submit_update(
     example_counts = parse_assignments("--count", count, int)
     metrics = parse_assignments("--metric", metric or [], float)
     base_id = read_base_version(trained_file, base)
+    arguments: dict[str, Any] = {"metrics": metrics, "step_count": step_count}
+    if is_dry_run:
+        dry_run = DryRun(site_directory)
+        version = dry_run.open_version(base_id)
+        arguments |= _select_blocks(dry_run.schema, version, trained_file, example_counts)
+        preview = dry_run.preview_update(**arguments)
+        print_result(preview, str(preview), as_json)
+        return
     with Client(site_directory) as client, show_transfer("Submitting") as on_progress:
-        schema = client.get_schema(timeout)
-        tensors = TrainedFile(trained_file, schema)
-        block_counts = compute_block_counts(schema, example_counts)
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
-        explicit_blocks = list_explicit_blocks(schema, example_counts)
-        classifier = BlockClassifier(schema, version.tensors.__getitem__, tensors.__getitem__)
-        changes = {
-            block: classifier.classify_block(block, block in explicit_blocks)
-            for block, example_count in block_counts.items()
-            if example_count > 0
-        }
-        declared_counts = {
-            block: block_counts[block]
-            for block, change in changes.items()
-            if change in (BlockChange.TRAINED, BlockChange.BUFFERS)
-        }
-        for block, change in changes.items():
-            if change is BlockChange.DECAY:
-                typer.echo(
-                    f"Block {block!r} is not sent: only weight decay changed it. "
-                    f"--count {block}=N would send it.",
-                    err=True,
-                )
-        if not declared_counts:
-            raise BlockfedError(
-                f"no block with a positive count differs between {trained_file} "
-                f"and version {version.number} by more than rounding or weight decay"
-            )
-        outcome = client.submit_update(
-            version,
-            tensors,
-            declared_counts,
-            metrics=metrics,
-            step_count=step_count,
-            trained_counts=example_counts,
-            buffer_only_blocks=[b for b in declared_counts if changes[b] is BlockChange.BUFFERS],
-            timeout=timeout,
-            on_progress=on_progress,
-        ).wait(timeout)
+        arguments |= _select_blocks(
+            client.get_schema(timeout), version, trained_file, example_counts
+        )
+        submission = client.submit_update(**arguments, timeout=timeout, on_progress=on_progress)
+        outcome = submission.wait(timeout)
         frozen_blocks = sorted(client.get_frozen_blocks(timeout).union(outcome.frozen_blocks))
     if as_json:
-        declaration = {"base_version": version.number, "example_counts": declared_counts}
+        declaration = {
+            "base_version": version.number,
+            "example_counts": arguments["example_counts"],
+        }
         print_json(outcome.replace(frozen_blocks=frozen_blocks).model_dump() | declaration)
     else:
         counted_blocks = ", ".join(outcome.counted_blocks) or "no block"
@@ -134,6 +119,45 @@ def submit_update(
             print(f"Frozen blocks: {', '.join(frozen_blocks)}.")
         if outcome.held_blocks:
             print(f"Held blocks: {', '.join(outcome.held_blocks)}.")
+
+
+def _select_blocks(
+    schema: Schema, version: Version, trained_file: Path, example_counts: dict[str, int]
+) -> dict[str, Any]:
+    """Return the arguments of `Client.submit_update` for the changed blocks that have examples."""
+    tensors = TrainedFile(trained_file, schema)
+    block_counts = compute_block_counts(schema, example_counts)
+    explicit_blocks = list_explicit_blocks(schema, example_counts)
+    classifier = BlockClassifier(schema, version.tensors.__getitem__, tensors.__getitem__)
+    changes = {
+        block: classifier.classify_block(block, block in explicit_blocks)
+        for block, example_count in block_counts.items()
+        if example_count > 0
+    }
+    declared_counts = {
+        block: block_counts[block]
+        for block, change in changes.items()
+        if change in (BlockChange.TRAINED, BlockChange.BUFFERS)
+    }
+    for block, change in changes.items():
+        if change is BlockChange.DECAY:
+            typer.echo(
+                f"Block {block!r} is not sent: only weight decay changed it. "
+                f"--count {block}=N would send it.",
+                err=True,
+            )
+    if not declared_counts:
+        raise BlockfedError(
+            f"no block with a positive count differs between {trained_file} "
+            f"and version {version.number} by more than rounding or weight decay"
+        )
+    return {
+        "base": version,
+        "tensors": tensors,
+        "example_counts": declared_counts,
+        "trained_counts": example_counts,
+        "buffer_only_blocks": [b for b in declared_counts if changes[b] is BlockChange.BUFFERS],
+    }
 
 
 def parse_assignments(

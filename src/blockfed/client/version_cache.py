@@ -123,11 +123,21 @@ class VersionCache:
         """Return the fetched version, and remove the files of the others."""
         for path in self._list_other_files(version.digest):
             _delete_in_background(path)
-        blocks = [self._layout.blocks[name] for name in block_names]
-        buffer, checksums = self._buffer, self._buffer.checksums
-        tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
-        revisions = {name: manifest.blocks[name].revision for name in block_names}
-        return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
+        return self._build_version(version, manifest, block_names)
+
+    def load_version(self, version: VersionId) -> Version | None:
+        """Return the intact blocks of a cached `version`, if any, without changing a file."""
+        path = self._directory / f"{version.digest}.chunks"
+        if (manifest := self.find_manifest(version)) is None or not path.exists():
+            return None
+        blocks = {k: block for k, block in self._layout.blocks.items() if k in manifest.blocks}
+        chunks = [chunk for block in blocks.values() for chunk in block.chunks]
+        self._expected = manifest.index_chunks(self._layout)
+        self._file = open_locked_file(path, os.O_RDONLY)
+        self._buffer = TensorBuffer(self._layout, chunks)
+        missing_blocks = {chunk.block for chunk in self._load_chunks(self._file, chunks)}
+        names = [name for name in blocks if name not in missing_blocks]
+        return self._build_version(version, manifest, names) if names else None
 
     def close_files(self) -> None:
         """A traceback may keep this cache alive, and its open files would keep their disk space."""
@@ -142,6 +152,15 @@ class VersionCache:
             if compute_digest(content) == version.digest:
                 return ReceivedManifest.decode(content)
         return None
+
+    def _build_version(
+        self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
+    ) -> Version:
+        blocks = [self._layout.blocks[name] for name in block_names]
+        buffer, checksums = self._buffer, self._buffer.checksums
+        tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
+        revisions = {name: manifest.blocks[name].revision for name in block_names}
+        return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
 
     def _open_file(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]

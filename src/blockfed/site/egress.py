@@ -32,9 +32,9 @@ class EgressGuard:
             pin_profile(self._directory, profile)
             self._pinned_profile = profile
 
-    def check_update(self, record: OutboxRecord) -> PolicyFile:
+    def check_update(self, record: OutboxRecord, is_resend: bool = False) -> PolicyFile:
         """Return the policy that allows the update. A dry run calls only this."""
-        policy_file = PolicyFile(self._directory)
+        policy_file = PolicyFile(self._directory, is_resend)
         policy_file.check_declaration(record.declaration)
         policy_file.check_lookup_tables(record.changed_tables)
         return policy_file
@@ -44,7 +44,7 @@ class EgressGuard:
     ) -> None:
         """Call this before each upload and persistence of `entry`. It is logged once."""
         self.check_profile(profile)
-        policy_file = self.check_update(entry.record)
+        policy_file = self.check_update(entry.record, is_resumed or entry in self._logged_entries)
         policy_file.check_envelope(entry.declaration.envelope)
         if entry not in self._logged_entries:
             self._append_record(

@@ -197,6 +197,12 @@ async def fetch_masking_parameters(
     site_directory: Path, leader: LeaderClient, profile: Profile
 ) -> MaskingParameters | None:
     """Return None only if both the site's policy and the federation expect plaintext."""
+    check_masking_mode(site_directory, profile)
+    return await leader.call(GET_MASKING_PARAMETERS, Empty()) if profile.is_masked else None
+
+
+def check_masking_mode(site_directory: Path, profile: Profile) -> None:
+    """Raise unless the site's policy and the federation agree on secure aggregation."""
     path = site_directory / POLICY_FILE_NAME
     is_pinned = read_policy(site_directory).mask_service_key is not None
     if is_pinned and not profile.is_masked:
@@ -210,4 +216,3 @@ async def fetch_masking_parameters(
             "was sent. Get the key from the organization that runs the mask service, and run "
             "`blockfed site mask-setup`"
         )
-    return await leader.call(GET_MASKING_PARAMETERS, Empty()) if is_pinned else None

@@ -24,6 +24,7 @@ class _StoredProfile(Record):
     feature_level: int
     upload_encodings: tuple[str, ...]
     frozen_blocks: tuple[str, ...]
+    is_masked: bool
 
 
 _COPIED_FIELDS = _StoredProfile.model_fields.keys() - {"pinned_schema"}

@@ -67,6 +67,14 @@ class PolicyError(BlockfedError):
     """The site's policy forbids an update or an evaluation, so it is not sent."""
 
 
+class TooFewExamplesError(PolicyError):
+    """One short round can cause this, so the PyTorch loops log it and continue."""
+
+
+class WithdrawnUpdateError(PolicyError):
+    """The policy changed after the update was encoded. The PyTorch loops log this, too."""
+
+
 class SitePolicy(Record):
     allowed_blocks: tuple[str, ...] | None = None  # None: all
     allowed_metrics: tuple[str, ...] | None = None  # likewise
@@ -92,7 +100,8 @@ class SitePolicy(Record):
 class PolicyFile:
     """One reading of a site's policy. Each `check_` method raises `PolicyError`."""
 
-    def __init__(self, site_directory: Path) -> None:
+    def __init__(self, site_directory: Path, is_resend: bool = False) -> None:
+        self._is_resend = is_resend
         self.path = path = site_directory / POLICY_FILE_NAME
         try:
             # A link to a missing file is an error, because the default allows more.
@@ -148,15 +157,24 @@ class PolicyFile:
                 self.refuse_egress(
                     f"{name!r} has {count} examples, and the minimum is {minimum}",
                     "Use more examples, or lower min_example_count",
+                    TooFewExamplesError,
                 )
             if count > 0 and count % multiple:
                 self.refuse_egress(
                     f"the example count {count} of {name!r} is not a multiple of {multiple}",
                     f"Submit again with at least {multiple} examples, or lower round_counts_to",
+                    TooFewExamplesError,
                 )
 
-    def refuse_egress(self, cause: str, remedy: str) -> NoReturn:
-        raise PolicyError(f"{cause}; nothing was sent. {remedy} in {self.path}")
+    def refuse_egress(
+        self, cause: str, remedy: str, error_type: type[PolicyError] = PolicyError
+    ) -> NoReturn:
+        if self._is_resend:
+            raise WithdrawnUpdateError(
+                f"{self.path} no longer allows the update, so it is not sent again; the servers "
+                f"may have an earlier copy. The cause: {cause}"
+            )
+        raise error_type(f"{cause}; nothing was sent. {remedy} in {self.path}")
 
 
 def write_default_policy(site_directory: Path) -> None:

@@ -8,8 +8,6 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from pydantic import TypeAdapter, ValidationError
-
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
@@ -18,7 +16,6 @@ from blockfed.errors import BlockfedError
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
@@ -27,22 +24,21 @@ from blockfed.protocol.sites import (
     POLL_SECONDS,
     SUBMIT_UPDATE,
     Declaration,
-    Metrics,
     Outcome,
     Refusal,
     SubmitRequest,
     select_refusal,
 )
 from blockfed.site.attestation import read_attestation
-from blockfed.site.counts import validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
-from blockfed.site.masking import MaskingEncoder, UpdateMask, fetch_masking_parameters
+from blockfed.site.masking import fetch_masking_parameters
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
-from blockfed.site.policy import PolicyError, PolicyFile, find_changed_tables, write_default_policy
+from blockfed.site.policy import PolicyError, write_default_policy
 from blockfed.site.precision import PrecisionSelector, RateSample, list_precisions
+from blockfed.site.update_builder import UpdateBuilder
 from blockfed.site.upload import UpdateSender
 from blockfed.transport.leader import LeaderClient
 
@@ -208,36 +204,21 @@ class Site:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         profile = await self.get_profile()
         layout = profile.layout
-        valid_counts = validate_trained_counts(layout.schema, trained_counts or {})
-        policy_file = PolicyFile(self._directory)
-        policy = policy_file.policy
-        example_counts, valid_counts = map(policy.round_counts, (example_counts, valid_counts))
-        policy_file.check_counts(valid_counts)  # a declaration has them only from feature level 2
-        valid_metrics = validate_metrics(metrics or {})
-        step_count = validate_step_count(step_count)
-        # An update of only frozen blocks is sent, because its caller waits for an outcome.
-        sent_counts = {k: v for k, v in example_counts.items() if k not in profile.frozen_blocks}
-        omitted_blocks = profile.frozen_blocks if sent_counts else ()
+        builder = UpdateBuilder(
+            self._directory,
+            profile,
+            tensors,
+            example_counts,
+            metrics,
+            buffer_only_blocks,
+            lookup_tables,
+            step_count,
+            trained_counts,
+        )
         masking = await fetch_masking_parameters(self._directory, self._leader, profile)
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
-            changed_tables = find_changed_tables(
-                layout, base, tensors, sent_counts or example_counts, lookup_tables
-            )
-            policy_file.check_lookup_tables(changed_tables)
-            content = layout, base, tensors, example_counts, buffer_only_blocks
-            mask = masking and UpdateMask(self._directory, masking, base.number)
-            encoder = MaskingEncoder(mask, *content) if mask else DeltaEncoder(*content, precision)
-            return encoder, *self._outbox.encode_update(
-                base.id,
-                encoder,
-                valid_metrics,
-                step_count,
-                valid_counts if profile.feature_level >= 2 else None,
-                policy.fixed_upload_size,
-                omitted_blocks,
-                changed_tables,
-            )
+            return builder.encode_update(self._outbox, base, precision, masking)
 
         async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
             nonlocal base
@@ -335,7 +316,8 @@ class Site:
             del self.pending_updates[update_id]
             update.accepted_or_done.set()
             if not task.cancelled() and (error := task.exception()):
-                logger.info("update %s failed: %s", update_id, error)
+                level = logging.WARNING if isinstance(error, PolicyError) else logging.INFO
+                logger.log(level, "update %s failed: %s", update_id, error)
 
         update.task = asyncio.create_task(self._send_update(update, entry, on_progress, storing))
         update.task.add_done_callback(finish_update)
@@ -417,13 +399,3 @@ class Site:
                 if refusal and refusal != report:
                     return refusal
         return fault
-
-
-_METRICS_ADAPTER: TypeAdapter[dict[str, float]] = TypeAdapter(Metrics)
-
-
-def validate_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
-    try:
-        return _METRICS_ADAPTER.validate_python(metrics)
-    except ValidationError as error:
-        raise BlockfedError(f"invalid metrics: {describe_validation_error(error)}") from None

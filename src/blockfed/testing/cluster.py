@@ -22,6 +22,7 @@ from blockfed.server.cluster.worker_node import resolve_staging_budgets
 from blockfed.server.deployment import nodes
 from blockfed.server.metadata.binary import find_etcd_binary
 from blockfed.server.metadata.peers import MemberSpec
+from blockfed.site.policy import write_default_policy
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.masks import LocalOperator
 from blockfed.testing.ports import HOST, PortReservations
@@ -134,13 +135,15 @@ class LocalCluster:
 
         With secure aggregation, the mask service also registers it, with `weight_limit`.
         """
-        return self.operator.enroll_sites(
+        directory = self.operator.enroll_sites(
             {name: modalities},
             self.directory / "sites",
             weight_multiplier=weight_multiplier,
             timeout=START_TIMEOUT_SECONDS,
             weight_limits=None if weight_limit is None else {name: weight_limit},
         )[name]
+        write_default_policy(directory)
+        return directory
 
     def close_round(self, timeout: float | None = 60) -> int:
         """Close the open round now, and return its version's number once it is committed."""

@@ -4,6 +4,7 @@ from blockfed.torch.binding import ModelMismatchError
 from blockfed.torch.buffers import recompute_buffers
 from blockfed.torch.continuous import ContinuousSite, join_continuously
 from blockfed.torch.declaration import AmbiguousTrainingError
+from blockfed.torch.dry_run import preview_update
 from blockfed.torch.federation import TrainingRound, join_federation
 from blockfed.torch.initial_model import write_initial_model
 from blockfed.torch.revert_check import StaleWeightsError
@@ -17,6 +18,7 @@ __all__ = [
     "TrainingRound",
     "join_continuously",
     "join_federation",
+    "preview_update",
     "recompute_buffers",
     "register_load_hook",
     "write_initial_model",

@@ -7,7 +7,7 @@ import sys
 from collections import ChainMap
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from typing import SupportsFloat
+from typing import Any, SupportsFloat
 
 from torch import Tensor, nn
 
@@ -19,7 +19,7 @@ from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.outbox import CorruptOutboxError
-from blockfed.site.policy import read_policy
+from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector
@@ -48,17 +48,20 @@ class Update:
     unchanged_arrays: Arrays = field(default_factory=dict)  # of quantized parameters
 
     def start_upload(self, client: Client, arrays: Arrays, timeout: float | None) -> Submission:
-        return client.start_update(
-            self.base,
-            ChainMap(arrays, self.unchanged_arrays),  # type: ignore[arg-type]
-            self.selection.example_counts,
-            metrics=self.metrics,
-            step_count=self.step_count,
-            trained_counts=self.trained_counts,
-            buffer_only_blocks=self.selection.buffer_only_blocks,
-            lookup_tables=self.lookup_tables,
-            timeout=timeout,
-        )
+        return client.start_update(**self.build_arguments(arrays), timeout=timeout)
+
+    def build_arguments(self, arrays: Arrays) -> dict[str, Any]:
+        """Return the arguments of `Client.start_update` and of `DryRun.preview_update`."""
+        return {
+            "base": self.base,
+            "tensors": ChainMap(arrays, self.unchanged_arrays),  # type: ignore[arg-type]
+            "example_counts": self.selection.example_counts,
+            "metrics": self.metrics,
+            "step_count": self.step_count,
+            "trained_counts": self.trained_counts,
+            "buffer_only_blocks": self.selection.buffer_only_blocks,
+            "lookup_tables": self.lookup_tables,
+        }
 
 
 class SiteSession:
@@ -152,29 +155,16 @@ class SiteSession:
                 "them; put them in a private block, or set their values before write_initial_model",
                 format_names(changed),
             )
-        block_counts = compute_block_counts(self.binding.schema, example_counts)
-        selection = self.selector.select_blocks(
+        return build_update(
             self.binding,
-            lambda name: convert_to_tensor(base.tensors[name]),
-            {k: v for k, v in block_counts.items() if k not in self.frozen_blocks},
-            list_explicit_blocks(self.binding.schema, example_counts).union(progress_blocks),
+            self.selector,
+            base,
+            example_counts,
+            metrics,
+            step_count,
+            self.frozen_blocks,
+            progress_blocks,
         )
-        if not selection.example_counts:
-            logger.warning(
-                "no update from version %d: no shared block of the module that joined the "
-                "federation has both a positive example count and trained values",
-                base.number,
-            )
-        tables = find_shared_tables(self.binding) if selection.example_counts else set()
-        base = replace(base, tensors={})
-        update = Update(
-            base, selection, step_count, convert_metrics(metrics), tables, dict(example_counts)
-        )
-        if names := self.binding.quantized_tensors.keys():
-            return replace(
-                update, unchanged_arrays=UnchangedArrays(self.binding.schema, base, names)
-            )
-        return update
 
     def report_evaluation(
         self, version: Version, metrics: dict[str, float], example_count: int | Mapping[str, int]
@@ -183,7 +173,7 @@ class SiteSession:
         try:
             if metrics:
                 self.client.report_evaluation(version, metrics, example_count, timeout=self.timeout)
-        except UpdateRefusedError as error:
+        except (UpdateRefusedError, TooFewExamplesError) as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
 
     def _update_frozen_blocks(self, names: frozenset[str]) -> None:
@@ -212,6 +202,40 @@ class SiteSession:
         self._private_history.record_save(binding.private_tensors.values())
 
 
+def build_update(
+    binding: ModelBinding,
+    selector: BlockSelector,
+    base: Version,
+    example_counts: Mapping[str, int],
+    metrics: Mapping[str, SupportsFloat],
+    step_count: int,
+    frozen_blocks: Collection[str],
+    progress_blocks: Collection[str] = (),
+) -> Update:
+    """Select the blocks that have trained since `base`. Uses neither the disk nor the network."""
+    block_counts = compute_block_counts(binding.schema, example_counts)
+    selection = selector.select_blocks(
+        binding,
+        lambda name: convert_to_tensor(base.tensors[name]),
+        {k: v for k, v in block_counts.items() if k not in frozen_blocks},
+        list_explicit_blocks(binding.schema, example_counts).union(progress_blocks),
+    )
+    if not selection.example_counts:
+        logger.warning(
+            "no update from version %d: no shared block of the module that joined the "
+            "federation has both a positive example count and trained values",
+            base.number,
+        )
+    tables = find_shared_tables(binding) if selection.example_counts else set()
+    base = replace(base, tensors={})
+    update = Update(
+        base, selection, step_count, convert_metrics(metrics), tables, dict(example_counts)
+    )
+    if names := binding.quantized_tensors.keys():
+        return replace(update, unchanged_arrays=UnchangedArrays(binding.schema, base, names))
+    return update
+
+
 def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome | None:
     """Log the final outcome. Returns None if the update was refused."""
     with log_refusal(submission.base_version):
@@ -236,7 +260,7 @@ def log_refusal(base_version: int) -> Iterator[None]:
         if error.reason is RefusalReason.SCHEMA_MISMATCH:
             raise
         logger.warning("the update from version %d was refused: %s", base_version, error)
-    except CorruptOutboxError as error:
+    except (CorruptOutboxError, TooFewExamplesError, WithdrawnUpdateError) as error:
         logger.warning("the update from version %d was dropped: %s", base_version, error)
 
 

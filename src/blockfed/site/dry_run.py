@@ -1,0 +1,147 @@
+"""Shows what an update would send, from the site's directory alone."""
+
+import os
+import tempfile
+from collections.abc import Collection, Mapping
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from blockfed.client.version_cache import Version, VersionCache
+from blockfed.errors import ConfigurationError
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Record
+from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.sites import Declaration, select_refusal
+from blockfed.site.egress import EgressGuard, compute_payload_digest
+from blockfed.site.highest_version import read_highest_version
+from blockfed.site.masking import check_masking_mode
+from blockfed.site.outbox import Outbox
+from blockfed.site.pinned_profile import read_pinned_profile
+from blockfed.site.policy import read_policy
+from blockfed.site.precision import list_precisions
+from blockfed.site.tensor_summary import TensorSummary, summarize_tensors
+from blockfed.site.update_builder import UpdateBuilder
+from blockfed.storage.files import TEMPORARY_SUFFIX
+
+
+class UpdatePreview(Record):
+    """What an update would send. `str` formats it for a reader."""
+
+    declaration: Declaration  # its base version, example counts, metrics and step count
+    tensors: tuple[TensorSummary, ...]
+    payload_bytes: int  # in the most exact encoding that the federation allows
+    payload_digest: str | None  # None under secure aggregation, where each mask is new
+    policy_digest: str
+
+    def __str__(self) -> str:
+        declaration = self.declaration
+        rows = [("tensor", "block", "sent as", "shape", "bytes", "changed rows", "changed columns")]
+        for tensor in self.tensors:
+            form = "change" if tensor.kind == "parameter" else "value"
+            numbers = tensor.payload_bytes, tensor.changed_row_count, tensor.changed_column_count
+            size, row_count, column_count = (f"{number:,}" for number in numbers)
+            shape = "x".join(map(str, tensor.shape)) or "scalar"
+            rows.append((tensor.name, tensor.block, form, shape, size, row_count, column_count))
+        widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+        lines = [
+            f"Dry run from version {declaration.base.number}: nothing was sent. "
+            f"The update has {self.payload_bytes:,} bytes.",
+            *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows),
+            f"Example counts: {format_values(declaration.example_counts)}",
+            f"Trained counts: {format_values(declaration.trained_counts)}",
+            f"Step count: {declaration.step_count or 'none'}",
+            f"Metrics: {format_values(declaration.metrics)}",
+        ]
+        if self.payload_digest is None:
+            lines.append("The values are masked. Each block's weight and norm are sent unmasked.")
+        lines += (
+            f"Warning: few rows or columns of {tensor.name!r} changed. If each stands for a word, "
+            "code or class, the update reveals which ones the site's records have."
+            for tensor in self.tensors
+            if tensor.is_sparse
+        )
+        return "\n".join(lines)
+
+
+class DryRun:
+    """The offline counterpart of `Client`. It opens no socket, and neither logs nor queues."""
+
+    def __init__(self, site_directory: str | os.PathLike[str]) -> None:
+        self.directory = Path(site_directory).absolute()
+        read_policy(self.directory)  # an invalid file raises before any training
+        if (profile := read_pinned_profile(self.directory)) is None:
+            raise self._create_cache_error("the federation's schema")
+        check_masking_mode(self.directory, profile)
+        self._profile = profile
+        self.schema, self.modalities = profile.layout.schema, profile.modalities
+        self.frozen_blocks = profile.frozen_blocks  # as of the last fetch
+
+    def open_version(self, version: VersionId | None = None) -> Version:
+        """Return `version`, by default the last fetched one, with the blocks that are cached."""
+        if (version := version or read_highest_version(self.directory)) is None:
+            raise self._create_cache_error("a version")
+        layout = self._profile.layout
+        base = VersionCache(self.directory / "cache", layout).load_version(version)
+        if base is None:
+            raise self._create_cache_error(f"an intact copy of version {version.number}")
+        return base
+
+    def preview_update(
+        self,
+        base: Version,
+        tensors: Mapping[str, Any],
+        example_counts: Mapping[str, int],
+        *,
+        metrics: Mapping[str, float] | None = None,
+        step_count: int | None = None,
+        trained_counts: Mapping[str, int] | None = None,
+        buffer_only_blocks: Collection[str] = (),
+        lookup_tables: Collection[str] = (),
+    ) -> UpdatePreview:
+        """Encode and check like `Client.submit_update`, and raise what the site itself would."""
+        profile, base = self._profile, base if base.file else self.open_version(base.id)
+        permitted_blocks = profile.layout.get_permitted_blocks(profile.modalities)
+        revisions = {k: n for k, n in base.block_revisions.items() if k in permitted_blocks}
+        base = replace(base, block_revisions=revisions)  # so the encoder refuses any other block
+        builder = UpdateBuilder(
+            self.directory,
+            profile,
+            tensors,
+            example_counts,
+            metrics,
+            buffer_only_blocks,
+            lookup_tables,
+            step_count,
+            trained_counts,
+        )
+        # A client would recover a draft in the site's own outbox, and send it.
+        with tempfile.TemporaryDirectory(
+            TEMPORARY_SUFFIX, ".dry-run.", self.directory, ignore_cleanup_errors=True
+        ) as directory:
+            outbox = Outbox(Path(directory))
+            encoder, entry, _ = builder.encode_update(outbox, base, list_precisions(profile)[0])
+            record = entry.record
+            del entry  # NFS cannot remove a directory with an open file
+        if fault := select_refusal(encoder.faults):
+            raise UpdateRefusedError(fault.reason, fault.detail)
+        layout, sizes = profile.layout, record.sizes
+        if profile.is_masked:  # the mask's weights and scale would need a server
+            sizes = {index: layout.chunks[index].size for index in sizes}
+        return UpdatePreview(
+            policy_digest=EgressGuard(self.directory).check_update(record).digest,
+            declaration=record.declaration,
+            tensors=tuple(summarize_tensors(layout, base, tensors, sizes)),
+            payload_bytes=sum(sizes.values()),
+            payload_digest=None if profile.is_masked else compute_payload_digest(record.checksums),
+        )
+
+    def _create_cache_error(self, missing: str) -> ConfigurationError:
+        return ConfigurationError(
+            f"{self.directory} lacks {missing}, and a dry run downloads nothing; "
+            "run `blockfed fetch`, and train from that version"
+        )
+
+
+def format_values(values: Mapping[str, float]) -> str:
+    return ", ".join(f"{name}={value}" for name, value in values.items()) or "none"

@@ -1,0 +1,65 @@
+"""Shows what either training loop would send, without a connection."""
+
+import contextlib
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import SupportsFloat
+
+from torch import nn
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.schema import format_names
+from blockfed.site.dry_run import DryRun, UpdatePreview
+from blockfed.torch.binding import ModelBinding, TrainedArrays
+from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.naming import is_sharded_module
+from blockfed.torch.optimizers import discover_optimizers
+from blockfed.torch.session import build_update
+from blockfed.torch.statistics import find_frozen_layers, freeze_layers
+from blockfed.torch.steps import StepCounter
+from blockfed.torch.storage import PrivateStore
+
+
+def preview_update(
+    model: nn.Module,
+    site_directory: str | Path,
+    train: Callable[[], Mapping[str, SupportsFloat] | None],
+    example_counts: Mapping[str, int],
+) -> UpdatePreview:
+    """Load the last fetched version into `model`, call `train`, and describe the update.
+
+    `train` may return the metrics. This opens no socket, and does not save the private blocks.
+    """
+    if is_sharded_module(model):
+        raise ConfigurationError("preview_update needs an unsharded model; call it without FSDP")
+    dry_run = DryRun(site_directory)
+    base, binding = dry_run.open_version(), ModelBinding(model, dry_run.schema, dry_run.modalities)
+    if missing_blocks := binding.shared_blocks - base.block_revisions.keys():
+        raise ConfigurationError(
+            f"the site's cache lacks the blocks {format_names(missing_blocks)}; "
+            "run `blockfed fetch` without --site-blocks-only"
+        )
+    discover_optimizers()
+    PrivateStore(dry_run.directory, model).restore_tensors(binding.private_tensors)
+    binding.load_version(base.tensors)
+    with (
+        contextlib.closing(BlockSelector()) as selector,
+        freeze_layers(model, find_frozen_layers(binding)),
+    ):
+        step_counter = StepCounter(model)
+        selector.start_round(binding)
+        metrics = train()
+        if not isinstance(metrics, Mapping | None):
+            raise TypeError(f"train must return metrics by name or None, not {type(metrics)}")
+        binding = ModelBinding(model, dry_run.schema, dry_run.modalities)  # `train` may move it
+        update = build_update(
+            binding,
+            selector,
+            base,
+            example_counts,
+            metrics or {},
+            step_counter.step_count,
+            dry_run.frozen_blocks,
+        )
+    arrays = TrainedArrays(binding, update.selection.example_counts, base.tensors)
+    return dry_run.preview_update(**update.build_arguments(arrays))

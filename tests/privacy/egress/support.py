@@ -1,0 +1,40 @@
+"""A small model whose first layer reads token counts."""
+
+import torch
+from torch import nn
+
+from blockfed.site.egress_log import read_log
+
+TIMEOUT = 90
+CONFIG = """
+name = "egress"
+rounds = { min_contributors = 1, duration_seconds = 3600 }
+cluster = { chunk_bytes = 512, batch_delay_seconds = 0.02 }
+blocks = [
+    { name = "encoder", tensors = ["0.*"] },
+    { name = "head", tensors = ["1.*"] },
+    { name = "local", tensors = ["2.*"], private = true },
+]
+"""
+
+
+def build_model():
+    return nn.Sequential(nn.Linear(64, 8), nn.Linear(8, 4), nn.Linear(4, 1))
+
+
+def train_model(model):
+    """Take one step on token counts in which only the tokens 3 and 40 occur."""
+    token_counts = torch.zeros(2, 64)
+    token_counts[0, 3] = token_counts[1, 40] = 1
+    model.zero_grad()
+    model(token_counts).sum().backward()
+    torch.optim.AdamW(model.parameters(), lr=0.01, weight_decay=0.1).step()
+    return {"loss": 0.5}
+
+
+def shift_tensors(version):
+    return {name: values + 0.01 for name, values in version.tensors.items()}
+
+
+def read_records(site):
+    return [line.record for line in read_log(site) if line.record]
