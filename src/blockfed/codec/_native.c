@@ -31,6 +31,7 @@ typedef enum { INT4 = 4, INT8 = 8, BFLOAT16 = 16, FLOAT32 = 32 } Encoding;
 /* A payload may start at any address. */
 typedef float Float32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Bits16 __attribute__((aligned(1), may_alias));
+typedef uint32_t Bits32 __attribute__((aligned(1), may_alias));
 
 INLINE int has_scales(Encoding encoding) { return encoding <= INT8; }
 
@@ -250,6 +251,24 @@ MULTIVERSIONED static double add_value_quotients(Float32 *output, const Float32 
     return sum;
 }
 
+MULTIVERSIONED static float add_rounded_values(Bits32 *output, const Float32 *values, float factor,
+                                               Py_ssize_t value_count) {
+    const int32_t max_bits = get_magnitude_bits(0x1p30f), integer_bits = get_magnitude_bits(0x1p23f);
+    int32_t largest_bits = 0;
+    for (Py_ssize_t i = 0; i < value_count; i++) {
+        int32_t value_bits = get_magnitude_bits(values[i]);
+        largest_bits = Py_MAX(largest_bits, value_bits);
+        float product = values[i] * factor;
+        int32_t bits = get_magnitude_bits(product);
+        bits &= -(bits <= max_bits);
+        /* Adding 2^23 rounds a smaller magnitude to an integer, which a larger one already is. */
+        float offset = convert_bits((uint32_t)(integer_bits & -(bits < integer_bits)));
+        int32_t units = (int32_t)(convert_bits((uint32_t)bits) + offset - offset);
+        output[i] += (uint32_t)(signbit(product) ? -units : units);
+    }
+    return convert_bits((uint32_t)largest_bits);
+}
+
 #ifndef OMIT_PYTHON_INTERFACE /* the fuzz target includes this file */
 
 /* A helper that returns 0 has set an exception. */
@@ -358,11 +377,29 @@ static PyObject *add_quotients(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_BuildValue("dd", sum, (double)largest) : NULL;
 }
 
+static PyObject *add_rounded_products(PyObject *module, PyObject *arguments) {
+    Py_buffer output, values;
+    float factor, largest = 0;
+    if (!PyArg_ParseTuple(arguments, "w*y*f", &output, &values, &factor)) return NULL;
+    Py_ssize_t value_count = output.len / 4;
+    int is_valid =
+        check_size(&output, FLOAT32, value_count) && check_size(&values, FLOAT32, value_count);
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        largest = add_rounded_values(output.buf, values.buf, factor, value_count);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&values);
+    PyBuffer_Release(&output);
+    return is_valid ? PyFloat_FromDouble(largest) : NULL;
+}
+
 static PyMethodDef methods[] = {
     {"fold", fold, METH_VARARGS, NULL},
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, NULL},
     {"quantize", quantize, METH_VARARGS, NULL},
     {"add_quotients", add_quotients, METH_VARARGS, NULL},
+    {"add_rounded_products", add_rounded_products, METH_VARARGS, NULL},
     {NULL},
 };
 

@@ -22,3 +22,6 @@ def add_quotients(
     factor: float,
     /,
 ) -> tuple[float, float]: ...
+def add_rounded_products(
+    output: NDArray[np.uint32], values: NDArray[np.float32], factor: float, /
+) -> float: ...

@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.codec import numpy_kernels
-from blockfed.codec.masked import add_payloads
 from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.dtypes import get_dtype
@@ -138,8 +137,10 @@ class _MaskedCodec(Codec):
 
     def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
         """Ignore the weights. Sites apply them, because a server's could isolate one update."""
-        ring_parent = None if parent is None else parent.view(np.uint32)
-        add_payloads(output.view(np.uint32), ring_parent, (content for content, _ in terms))
+        for content, _ in terms:
+            total = 0 if parent is None else parent.view(np.uint32)
+            np.add(np.frombuffer(content, np.uint32), total, out=output.view(np.uint32))
+            parent = output
 
     def compute_squared_norm(self, content: memoryview, value_count: int) -> float:
         """Return 0: every payload is valid, and the site declares its norms."""
@@ -253,6 +254,11 @@ def add_quotients(
     if math.isinf(squared_norm):  # a finite value's square may overflow float32
         squared_norm = compute_squared_norm(values) * (factor / divisor) * (factor / divisor)
     return AppliedStep(output, None, squared_norm, largest)
+
+
+def add_rounded_products(output: NDArray[np.uint32], values: Values, factor: float) -> float:
+    """Add the integers nearest to `values * factor`. Returns the largest magnitude in `values`."""
+    return _backend.add_rounded_products(output, values, factor)
 
 
 def fold_payloads(

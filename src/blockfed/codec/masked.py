@@ -4,24 +4,24 @@ A site sends `round(weight * value / scale) + mask`. The sum of such payloads, m
 their masks, is the weighted sum of the values. `docs/encodings.md` specifies the format.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
+from blockfed.codec.kernels import add_rounded_products
 from blockfed.model.codec import Encoding, Payload
 
 SEED_BYTES = 32
 MAX_SUM_MAGNITUDE = 2**30  # half of the values under a wrong mask exceed it
 PRODUCT_ERROR_UNITS = 2**10  # bounds the float32 rounding of all products in one sum
 MAX_TERM_COUNT = 2**20  # fixed, so that a new site does not change the scale of a pending update
-PIECE_VALUE_COUNT = 2**15  # a piece and its temporary arrays fit in the L2 cache
 AES_BLOCK_VALUE_COUNT = 4
 
 RingValues = NDArray[np.uint32]
 
-_ZERO_BYTES = memoryview(bytes(4 * PIECE_VALUE_COUNT))
+_ZERO_BYTES = memoryview(bytes(1 << 20))
 
 
 class ValueRangeError(ValueError):
@@ -46,37 +46,23 @@ def mask_values(
     scale: float,
     max_value: float,
 ) -> Payload:
-    """Overwrite `values` with their payload, and return a view of it.
+    """Return the payload of `values`, or raise ValueRangeError if one exceeds `max_value`.
 
-    Raises ValueRangeError, with `values` unchanged, unless every magnitude is at most `max_value`.
     Two payloads of one `seed` and `chunk_index` reveal the difference of their values.
     """
-    if not (largest := float(np.maximum(-values.min(), values.max()))) <= max_value:
+    output = _generate_mask(seed, chunk_index, len(values))
+    largest = add_rounded_products(output, values, weight / scale)
+    if not largest <= np.float32(
+        max_value
+    ):
         raise ValueRangeError(f"chunk {chunk_index} has the magnitude {largest}; {max_value=}")
-    factor, output = np.float32(weight / scale), values.view(np.uint32)
-    units = np.empty(min(len(values), PIECE_VALUE_COUNT), np.int32)
-    for window, mask in _generate_mask(seed, chunk_index, len(values)):
-        piece, piece_units = values[window], units[: len(mask)]
-        np.rint(np.multiply(piece, factor, out=piece), out=piece)
-        np.copyto(piece_units, piece, casting="unsafe")
-        np.add(piece_units.view(np.uint32), mask, out=output[window])
     return Payload(Encoding.MASKED, len(values), output.data.cast("B"))
-
-
-def add_payloads(
-    output: RingValues, parent: RingValues | None, contents: Iterable[memoryview]
-) -> None:
-    """Set `output`, which may be `parent`, to the sum of `parent` and at least one payload."""
-    for content in contents:
-        np.add(np.frombuffer(content, np.uint32), 0 if parent is None else parent, out=output)
-        parent = output
 
 
 def add_masks(total: RingValues, seeds: Iterable[bytes], chunk_index: int) -> None:
     """Add the chunk's mask of each seed to `total`, in place."""
     for seed in seeds:
-        for window, mask in _generate_mask(seed, chunk_index, len(total)):
-            total[window] += mask
+        total += _generate_mask(seed, chunk_index, len(total))
 
 
 def sum_masks(seeds: Iterable[bytes], chunk_index: int, value_count: int) -> RingValues:
@@ -99,17 +85,16 @@ def unmask_sum(
     return weighted_sum
 
 
-def _generate_mask(
-    seed: bytes, chunk_index: int, value_count: int
-) -> Iterator[tuple[slice, RingValues]]:
-    """Yield the AES-256-CTR keystream in pieces, each valid until the next one.
+def _generate_mask(seed: bytes, chunk_index: int, value_count: int) -> RingValues:
+    """Return the AES-256-CTR keystream from the counter `chunk_index * 2 ** 32 + 2`.
 
-    The counter's high 64 bits are `chunk_index`, so the ranges of two chunks are disjoint.
+    That is GCM's ciphertext of zeros, which OpenSSL computes twice as fast. No tag is computed.
     """
-    counter = (chunk_index << 64).to_bytes(16, "big")
-    encryptor = Cipher(algorithms.AES256(seed), modes.CTR(counter)).encryptor()
-    buffer = np.empty(min(value_count, PIECE_VALUE_COUNT) + AES_BLOCK_VALUE_COUNT, np.uint32)
-    for start in range(0, value_count, PIECE_VALUE_COUNT):
-        count = min(PIECE_VALUE_COUNT, value_count - start)
-        encryptor.update_into(_ZERO_BYTES[: 4 * count], buffer.data.cast("B"))
-        yield slice(start, start + count), buffer[:count]
+    encryptor = Cipher(algorithms.AES256(seed), modes.GCM(chunk_index.to_bytes(12))).encryptor()
+    mask = np.empty(
+        value_count + AES_BLOCK_VALUE_COUNT, np.uint32
+    )  # as `update_into` requires
+    content, size = mask.data.cast("B"), 4 * value_count
+    for start in range(0, size, len(_ZERO_BYTES)):
+        encryptor.update_into(_ZERO_BYTES[: size - start], content[start:])
+    return mask[:value_count]

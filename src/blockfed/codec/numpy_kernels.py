@@ -64,6 +64,17 @@ def add_quotients(
     return float(np.dot(step, step)), float(np.abs(output).max())
 
 
+@np.errstate(all="ignore")
+def add_rounded_products(output: NDArray[np.uint32], values: Values, factor: float) -> float:
+    """Add each integer nearest to `values * factor`, unless its magnitude exceeds 2 ** 30.
+
+    Returns the largest magnitude in `values`, which is NaN if any value is.
+    """
+    products = np.rint(values * np.float32(factor))
+    output += np.where(np.abs(products) <= 2**30, products, 0).astype(np.int32).view(np.uint32)
+    return float(np.abs(values).max())
+
+
 def _decode_payload(payload: memoryview, value_count: int, encoding: Encoding) -> Values:
     return _DECODERS[encoding](payload, value_count).reshape(value_count)
 

@@ -80,7 +80,7 @@ class UpdateMask:
         return compute_weight_factor(weight, self.staleness)
 
     def mask_chunk(self, chunk: Chunk, values: Values, example_count: int) -> Payload:
-        """Overwrite `values` with their payload, or raise ValueRangeError."""
+        """Return the payload of `values`, or raise ValueRangeError."""
         return mask_values(
             values,
             self._seed,
