@@ -42,7 +42,8 @@ def check_results(results, new_digest=NEW_DIGEST, final_number=20):
     checker = HistoryChecker(WORKLOAD, SITES, replica_count=3)
     checker.add_version(make_manifest(19, 19, OLD_DIGEST))
     checker.add_version(make_manifest(20, 20, new_digest))
-    checker.add_contributions(20, [result for result in results if result.outcome])
+    counted = [result for result in results if result.outcome]
+    checker.add_contributions(20, counted, {"model"} if len(counted) >= 3 else set())
     events = checker.build_events(results, dict.fromkeys(range(4), "process"), final_number)
     return "\n".join(map(str, checker.check_events(events)))
 

@@ -100,6 +100,14 @@ def run_simulation(
             "--continuous",
         ),
     ] = False,
+    is_masked: Annotated[
+        bool,
+        _create_option(
+            WORKLOAD_PANEL,
+            "Mask the uploads. --encoding then applies to downloads only.",
+            "--secure-aggregation",
+        ),
+    ] = False,
     as_json: JsonOption = False,
     site_processes: Annotated[
         int | None, _create_option(SITE_PANEL, "Process count.", min=1)
@@ -149,6 +157,9 @@ def run_simulation(
             ),
             is_compressed=encoding is not Encoding.FLOAT32,
         )
+    if is_masked or workload.is_masked:
+        encodings = workload.encodings.replace(upload=Encoding.FLOAT32)
+        workload = workload.replace(is_masked=True, encodings=encodings)
     all_sites = build_sites(workload)
     if output_directory:
         typer.echo("\n".join(map(str, write_federation(workload, output_directory))))

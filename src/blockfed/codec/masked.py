@@ -52,9 +52,7 @@ def mask_values(
     """
     output = _generate_mask(seed, chunk_index, len(values))
     largest = add_rounded_products(output, values, weight / scale)
-    if not largest <= np.float32(
-        max_value
-    ):
+    if not largest <= np.float32(max_value):
         raise ValueRangeError(f"chunk {chunk_index} has the magnitude {largest}; {max_value=}")
     return Payload(Encoding.MASKED, len(values), output.data.cast("B"))
 
@@ -91,9 +89,7 @@ def _generate_mask(seed: bytes, chunk_index: int, value_count: int) -> RingValue
     That is GCM's ciphertext of zeros, which OpenSSL computes twice as fast. No tag is computed.
     """
     encryptor = Cipher(algorithms.AES256(seed), modes.GCM(chunk_index.to_bytes(12))).encryptor()
-    mask = np.empty(
-        value_count + AES_BLOCK_VALUE_COUNT, np.uint32
-    )  # as `update_into` requires
+    mask = np.empty(value_count + AES_BLOCK_VALUE_COUNT, np.uint32)  # as `update_into` requires
     content, size = mask.data.cast("B"), 4 * value_count
     for start in range(0, size, len(_ZERO_BYTES)):
         encryptor.update_into(_ZERO_BYTES[: size - start], content[start:])

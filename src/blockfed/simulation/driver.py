@@ -180,11 +180,15 @@ class Driver:
         )
         counted = self._collector.find_counted_results(number)
         self._errors += check_ledger(self._sites, number, counted, ledger)
-        contributions = [Contribution(self._sites[r.site_index], r.base_version) for r in counted]
+        contributions = [
+            Contribution(self._sites[r.site_index], r.base_version, r.masked_staleness)
+            for r in counted
+        ]
         parent, self._samples = self._samples, await self._fetch_samples(number)
         errors = self._reference.check_version(number, parent, self._samples, contributions)
         self._errors += await asyncio.to_thread(list, errors)
-        self._history.add_contributions(number, counted)
+        advancing_blocks = self._reference.list_advancing_blocks(number, contributions)
+        self._history.add_contributions(number, counted, advancing_blocks)
         return counted
 
     async def _build_report(self, rounds: Sequence[RoundReport]) -> Report:

@@ -10,7 +10,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT
 from blockfed.simulation.values import ValueTable
-from blockfed.simulation.workload import BlockSpec, Workload
+from blockfed.simulation.workload import MAX_MASKED_DELTA, BlockSpec, Workload
 from blockfed.storage.model_file import write_safetensors
 
 # A workload that closes on completion must never meet a deadline.
@@ -76,6 +76,10 @@ def _format_config(workload: Workload) -> str:
         _format_table("[encodings]", **workload.encodings.model_dump()),
         _format_table("[cluster]", **workload.cluster.model_dump(exclude_defaults=True)),
     ]
+    if workload.is_masked:
+        tables.append(
+            _format_table("[secure_aggregation]", enabled=True, max_delta=MAX_MASKED_DELTA)
+        )
     for name in workload.modalities:
         minimum = workload.get_min_contributors((name,))
         tables.append(_format_table(f'[modalities."{name}"]', min_contributors=minimum))

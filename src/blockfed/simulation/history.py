@@ -4,7 +4,6 @@ The fault suite decodes each version's contributors from its values. Simulated d
 decoded, so the contributors come from the outcomes, and `Reference` checks the values against them.
 """
 
-from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
@@ -70,15 +69,18 @@ class HistoryChecker:
             actor=OPERATOR, number=manifest.number, blocks=observe_blocks(manifest, digests)
         )
 
-    def add_contributions(self, number: int, counted: Sequence[SiteResult]) -> None:
-        """Record the updates that the values of version `number` have been checked against."""
+    def add_contributions(
+        self, number: int, counted: Sequence[SiteResult], eligible_blocks: set[str]
+    ) -> None:
+        """Record the updates against which `eligible_blocks` of the version have been checked."""
         old, new = self._exports[number - 1].blocks, self._exports[number].blocks
         self._contributions.advanced_blocks[number] = {
             name for name in self.block_names if old[name].digest != new[name].digest
         }
+        self._contributions.required_holds.update(
+            (number, name) for name in self.block_names if name not in eligible_blocks
+        )
         sites = [self._sites[result.site_index] for result in counted]
-        counts = Counter(name for site in sites for name in site.example_counts)
-        eligible_blocks = {name for name in counts if counts[name] >= self._min_contributors[name]}
         for site, result in zip(sites, counted, strict=True):
             if blocks := eligible_blocks.intersection(site.example_counts):
                 key = UpdateKey(site.name, result.round_number)

@@ -40,6 +40,10 @@ class SitePlan:
         return f"{SITE_NAME_PREFIX}{self.index:05}"
 
     @property
+    def weight_limit(self) -> int:
+        return max(self.example_counts.values())
+
+    @property
     def transfer_seconds(self) -> float:
         """The time that the site's link needs for one upload."""
         return self._compute_link_seconds(self.update_bytes)

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from blockfed.model.codec import GROUP_SIZE, Encoding
 from blockfed.model.layout import Chunk, Layout
-from blockfed.simulation.population import SitePlan
+from blockfed.simulation.population import SitePlan, build_sites
 from blockfed.simulation.values import Indexes, ValueTable
-from blockfed.simulation.workload import Workload
+from blockfed.simulation.workload import MAX_MASKED_DELTA, RELEASE_RULES, BlockSpec, Workload
 
 MAX_EXHAUSTIVE_ROUND_BYTES = 5 * 10**9
 MAX_EXHAUSTIVE_MODEL_BYTES = 500 * 10**6
@@ -29,6 +29,7 @@ Samples = Mapping[int, NDArray[np.float32]]  # one version's checked elements, b
 class Contribution:
     site: SitePlan
     base_version: int
+    masked_staleness: int | None = None  # a site fixes it before its upload
 
 
 class Reference:
@@ -42,6 +43,7 @@ class Reference:
         self._layout = layout
         self._step_encoding = Encoding(workload.encodings.download)
         self._table = ValueTable(workload)
+        self._ring_unit = _compute_ring_unit(workload) if workload.is_masked else 0
         generator = np.random.default_rng(workload.seed)
         self._indexes = [self._choose_indexes(chunk, generator) for chunk in layout.chunks]
 
@@ -64,17 +66,13 @@ class Reference:
     ) -> Iterator[str]:
         """Yield a description of each block of version `number` that has a wrong value."""
         for block in self._workload.blocks:
-            members = [member for member in counted if block.name in member.site.example_counts]
-            if len(members) < self._workload.get_min_contributors(block.modalities):
-                members = []
-            counts = np.array([member.site.example_counts[block.name] for member in members])
-            staleness = np.array([number - 1 - member.base_version for member in members])
-            weights = counts * (1.0 + staleness) ** -0.5
+            members, weights = self._select_members(number, block, counted)
             shares = weights / weights.sum()
+            ring_tolerance = self._ring_unit / 2 / weights.mean() if members else 0
             for chunk in self._layout.blocks[block.name].chunks:
                 expected, tolerance = self._compute_chunk(chunk, parent, members, shares)
                 actual = samples[chunk.index]
-                if not (is_close := np.abs(actual - expected) <= tolerance).all():
+                if not (is_close := np.abs(actual - expected) <= tolerance + ring_tolerance).all():
                     first = is_close.argmin()
                     yield (
                         f"version {number}, block {block.name}, chunk {chunk.index}: "
@@ -82,6 +80,29 @@ class Reference:
                         f"such as actual={actual[first]:.9g}, expected={expected[first]:.9g}"
                     )
                     break
+
+    def list_advancing_blocks(self, number: int, counted: Sequence[Contribution]) -> set[str]:
+        blocks = self._workload.blocks
+        return {block.name for block in blocks if self._select_members(number, block, counted)[0]}
+
+    def _select_members(
+        self, number: int, block: BlockSpec, counted: Sequence[Contribution]
+    ) -> tuple[list[Contribution], NDArray[np.float64]]:
+        """Return the contributions to `block` and their weights, or none if it must be held."""
+        members = [member for member in counted if block.name in member.site.example_counts]
+        counts = np.array([member.site.example_counts[block.name] for member in members])
+        staleness = np.array(
+            [
+                number - 1 - m.base_version if m.masked_staleness is None else m.masked_staleness
+                for m in members
+            ]
+        )
+        weights = counts * (1.0 + staleness) ** -0.5
+        is_held = len(members) < self._workload.get_min_contributors(block.modalities) or (
+            self._workload.is_masked
+            and weights.max() > RELEASE_RULES.max_weight_share * weights.sum()
+        )
+        return ([], weights[:0]) if is_held else (members, weights)
 
     def _compute_chunk(
         self,
@@ -120,6 +141,12 @@ class Reference:
             return np.array(indexes[indexes < size], np.int64)
         bounds = np.linspace(0, size, SAMPLES_PER_CHUNK + 1).astype(np.int64)
         return np.concatenate([[0, size - 1], generator.integers(bounds[:-1], bounds[1:])])
+
+
+def _compute_ring_unit(workload: Workload) -> float:
+    """Return a bound on the unit to which each site rounds its weighted delta."""
+    total_limit = sum(site.weight_limit for site in build_sites(workload))
+    return 1.001 * MAX_MASKED_DELTA * 2.0 ** ((total_limit - 1).bit_length() - 30)
 
 
 def _compute_step_tolerance(step: NDArray[np.float64], encoding: Encoding) -> NDArray[np.float64]:

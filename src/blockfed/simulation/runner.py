@@ -16,6 +16,7 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
+from blockfed.server.deployment.nodes import MASK_SERVICE_DIRECTORY_NAME
 from blockfed.simulation.collector import Collector
 from blockfed.simulation.control import SimulationError
 from blockfed.simulation.display import ProgressDisplay
@@ -27,6 +28,7 @@ from blockfed.simulation.population import SitePlan
 from blockfed.simulation.remote import accept_site_processes
 from blockfed.simulation.report import Report
 from blockfed.simulation.workload import Workload
+from blockfed.testing.masks import register_local_sites
 from blockfed.transport.leader import LeaderClient
 
 SITES_DIRECTORY_NAME = "simulated-sites"
@@ -49,6 +51,12 @@ def enroll_sites(
     with Operator(federation_directory) as operator:
         _check_cluster(workload, operator)
         operator.enroll_sites(new_sites, output_directory, timeout=OPERATOR_TIMEOUT_SECONDS)
+    if workload.is_masked:
+        register_local_sites(
+            federation_directory / MASK_SERVICE_DIRECTORY_NAME,
+            {directories[site.name]: site.weight_limit for site in sites},
+            OPERATOR_TIMEOUT_SECONDS,
+        )
     return directories
 
 
@@ -115,6 +123,8 @@ def _check_cluster(workload: Workload, operator: Operator) -> None:
     schema = Schema.decode(profile.encoded_schema)
     if (actual.rounds, actual.modalities) != (expected.rounds, expected.modalities):
         subject = "[rounds] or [modalities] settings"
+    elif profile.is_masked != workload.is_masked:
+        subject = "[secure_aggregation] settings"
     elif actual.get_encodings(schema.encodings) != expected.encodings:
         subject = "encodings"
     elif schema != build_layout(workload).schema:

@@ -1,6 +1,7 @@
 """One simulated site: the real client's transfer code between generated chunks and no storage."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -8,19 +9,21 @@ from typing import Any
 from blockfed.client.connection import open_network
 from blockfed.client.fetch import Profile, VersionFetcher
 from blockfed.concurrency import run_all
-from blockfed.model.codec import Payload
-from blockfed.model.layout import Chunk
+from blockfed.model.codec import Encoding, Payload
+from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import UpdateRefusedError
-from blockfed.protocol.sites import Declaration
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.sites import GET_MASKING_PARAMETERS, Declaration
 from blockfed.simulation.control import DriverClock, RoundStart, SiteResult
 from blockfed.simulation.history import observe_blocks
 from blockfed.simulation.links import LinkNetwork
 from blockfed.simulation.population import SitePlan
 from blockfed.simulation.sinks import DigestSink, StepBases
 from blockfed.simulation.snapshots import SnapshotScheduler
-from blockfed.simulation.values import ValueTable
+from blockfed.simulation.values import DELTA_SCALE, ValueTable
+from blockfed.site.masking import UpdateMask
 from blockfed.site.upload import UpdateSender
 from blockfed.testing.history.events import Fetch
 from blockfed.transport.leader import LeaderClient
@@ -30,6 +33,7 @@ class SiteConnection:
     """A site's own certificate, connections and link."""
 
     def __init__(self, plan: SitePlan, directory: Path, chunk_bytes: int) -> None:
+        self.directory = directory
         self._http, connection = open_network(directory)
         self.network = LinkNetwork(self._http, plan.link, min(chunk_bytes, plan.update_bytes))
         self.leader = LeaderClient(self.network, connection.replicas)
@@ -58,6 +62,27 @@ class GeneratedUpdate:
     async def read_payload(self, chunk: Chunk) -> Payload:
         base_version = self.declaration.base.number
         return self._table.generate_payload(self._site_index, base_version, chunk)
+
+
+class MaskedUpdate(GeneratedUpdate):
+    """Masks a chunk at each read. Its values never change, so every read gives the same bytes."""
+
+    def __init__(
+        self, plan: SitePlan, base: VersionId, table: ValueTable, layout: Layout, mask: UpdateMask
+    ) -> None:
+        super().__init__(plan, base, table)
+        expected_norms = {
+            name: DELTA_SCALE * math.sqrt(sum(c.value_count for c in layout.blocks[name].chunks))
+            for name in plan.example_counts
+        }
+        self.declaration = mask.attach_envelope(
+            layout, self.declaration.replace(norms=expected_norms)
+        )
+        self._mask = mask
+
+    async def read_payload(self, chunk: Chunk) -> Payload:
+        delta = self._table.get_delta(self._site_index, self.declaration.base.number, chunk)
+        return self._mask.mask_chunk(chunk, delta, self.declaration.example_counts[chunk.block])
 
 
 class _InjectedCrashError(Exception):
@@ -126,7 +151,7 @@ class SimulatedSite:
             submitted_at=self._clock.get_time(),
             training_started_at=self._training_started_at or start.start_at,
         )
-        update = GeneratedUpdate(self._plan, self._version, self._table)
+        update = await self._build_update()
         try:
             sender = await self._upload_update(update)
         except UpdateRefusedError as error:
@@ -146,6 +171,14 @@ class SimulatedSite:
             is_done=True,
         )
         self._report_result(self._result)
+
+    async def _build_update(self) -> GeneratedUpdate:
+        if self._table.encoding is not Encoding.MASKED:
+            return GeneratedUpdate(self._plan, self._version, self._table)
+        parameters = await self._connection.leader.call(GET_MASKING_PARAMETERS, Empty())
+        mask = UpdateMask(self._connection.directory, parameters, self._version.number)
+        self._update_result(masked_staleness=parameters.latest_number - self._version.number)
+        return MaskedUpdate(self._plan, self._version, self._table, self._profile.layout, mask)
 
     async def _upload_update(self, update: GeneratedUpdate) -> UpdateSender:
         """Return the sender once `update` is accepted. A crash loses all but the update."""

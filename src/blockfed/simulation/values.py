@@ -40,6 +40,10 @@ class ValueTable:
         self._deltas.flags.writeable = False
         self._encode_cached_window = functools.cache(self._encode_window)
 
+    def get_delta(self, site_index: int, base_version: int, chunk: Chunk) -> Values:
+        offset = self._get_offset(site_index, base_version, chunk)
+        return self._deltas[offset : offset + chunk.value_count]
+
     def generate_payload(self, site_index: int, base_version: int, chunk: Chunk) -> Payload:
         """Return a site's upload in the workload's encoding."""
         encode = self._encode_cached_window if self._is_cached(chunk) else self._encode_window
@@ -49,9 +53,8 @@ class ValueTable:
         self, site_index: int, base_version: int, chunk: Chunk, indexes: Indexes
     ) -> NDArray[np.floating]:
         """Return the exact values that `indexes` of an upload denote, without the decoders."""
-        if self.encoding.is_exact:
-            offset = self._get_offset(site_index, base_version, chunk)
-            return self._deltas[offset : offset + chunk.value_count][indexes]
+        if self.encoding.is_exact or self.encoding is Encoding.MASKED:
+            return self.get_delta(site_index, base_version, chunk)[indexes]
         return _decode_payload(self.generate_payload(site_index, base_version, chunk), indexes)
 
     def generate_initial_values(self, name: str, start: int, stop: int) -> Values:

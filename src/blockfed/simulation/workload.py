@@ -18,10 +18,13 @@ from blockfed.model.record import (
     Record,
     describe_validation_error,
 )
+from blockfed.protocol.mask_administration import ReleaseRules
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 MAX_SITE_COUNT = 100_000
 MIN_SCALED_ROUND_SECONDS = 15
+MAX_MASKED_DELTA = 1 / 64  # about twice the largest generated delta
+RELEASE_RULES = ReleaseRules()
 
 
 def _validate_range(bounds: tuple[float, float]) -> tuple[float, float]:
@@ -111,6 +114,7 @@ class Workload(Record):
     example_count_sigma: Annotated[float, Field(ge=0, le=3)] = 1
     encodings: EncodingConfig = EncodingConfig()
     is_compressed: bool = True  # False: float32 travels as from a site without the C extension
+    is_masked: bool = False  # True: secure aggregation, under the default release rules
     values: ValueKind = ValueKind.REALISTIC
     is_continuous: bool = False  # True: uploads start by the deadline, not at `rounds.arrival`
     pause_seconds_per_gigabyte: NonNegativeNumber = 2  # for a continuous site's snapshot and merge
@@ -119,6 +123,8 @@ class Workload(Record):
 
     @property
     def upload_encoding(self) -> Encoding:
+        if self.is_masked:
+            return Encoding.MASKED
         upload = self.encodings.upload
         return Encoding.LOSSLESS if upload.is_exact and self.is_compressed else upload
 
@@ -130,7 +136,8 @@ class Workload(Record):
         """Return K for a block that needs `modalities`."""
         default = self.rounds.min_contributors
         counts = (self.modalities[name].min_contributors or default for name in modalities)
-        return max(counts, default=default)
+        minimum = max(counts, default=default)
+        return max(minimum, RELEASE_RULES.min_contributors) if self.is_masked else minimum
 
     @model_validator(mode="after")
     def validate_references(self) -> Self:
@@ -149,6 +156,10 @@ class Workload(Record):
                 raise ValueError(f'a fault of kind "{fault.kind}" needs rounds.close = "deadline"')
         if self.is_continuous and not self.has_deadline:
             raise ValueError('is_continuous = true needs rounds.close = "deadline"')
+        if self.is_masked and not self.encodings.upload.is_exact:
+            raise ValueError(
+                f"is_masked = true excludes encodings.upload = {self.encodings.upload}"
+            )
         return self
 
 

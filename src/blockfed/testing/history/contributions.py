@@ -21,6 +21,8 @@ class Contributions:
     counted_blocks: dict[UpdateKey, dict[int, set[str]]] = field(default_factory=dict)
     # The version and name of each advanced block whose parameters did not change.
     held_parameters: set[tuple[int, str]] = field(default_factory=set)
+    # Likewise for each block that must not advance, such as one that the mask service holds.
+    required_holds: set[tuple[int, str]] = field(default_factory=set)
     violations: list[Violation] = field(default_factory=list)
 
     def get_advanced_blocks(self, number: int, update: Submit) -> set[str]:
@@ -163,7 +165,8 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
                     f"{next_key} (base {next_base}) in version {next_number}",
                 )
     for (number, block), updates in updates_by_block.items():
-        if number in contributions.advanced_blocks:
+        is_hold_required = (number, block) in contributions.required_holds
+        if number in contributions.advanced_blocks and not is_hold_required:
             is_held = block not in contributions.advanced_blocks[number]
             yield from _check_hold(history, number, block, list(updates.values()), is_held)
 
