@@ -62,7 +62,7 @@ def measure_record(site_count, block_count):
         for update in batch.updates
     ]
     state_store.round.append_batch(batch.replace(updates=updates))
-    ledger = state_store.round.build_ledger(norms, (), norms, ())
+    ledger = state_store.round.build_ledger(norms, norms, {})
     return len(VersionRecord.build(None, "0" * 64, {}, ledger, 0).encode())
 
 

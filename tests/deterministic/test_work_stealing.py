@@ -35,7 +35,10 @@ def test_schedules_with_delegated_chunks_keep_every_promise(first_seed, monkeypa
         work_queue.WorkStealer, "_is_straggler", lambda _, queue, now: bool(queue.items)
     )
 
-    for seed in range(first_seed, first_seed + 8):
+    # Any new message changes every schedule, and with it the number of delegated chunks.
+    for seed in range(first_seed, first_seed + 24):
+        if seed >= first_seed + 8 and len(requests) > 20:
+            break
         result = schedule_module.run_schedule(seed)
         if result.failures:
             pytest.fail(result.format_report(), pytrace=False)

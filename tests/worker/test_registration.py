@@ -41,7 +41,9 @@ def test_worker_reads_first_from_a_replica_that_answered_its_registration(
     async def read_chunk():
         info = SimpleNamespace(memory_bytes=0, disk_bytes=0)
         layout = Layout(Schema(chunk_bytes=512, blocks=(), tensors={}))
-        federation = SimpleNamespace(layout=layout, cluster=ClusterConfig())
+        federation = SimpleNamespace(
+            layout=layout, secure_aggregation=None, cluster=ClusterConfig()
+        )
         worker = Worker(info, federation, REPLICAS, network, tmp_path)
         task = asyncio.create_task(worker.run())
         await asyncio.sleep(0.05)

@@ -36,6 +36,8 @@ class AcceptedUpdate(Record):
     # By block: the lower count with which the guard weights the update. Needs feature level 2.
     limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
     encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None  # as declared, from feature level 2
+    # By block, for a masked update: the signed weight, which the site has applied.
+    applied_weights: Annotated[dict[str, float], OMIT_IF_EMPTY] = {}
 
     def get_samples(self, block: str) -> dict[Quantity, float]:
         """Return each quantity of `block`, or 0 if the update has none."""
@@ -52,6 +54,8 @@ class AcceptedUpdate(Record):
 
     @property
     def weights(self) -> dict[str, float]:
+        if self.encoding is Encoding.MASKED:
+            return self.applied_weights
         return {block: count * self.weight_factor for block, count in self.effective_counts.items()}
 
 
@@ -62,6 +66,11 @@ class HoldReason(StrEnum):
     TOO_FEW_PARAMETER_CONTRIBUTORS = "too_few_parameter_contributors"
     NON_FINITE_RESULT = "non_finite_result"
     FROZEN = "frozen"  # by an operator; needs feature level 2
+    # Only with secure aggregation:
+    MASK_SUM_WITHHELD = "mask_sum_withheld"  # by a rule of the mask service
+    INVALID_MASKED_SUM = "invalid_masked_sum"  # a contributor's mask or values were wrong
+    SEALED_UPDATE_LOST = "sealed_update_lost"  # its site did not resend it in time
+    SEALED_SITE_REVOKED = "sealed_site_revoked"
 
 
 class BlockHealth(Record):

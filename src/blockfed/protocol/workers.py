@@ -7,7 +7,7 @@ from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import OMIT_IF_EMPTY, PositiveNumber, Record
-from blockfed.model.schema import SchemaExtension
+from blockfed.model.schema import SchemaExtension, TensorKind
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
@@ -151,6 +151,11 @@ class ReadPartialSums(ShardCommand):
         return sorted({index for index, worker_id in entries if worker_id == self.worker_id})
 
 
+class Unmasking(Record):
+    round_number: int  # as sealed by the mask service
+    scales: dict[TensorKind, float]
+
+
 class Finalize(ShardCommand):
     owned_chunks: dict[int, StoredChunk]
     heads: LastBatchIds
@@ -158,12 +163,14 @@ class Finalize(ShardCommand):
     parameter_weights: dict[str, float]  # likewise, for the blocks whose parameters advance
     # Of the parameters. None, at feature level 1: the schema's, in the manifest of protocol 1.
     step_encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None
+    unmasking: Annotated[Unmasking | None, OMIT_IF_EMPTY] = None
 
 
 class FinalizeReply(Record):
     new_chunks: dict[int, StoredChunk]
     squared_step_norms: dict[str, float]
     non_finite_blocks: tuple[str, ...]
+    undecodable_blocks: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # their sums are invalid
 
 
 AnyCommand = TypeVar("AnyCommand", bound=Command)

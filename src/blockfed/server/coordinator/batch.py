@@ -37,7 +37,10 @@ class Validation(NamedTuple):
 
 
 async def run_batch(
-    context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
+    context: LeaderContext,
+    assignment: Assignment,
+    uploads: Sequence[PendingUpload],
+    envelope_faults: Mapping[str, Refusal],
 ) -> None:
     state_store = context.state_store
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
@@ -45,6 +48,7 @@ async def run_batch(
         return
 
     updates, faults, _ = validate_uploads(context, staged_uploads)
+    faults = {site: fault for site, fault in envelope_faults.items() if site in updates} | faults
     if await refuse_early_outliers(context):
         return  # these uploads stay staged for the next batch, so their sites need not resend
     accepted = {site: update for site, update in updates.items() if site not in faults}
@@ -56,6 +60,11 @@ async def run_batch(
         batch_id=context.issue_stamp(),
         updates=tuple(accepted.values()),
         refused_norms={site: update.norms for site, update in updates.items() if site in faults},
+        envelopes={
+            upload.site: upload.declaration.envelope
+            for upload in members
+            if upload.declaration.envelope and not state_store.round.is_sealed
+        },
     )
     settings, sites = state_store.state.settings, [state_store.sites[site] for site in update_ids]
 
@@ -154,6 +163,9 @@ async def _check_upload(
 def validate_uploads(
     context: LeaderContext, uploads: dict[PendingUpload, PreparedUpload]
 ) -> Validation:
+    if (open_round := context.state_store.round).is_sealed:  # any other upload waits for the commit
+        sites = (u.site for u in uploads if open_round.has_sealed_update(u.site, u.declaration))
+        return Validation({site: open_round.sealed_updates[site] for site in sites}, {}, set())
     updates, faults = _measure_uploads(context, uploads)
     state, guard = context.state_store.state, context.state_store.round.guard
     guard.set_sites(context.state_store.sites)
@@ -174,6 +186,10 @@ def _measure_uploads(
             faults[site.name] = fault
         if value_fault is None:
             norms = _combine_norms(part.squared_norms for part in parts)
+            buffer_norms = _combine_norms(part.squared_buffer_norms for part in parts)
+            if declaration.envelope:  # no worker can measure a masked update
+                norms = declaration.norms
+                buffer_norms = {block: declaration.buffer_norms[block] for block in buffer_norms}
             blocks = (
                 b for b in declaration.example_counts if b not in declaration.buffer_only_blocks
             )
@@ -181,7 +197,7 @@ def _measure_uploads(
                 site,
                 declaration,
                 {block: norms.get(block, 0) for block in blocks},
-                _combine_norms(part.squared_buffer_norms for part in parts),
+                buffer_norms,
             )
             state_store.round.guard.add_update(updates[site.name])
     return updates, faults

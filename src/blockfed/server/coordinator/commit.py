@@ -9,9 +9,10 @@ from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
-from blockfed.protocol.workers import FINALIZE, Finalize
+from blockfed.protocol.workers import FINALIZE, Finalize, Unmasking
 from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.envelopes import compute_scales
 from blockfed.server.coordinator.seal import SealedRound
 from blockfed.server.coordinator.votes import collect_votes
 
@@ -27,7 +28,12 @@ async def finalize_round(
     old_chunks = sealed.round.parent.manifest.index_chunks(context.layout)
     feature_level = context.state_store.state.feature_level
     step_encoding = context.state_store.encodings.select_step_encoding(feature_level)
-    stamp = context.issue_stamp()
+    stamp, unmasking = context.issue_stamp(), None
+    if sealed.round.is_sealed and (config := context.federation.secure_aggregation):
+        # The check before the seal has found the same capacity in every envelope.
+        capacity = next(iter(sealed.round.envelopes.values())).header.weight_capacity
+        scales = compute_scales(config, capacity)
+        unmasking = Unmasking(round_number=sealed.round.number, scales=scales)
     context.set_activity("the workers to compute the new version")
     replies = await context.send_commands(
         placement.workers,
@@ -41,6 +47,7 @@ async def finalize_round(
             total_weights=dict(sealed.buffer_weights),
             parameter_weights=dict(sealed.parameter_weights),
             step_encoding=step_encoding,
+            unmasking=unmasking,
         ),
         bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )

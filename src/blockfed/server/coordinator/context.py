@@ -27,6 +27,7 @@ from blockfed.server.coordinator.uploads import Group, UploadTable
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.coordinator.workers import WorkerPool
 from blockfed.server.deployment.federation import Federation
+from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Leadership
 
 TICK_SECONDS = 0.25  # the longest wait of a control loop for its signal
@@ -67,6 +68,9 @@ class LeaderContext:
         self.federation = federation
         self.replicas = replicas
         self.network = network
+        self.masks = (
+            MaskClient(network, federation.mask_nodes) if federation.secure_aggregation else None
+        )
         self.leadership = leadership
         self.state_store = state_store
         self.persisted = persisted
@@ -125,6 +129,7 @@ class LeaderContext:
         duration_seconds = state.settings.rounds.duration_seconds
         schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
         schedule.extend_for_sites(state.voided_sites, now)
+        schedule.extend_for_sites(self.state_store.round.sealed_updates, now)
         return schedule
 
     def start_round(self) -> None:

@@ -20,10 +20,16 @@ from blockfed.server.coordinator.commit import (
 from blockfed.server.coordinator.compaction import run_compactions
 from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
 from blockfed.server.coordinator.early_vote import EarlyVoter
+from blockfed.server.coordinator.masked_round import (
+    find_envelope_faults,
+    record_seal,
+    release_mask_sums,
+    run_mask_hints,
+)
 from blockfed.server.coordinator.prepare import resume_uploads
 from blockfed.server.coordinator.replay import run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
-from blockfed.server.coordinator.uploads import claim_uploads, select_batch
+from blockfed.server.coordinator.uploads import PendingUpload, claim_uploads, select_batch
 from blockfed.server.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
@@ -53,6 +59,7 @@ class Driver:
                 self._run_admission(),
                 run_replays(context),
                 run_compactions(context),
+                *(run_mask_hints(context, node) for node in context.federation.mask_nodes),
             )
         finally:
             await self._early_voter.cancel_vote()
@@ -99,11 +106,12 @@ class Driver:
         await refuse_early_outliers(context)
 
         now = get_monotonic_time()
+        self._evict_unsealed_uploads()
         self._dissolve_stalled_groups(now)
         cutoff = self._get_cutoff(now)
         voter = self._early_voter
         context.set_closing(cutoff is not None or (voter.is_voting and voter.is_deadline_near(now)))
-        uploads = context.uploads.list_complete_uploads()
+        uploads = self._list_acceptable_uploads()
         if cutoff is not None:
             uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
         elif heads := voter.select_heads(now):
@@ -117,15 +125,36 @@ class Driver:
             return
 
         if batch := select_batch(uploads):
-            self._is_assignment_valid = False  # stays so if a worker fails
-            context.set_activity("the workers to fold a batch of updates")
             with claim_uploads(batch):
-                await run_batch(context, assignment, batch)
-            self._is_assignment_valid = True
+                await self._run_batch(assignment, batch)
         elif uploads or cutoff is None:  # a compaction has claimed them
             await context.driver_signal.wait(TICK_SECONDS)
         elif not await refuse_early_outliers(context, is_closing=True):
             await self._commit_round(assignment)
+
+    def _list_acceptable_uploads(self) -> list[PendingUpload]:
+        can_accept_update = self._context.state_store.round.can_accept_update
+        uploads = self._context.uploads.list_complete_uploads()
+        return [upload for upload in uploads if can_accept_update(upload.site, upload.declaration)]
+
+    def _evict_unsealed_uploads(self) -> None:
+        """While members must resend, the next round's uploads must not fill the staging space."""
+        context, open_round = self._context, self._context.state_store.round
+        for upload in list(context.uploads.by_site.values()) if open_round.has_lost_updates else ():
+            if not open_round.has_sealed_update(upload.site, upload.declaration):
+                context.uploads.remove_upload(upload)
+                context.publish_changes([upload.site])
+
+    async def _run_batch(self, assignment: Assignment, batch: list[PendingUpload]) -> None:
+        context, faults = self._context, {}
+        if context.masks and not context.state_store.round.is_sealed:
+            context.set_activity("the mask service to check a batch's envelopes")
+            envelopes = {upload.site: upload.declaration.envelope for upload in batch}
+            faults = await find_envelope_faults(context, envelopes)
+        self._is_assignment_valid = False  # stays so if a worker fails
+        context.set_activity("the workers to fold a batch of updates")
+        await run_batch(context, assignment, batch, faults)
+        self._is_assignment_valid = True
 
     def _dissolve_stalled_groups(self, now: float) -> None:
         """A member that does not resend its missing chunks must not exclude the others."""
@@ -143,6 +172,9 @@ class Driver:
 
     async def _commit_round(self, assignment: Assignment) -> None:
         context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
+        sites = set(sealed.round.updates)
+        if sealed.round.is_sealed:  # the blocks of a member that is already revoked are held
+            sites &= state_store.sites.keys()
 
         def is_still_valid() -> bool:
             """Return False if an operator's command since the seal reopens the round."""
@@ -150,7 +182,7 @@ class Driver:
             return (
                 state_store.state.settings == sealed.settings
                 and self._get_cutoff(get_monotonic_time()) is not None
-                and sealed.round.updates.keys() <= state_store.sites.keys()
+                and sites <= state_store.sites.keys()
                 and not any(
                     worker.credential_id in revoked_credentials
                     for worker in assignment.placement.workers
@@ -158,6 +190,11 @@ class Driver:
             )
 
         await self._early_voter.cancel_vote()
+        if context.masks and sealed.buffer_weights:
+            if not sealed.round.is_sealed:
+                await record_seal(context, sealed, is_still_valid)
+                return  # the next step commits, like that of a new leader
+            sealed = await release_mask_sums(context, context.masks, sealed)
         candidate = await self._finalize_round(assignment, sealed)
         await commit_candidate(context, candidate, is_still_valid)
 
@@ -170,7 +207,7 @@ class Driver:
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
         accepted_sites = state_store.round.updates
-        is_complete = (
+        is_complete = state_store.round.is_sealed or (
             state_store.state.settings.rounds.close_when_complete
             and 0 < len(state_store.sites) <= len(accepted_sites)
             and accepted_sites.keys() >= state_store.sites.keys()

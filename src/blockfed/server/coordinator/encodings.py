@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingSettings
 from blockfed.model.layout import Layout
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
@@ -17,6 +18,8 @@ def check_upload_encoding(
 
     The schema's encoding is always permitted, because a site of protocol 1 knows no other.
     """
+    if declaration.encoding is Encoding.MASKED:
+        return None  # see `check_masking`
     schema_encodings = layout.schema.encodings
     precision = (declaration.encoding or schema_encodings.upload).precision
     allowed = state.settings.get_encodings(schema_encodings).upload

@@ -207,7 +207,12 @@ class Guard:
                     # Only a new site's limit is provisional, or one site could void every round.
                     is_new = self._is_new(site, block)
                     max_count = rule.compute_limit(reference.unreported_site_count * is_new)
-                    if Quantity.EXAMPLE_COUNT in quantities and count > max_count:
+                    # A masked update's weight may be below its count, at the site's weight limit.
+                    applied_count = (
+                        update.applied_weights.get(block, math.inf) / update.weight_factor
+                    )
+                    is_excessive = min(count, applied_count) > max_count
+                    if Quantity.EXAMPLE_COUNT in quantities and is_excessive:
                         limited_counts[block] = rule.limited_count
                 refusal = refusal or _check_norms(
                     update, block, quantities, reference, max_count, settings
@@ -215,6 +220,7 @@ class Guard:
             is_limited = not limited_counts.keys() <= update.limited_counts.keys()
             if is_limited and (
                 feature_level < LIMITED_COUNTS_FEATURE_LEVEL
+                or update.applied_weights  # no server can lower a masked update's weight
                 or _has_implausible_count(update, get_maxima, settings)
             ):
                 refusal = refusal or _build_count_refusal(update, min(limited_counts), settings)

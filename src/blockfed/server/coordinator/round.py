@@ -4,7 +4,7 @@ import copy
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from typing import Self
 
 from pydantic_core import to_json
@@ -18,6 +18,7 @@ from blockfed.model.record import Digest
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
 from blockfed.protocol.workers import LastBatchIds
@@ -44,13 +45,48 @@ class OpenRound:
         self.contributor_counts: Counter[str] = Counter()
         self.guard = Guard(layout, parent.ledger)
         self._metric_bytes = 0
+        # With secure aggregation. After the seal, `updates` has the members that are folded.
+        self.envelopes: dict[str, Envelope] = {}  # by site
+        self.sealed_updates: dict[str, AcceptedUpdate] = {}
+        self.sealed_sections: tuple[SectionId, ...] = ()
+
+    @property
+    def is_sealed(self) -> bool:
+        """Whether etcd has fixed the members, whose mask sums may then have been released."""
+        return bool(self.sealed_sections)
+
+    @property
+    def has_lost_updates(self) -> bool:
+        return len(self.updates) < len(self.sealed_updates)
+
+    def has_sealed_update(self, site: str, declaration: Declaration) -> bool:
+        """Return whether `declaration` is a member's. No rule refuses it after the seal."""
+        update = self.sealed_updates.get(site)
+        return (
+            update is not None
+            and declaration.update_id == update.update_id
+            and declaration.envelope == self.envelopes[site]
+            and declaration.encoding == update.encoding
+            and declaration.example_counts == update.example_counts
+            and declaration.buffer_only_blocks == update.buffer_only_blocks
+        )
+
+    def can_accept_update(self, site: str, declaration: Declaration) -> bool:
+        return not self.is_sealed or self.has_sealed_update(site, declaration)
 
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1
+        self.envelopes.update(batch.envelopes)
+        if batch.sealed_sections:
+            self.sealed_updates, self.sealed_sections = dict(self.updates), batch.sealed_sections
+        if batch.discards_accumulators:
+            self.updates, self.heads = {}, {}
         for update in batch.updates:
             self.updates[update.site] = update
-            self.contributor_counts.update(update.example_counts.keys())
             self.heads = self.heads | dict.fromkeys(update.example_counts, batch.batch_id)
+            if self.is_sealed:
+                continue
+            self.contributor_counts.update(update.example_counts.keys())
             self.guard.add_update(update)
             self._metric_bytes += len(to_json(update.metrics))
         for site, norms in batch.refused_norms.items():
@@ -59,7 +95,7 @@ class OpenRound:
     def copy_content(self) -> Self:
         """Return a copy whose updates later batches do not change. It shares the guard."""
         result = copy.copy(self)
-        result.updates = dict(self.updates)
+        result.updates = dict(self.sealed_updates or self.updates)
         result.contributor_counts = self.contributor_counts.copy()
         return result
 
@@ -91,6 +127,7 @@ class OpenRound:
                 self._metric_bytes,
             )
             metrics = {}
+        sections = declaration.envelope.header.sections if declaration.envelope else ()
         return AcceptedUpdate(
             site=site.name,
             update_id=declaration.update_id,
@@ -105,6 +142,7 @@ class OpenRound:
             trained_counts=declaration.trained_counts,
             unchanged_mask=declaration.unchanged_mask,
             encoding=declaration.encoding or self.layout.schema.encodings.upload,
+            applied_weights={section.block: section.weight for section in sections},
         )
 
     def compute_total_weights(
@@ -130,18 +168,16 @@ class OpenRound:
     def build_ledger(
         self,
         step_norms: Norms,
-        non_finite_blocks: Iterable[str],
         parameter_blocks: Collection[str],
-        blocks_below_threshold: Iterable[str],
+        hold_reasons: Mapping[str, HoldReason],
     ) -> Ledger:
         """Return the round's ledger.
 
         Exactly the blocks in `step_norms` advance: in their buffers only, unless they are also in
-        `parameter_blocks`.
+        `parameter_blocks`. A held block that is not in `hold_reasons` has too few contributors.
         """
         updates = tuple(self.updates.values())
-        hold_reasons = dict.fromkeys(non_finite_blocks, HoldReason.NON_FINITE_RESULT)
-        hold_reasons |= dict.fromkeys(blocks_below_threshold, HoldReason.TOO_FEW_EXAMPLES)
+        hold_reasons = dict(hold_reasons)
         trained_blocks = {block for update in updates for block in update.norms}
         for block in (step_norms.keys() & trained_blocks).difference(parameter_blocks):
             hold_reasons[block] = HoldReason.TOO_FEW_PARAMETER_CONTRIBUTORS

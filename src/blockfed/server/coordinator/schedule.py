@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable
 MIN_ROUND_FRACTION = 0.5  # of the duration: a round skips a scheduled deadline that is nearer
 MIN_EXTENSION_SECONDS = 10
 MAX_EXTENSION_SECONDS = 120
+MAX_EXTENSION_RESTARTS = 3
 
 
 class Schedule:
@@ -20,6 +21,7 @@ class Schedule:
         self._awaited_until: dict[str, float] = {}  # by site
         self.due_at: float | None = None
         self._cutoff: float | None = None
+        self._restart_count = 0
 
     @property
     def has_cutoff(self) -> bool:
@@ -33,6 +35,12 @@ class Schedule:
             until = now + (seconds or self._extension_seconds)
             self._awaited_until[site] = max(until, self._awaited_until.get(site, until))
             self._cutoff = None
+
+    def restart_extension(self) -> None:
+        """Grant a whole extension again, because a sealed update cannot count in a later round."""
+        self._restart_count += 1
+        if self._restart_count <= MAX_EXTENSION_RESTARTS:
+            self.due_at = self._cutoff = None
 
     def get_cutoff(
         self, now: float, accepted_sites: Container[str], *, is_paused: bool, is_complete: bool

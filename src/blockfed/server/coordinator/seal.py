@@ -6,7 +6,7 @@ See journal/sealed-round.md.
 import logging
 import math
 from collections import Counter
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
@@ -30,7 +30,7 @@ class SealedRound:
     settings: Settings
     buffer_weights: Mapping[str, float]  # the denominator of each block that advances
     parameter_weights: Mapping[str, float]  # of each block whose parameters advance too
-    blocks_below_threshold: frozenset[str]
+    hold_reasons: Mapping[str, HoldReason]  # of the blocks that are held despite K contributors
 
     def restrict_blocks(self, blocks: Container[str]) -> Self:
         """Return the round in which only `blocks` may advance."""
@@ -40,6 +40,13 @@ class SealedRound:
             parameter_weights={b: w for b, w in self.parameter_weights.items() if b in blocks},
         )
 
+    def hold_blocks(self, blocks: Iterable[str], reason: HoldReason) -> Self:
+        """Return the round in which `blocks` do not advance. An earlier reason has precedence."""
+        held_blocks = self.buffer_weights.keys() & blocks
+        hold_reasons = {**self.hold_reasons, **dict.fromkeys(held_blocks, reason)}
+        advancing_blocks = self.buffer_weights.keys() - held_blocks
+        return replace(self, hold_reasons=hold_reasons).restrict_blocks(advancing_blocks)
+
     def build_version(
         self, replies: Sequence[FinalizeReply]
     ) -> tuple[dict[str, BlockEntry], Ledger]:
@@ -47,15 +54,16 @@ class SealedRound:
         layout, parent = self.round.layout, self.round.parent.manifest
         chunks = parent.index_chunks(layout)
         squared_norms: Counter[str] = Counter()
-        non_finite_blocks: set[str] = set()
+        failures: dict[str, HoldReason] = {}
         for reply in replies:
             chunks.update(reply.new_chunks)
             squared_norms.update(reply.squared_step_norms)
-            non_finite_blocks.update(reply.non_finite_blocks)
+            failures |= dict.fromkeys(reply.non_finite_blocks, HoldReason.NON_FINITE_RESULT)
+            failures |= dict.fromkeys(reply.undecodable_blocks, HoldReason.INVALID_MASKED_SUM)
         step_norms = {
             name: math.sqrt(squared_norms[name])
             for name in self.buffer_weights
-            if name not in non_finite_blocks
+            if name not in failures
         }
         entries = dict(parent.blocks)
         for name in step_norms:
@@ -64,10 +72,10 @@ class SealedRound:
                 contributor_count=self.round.contributor_counts[name],
                 chunks=tuple(chunks[chunk.index] for chunk in layout.blocks[name].chunks),
             )
-        for name in sorted(non_finite_blocks):
-            logger.error("block %s is held: its result is not finite", name)
+        for name, reason in sorted(failures.items()):
+            logger.error("block %s is held: %s", name, reason)
         ledger = self.round.build_ledger(
-            step_norms, non_finite_blocks, self.parameter_weights, self.blocks_below_threshold
+            step_norms, self.parameter_weights, {**self.hold_reasons, **failures}
         )
         # A freeze is intended, so it resets the count of holds that raises alerts.
         frozen_health = {
@@ -81,20 +89,13 @@ def seal_round(
     open_round: OpenRound, settings: Settings, sites: Mapping[str, SiteRecord]
 ) -> SealedRound:
     """Decide which blocks advance with the updates that `open_round` has now."""
+    open_round = open_round.copy_content()
     buffer_weights = open_round.compute_total_weights(settings)
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
     schema = open_round.layout.schema
     cohorts = find_smallest_cohorts(schema, settings, open_round.updates.values(), sites)
-    blocks_below_threshold = frozenset(buffer_weights).intersection(
-        name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples
-    )
-    for name in blocks_below_threshold:
-        del buffer_weights[name]
-        parameter_weights.pop(name, None)
-    return SealedRound(
-        open_round.copy_content(),
-        settings,
-        buffer_weights,
-        parameter_weights,
-        blocks_below_threshold,
+    sealed = SealedRound(open_round, settings, buffer_weights, parameter_weights, {})
+    return sealed.hold_blocks(
+        (name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples),
+        HoldReason.TOO_FEW_EXAMPLES,
     )

@@ -70,6 +70,7 @@ class Coordinator:
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, GET_ROUND, api.rounds.get_round)
+        self.add_route(router, sites.GET_MASKING_PARAMETERS, api.masking.get_masking_parameters)
         self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
@@ -145,7 +146,12 @@ class Coordinator:
         state = ClusterState.decode(value) if value else await self._bootstrap_state(leadership)
         layout = self._federation.layout
         state_store = await StateStore.load_state(
-            self._store, leadership, self._history, layout, state
+            self._store,
+            leadership,
+            self._history,
+            layout,
+            state,
+            self._federation.secure_aggregation,
         )
         persisted = await PersistedTable.load_updates(self._store, leadership)
         # If another leader had written between those reads, this write would fail.

@@ -10,6 +10,7 @@ from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.sites import Refusal, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
@@ -33,6 +34,11 @@ class BatchRecord(Record):
     batch_id: SequenceId
     updates: tuple[AcceptedUpdate, ...]
     refused_norms: dict[str, dict[str, float]] = {}  # by site, then by block
+    # With secure aggregation. A record with either of the last two fields has no updates.
+    envelopes: Annotated[dict[str, Envelope], OMIT_IF_EMPTY] = {}  # by site
+    # Makes the earlier batches' updates the round's final members. Later ones only resend them.
+    sealed_sections: Annotated[tuple[SectionId, ...], OMIT_IF_EMPTY] = ()
+    discards_accumulators: Annotated[bool, OMIT_IF_EMPTY] = False  # of a sealed round
 
 
 class RefusalRecord(Record):

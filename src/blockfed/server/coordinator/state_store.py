@@ -9,15 +9,17 @@ from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from blockfed.concurrency import run_to_completion
-from blockfed.model.config import EncodingSettings
+from blockfed.model.config import EncodingSettings, SecureAggregationConfig
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 from blockfed.server.coordinator import state as keys
 from blockfed.server.coordinator.audit import list_new_actions
+from blockfed.server.coordinator.envelopes import check_masking
 from blockfed.server.coordinator.evaluations import EvaluationHistory
 from blockfed.server.coordinator.history import VersionHistory, find_outcome
 from blockfed.server.coordinator.placement import Placement
@@ -82,6 +84,7 @@ class StateStore:
         history: VersionHistory,
         state: ClusterState,
         open_round: OpenRound,
+        secure_aggregation: SecureAggregationConfig | None = None,
     ) -> None:
         self.lock = asyncio.Lock()
         # Requests queue here first, so that at most one is ahead of the driver at `lock`.
@@ -98,6 +101,7 @@ class StateStore:
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
         self._leadership = leadership
+        self._secure_aggregation = secure_aggregation
 
     @classmethod
     async def load_state(
@@ -107,6 +111,7 @@ class StateStore:
         history: VersionHistory,
         layout: Layout,
         state: ClusterState,
+        secure_aggregation: SecureAggregationConfig | None,
     ) -> Self:
         await history.load_chain(state.latest)
         latest = await history.read_record(state.latest)
@@ -114,7 +119,7 @@ class StateStore:
         for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
             open_round.append_batch(BatchRecord.decode(value))
             await asyncio.sleep(0)  # a large round takes longer than the leader timeout
-        state_store = cls(leadership, history, state, open_round)
+        state_store = cls(leadership, history, state, open_round, secure_aggregation)
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
         state_store._index_sites([SiteRecord.decode(value) for value in site_values])
         refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
@@ -155,14 +160,22 @@ class StateStore:
         return None
 
     def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
+        if self.round.has_sealed_update(site.name, declaration):
+            return None
         base_digest = self.history.get_digest(declaration.base.number)
-        return self.round.check_declaration(self.state, site, declaration, base_digest)
+        if refusal := self.round.check_declaration(self.state, site, declaration, base_digest):
+            return refusal
+        return check_masking(self._secure_aggregation, self.round.layout, site, declaration)
 
     @serialize_requests
     async def refuse_declaration(
         self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
     ) -> None:
         """Make the declaration's refusal final, unless it has a state or no longer has a fault."""
+        member = self.round.sealed_updates.get(site.name)
+        if member and member.update_id == declaration.update_id:
+            detail = f"round {self.round.number} has sealed this update, and decides its outcome"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)
         if await self.look_up_update(site.name, declaration) is None and (
             refusal := select_refusal([fault, self.check_declaration(site, declaration)])
         ):

@@ -253,6 +253,7 @@ def limit_batch(uploads: list[Declared]) -> list[Declared]:
         size += BYTES_PER_METRIC * len(upload.declaration.metrics)
         size += BYTES_PER_METRIC * len(upload.declaration.trained_counts)
         size += len(upload.declaration.unchanged_mask)
+        size += len(upload.declaration.envelope.encode()) if upload.declaration.envelope else 0
         if count and size > MAX_BATCH_BYTES:
             return uploads[:count]
     return uploads[:MAX_BATCH_UPDATES]

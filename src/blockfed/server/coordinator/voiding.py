@@ -8,6 +8,7 @@ from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.state import BatchRecord
 
 logger = logging.getLogger(__name__)
 
@@ -19,10 +20,17 @@ async def reset_round(
     sites, guard = list(context.state_store.round.updates), context.state_store.round.guard
     if sites:
         logger.warning("voiding round %d: %s", context.state_store.round.number, cause)
-        await context.state_store.reset_round(refusals_by_site)
-        context.state_store.round.guard = guard  # the resent updates are judged before their fold
+        if members := context.state_store.round.sealed_updates:
+            assert not refusals_by_site, "the members of a sealed round are final"
+            stamp = context.issue_stamp()
+            record = BatchRecord(batch_id=stamp, updates=(), discards_accumulators=True)
+            await context.state_store.record_batch(record, {}, lambda: True)
+            context.schedule.restart_extension()
+        else:
+            await context.state_store.reset_round(refusals_by_site)
+            context.state_store.round.guard = guard  # it judges the resent updates before the fold
         context.schedule.extend_for_sites(
-            context.state_store.state.voided_sites, get_monotonic_time()
+            members or context.state_store.state.voided_sites, get_monotonic_time()
         )
         context.publish_changes(sites)
 
@@ -30,6 +38,8 @@ async def reset_round(
 async def refuse_early_outliers(context: LeaderContext, *, is_closing: bool = False) -> bool:
     """Judge the updates that were accepted with too few samples. Returns True after a voiding."""
     state_store, guard = context.state_store, context.state_store.round.guard
+    if state_store.round.is_sealed:
+        return False
     guard.set_sites(state_store.sites)
     state = state_store.state
     verdicts = guard.review_updates(
@@ -44,6 +54,8 @@ async def refuse_early_outliers(context: LeaderContext, *, is_closing: bool = Fa
 
 async def refuse_revoked_sites(context: LeaderContext) -> None:
     """Drop the updates that were accepted before their sites' revocation. The others are resent."""
+    if context.state_store.round.is_sealed:
+        return  # their blocks are held instead
     if sites := context.state_store.round.updates.keys() - context.state_store.sites.keys():
         refusal = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked in this round")
         await reset_round(

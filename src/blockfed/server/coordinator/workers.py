@@ -121,7 +121,7 @@ class WorkerPool:
         except RequestError as error:
             if error.code is ErrorCode.PEER_UNREACHABLE:
                 self._handle_link_failure(member, self.members.get(error.node or ""), str(error))
-            elif error.code is not ErrorCode.MISSING_STATE:
+            elif error.code not in (ErrorCode.MISSING_STATE, ErrorCode.NO_QUORUM):
                 self._suspend_member(member, str(error))
             raise
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
-from blockfed.codec.kernels import view_bytes, view_values
+from blockfed.codec.kernels import Values, view_bytes, view_values
 from blockfed.codec.steps import trim_chain
 from blockfed.model.capacity import MAX_STEP_COUNT, MAX_STEPS_PER_CHUNK
 from blockfed.model.codec import Encoding
@@ -21,6 +21,7 @@ from blockfed.protocol.workers import (
     FinalizeReply,
 )
 from blockfed.server.worker.accumulators import Accumulators
+from blockfed.server.worker.aggregators import Aggregator
 from blockfed.server.worker.cache import ChunkCache
 
 
@@ -40,7 +41,9 @@ class Finalizer:
         # By chunk index: every input, and the result, which is None if it is not finite.
         self._results: dict[int, tuple[object, _Result | None]] = {}
 
-    async def finalize_chunks(self, command: Finalize, chunks: Iterable[Chunk]) -> FinalizeReply:
+    async def finalize_chunks(
+        self, command: Finalize, chunks: Iterable[Chunk], aggregator: Aggregator
+    ) -> FinalizeReply:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
         chunks = [chunk for chunk in chunks if chunk.block in _select_weights(command, chunk)]
         inputs = {chunk.index: _list_inputs(command, chunk) for chunk in chunks}
@@ -54,12 +57,20 @@ class Finalizer:
         payloads = await self._cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
+        decode_sum = await aggregator.load_decoder(
+            command, [chunk for chunk in chunks if chunk.index not in results]
+        )
         new_chunks = {}
         squared_step_norms: dict[str, float] = defaultdict(float)
-        non_finite_blocks = set()
+        non_finite_blocks, undecodable_blocks = set(), set()
         for chunk in chunks:
             if chunk.index not in results:
-                result = self._compute_result(command, chunk, payloads)
+                accumulator = self._accumulators.get_values(chunk, command.heads[chunk.block])
+                total_weight = _select_weights(command, chunk)[chunk.block]
+                if (weighted_sum := decode_sum(chunk, accumulator, total_weight)) is None:
+                    undecodable_blocks.add(chunk.block)
+                    continue
+                result = self._compute_result(command, chunk, weighted_sum, payloads)
                 results[chunk.index] = inputs[chunk.index], result
                 await asyncio.sleep(0)
             if result := results[chunk.index][1]:
@@ -72,18 +83,23 @@ class Finalizer:
             new_chunks=new_chunks,
             squared_step_norms=squared_step_norms,
             non_finite_blocks=tuple(sorted(non_finite_blocks)),
+            undecodable_blocks=tuple(sorted(undecodable_blocks)),
         )
 
     def _compute_result(
-        self, command: Finalize, chunk: Chunk, payloads: Mapping[Digest, memoryview]
+        self,
+        command: Finalize,
+        chunk: Chunk,
+        weighted_sum: Values,
+        payloads: Mapping[Digest, memoryview],
     ) -> _Result | None:
-        old, head, total_weight, step_encoding = _list_inputs(command, chunk)
+        old, _, total_weight, step_encoding = _list_inputs(command, chunk)
         step = advance_chunk(
             self._layout.blocks[chunk.block].config,
             chunk,
             view_values(payloads[old.digest]),
             [view_values(payloads[digest]) for digest in old.optimizer_digests],
-            self._accumulators.get_values(chunk, head),
+            weighted_sum,
             total_weight,
             chunk.select_encoding(step_encoding or chunk.step_encoding),
         )

@@ -21,6 +21,7 @@ from blockfed.protocol.workers import Command, Reconcile, StagedSummary, WorkerI
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.worker.accumulators import Accumulators
+from blockfed.server.worker.aggregators import create_aggregator
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
 from blockfed.server.worker.finalizer import Finalizer
 from blockfed.server.worker.persistence import PersistedChunks
@@ -55,6 +56,7 @@ class Worker:
         self._replicas = replicas
         self._network = network
         self._timeout = federation.cluster.worker_timeout_seconds
+        self._aggregator = create_aggregator(federation, network)
         self.disk = DiskMonitor(spill_directory)
         self.staging = Staging(info.memory_bytes, info.disk_bytes, self.disk, foreign_bytes)
         self._accumulators = Accumulators(self._layout)
@@ -199,7 +201,14 @@ class Worker:
         if self._state.shard and command.stamp < self._state.shard.id:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         self._layout.set_extensions(command.extensions)
-        shard = Shard(command, self._layout, self._network, self._timeout, self._accumulators)
+        shard = Shard(
+            command,
+            self._layout,
+            self._network,
+            self._timeout,
+            self._accumulators,
+            self._aggregator.sum_encoding,
+        )
         self._state.shard, self._state.mirror = shard, command.mirror
         self.staging.remove_moved_chunks(shard.chunks)
         self._cache.pin_chunks(self._layout, command.owned_chunks)
@@ -232,7 +241,7 @@ class Worker:
 
     async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
         chunks = self._state.get_shard(command).chunks.values()
-        return await self._finalizer.finalize_chunks(command, chunks)
+        return await self._finalizer.finalize_chunks(command, chunks, self._aggregator)
 
     async def _store_backup(self, _: Peer, command: Command, frames: FrameReader) -> Empty:
         self._state.fence_command(command)

@@ -8,7 +8,7 @@ import numpy as np
 
 from blockfed.codec.kernels import encode_values, fold_payloads, view_bytes, view_values
 from blockfed.concurrency import run_all
-from blockfed.model.codec import Payload
+from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -48,6 +48,7 @@ class Shard:
         network: Network,
         peer_timeout: float,
         accumulators: Accumulators,
+        sum_encoding: Encoding,
     ) -> None:
         self.id = assignment.stamp
         chunks = (layout.chunks[index] for index in assignment.owned_chunks)
@@ -60,6 +61,7 @@ class Shard:
         congestion_seconds = sum(c.size for c in self.chunks.values()) / CONGESTED_BYTES_PER_SECOND
         self._peer_timeout = peer_timeout + min(congestion_seconds, MAX_CONGESTION_SECONDS)
         self._accumulators = accumulators
+        self._sum_encoding = sum_encoding
 
     async def restore_accumulators(self) -> None:
         await run_all(map(self._copy_accumulators, self._assignment.sources))
@@ -96,7 +98,7 @@ class Shard:
             chunk = self._layout.chunks[index]
             delegate_id = None if index in self.chunks else command.worker_id
             if members := _select_members(chunk, command.members, delegate_id):
-                await staging.sum_chunks(command.group_id, chunk, members)
+                await staging.sum_chunks(command.group_id, chunk, members, self._sum_encoding)
                 await asyncio.sleep(0)
 
     async def compute_partial_sums(
@@ -127,7 +129,8 @@ class Shard:
                 delegate.address, READ_PARTIAL_SUMS, request, self._peer_timeout
             ) as frames:
                 while header := await frames.read_header():
-                    sums[header.index] = encode_values(view_values(await frames.read_payload()))
+                    values = view_values(await frames.read_payload())
+                    sums[header.index] = encode_values(values, self._sum_encoding)
         if list(sums) != request.list_chunk_indexes():
             detail = f"{delegate.address} did not send the requested partial sums"
             raise RequestError(ErrorCode.MISSING_STATE, detail)

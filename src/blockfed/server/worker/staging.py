@@ -29,7 +29,8 @@ def check_encoding(chunk: Chunk, declared: Encoding | None, header: FrameHeader)
     expected_size = expected.get_payload_size(chunk.value_count)
     encoding = header.encoding or chunk.infer_legacy_encoding(declared, header.size)
     is_exact = encoding.is_exact and chunk.select_encoding(encoding) is encoding
-    is_permitted = encoding is expected or (is_exact and header.size <= expected_size)
+    is_substitute = is_exact and header.size <= expected_size and expected is not Encoding.MASKED
+    is_permitted = encoding is expected or is_substitute
     if is_permitted and encoding.is_payload_size(header.size, chunk.value_count):
         return encoding
     detail = (
@@ -155,7 +156,8 @@ class Staging:
         content, size = payload.content, len(payload.content)
         checksum = compute_chunk_checksum(chunk.index, content)
         squared_norm = compute_payload_squared_norm(payload)
-        range_fault = describe_range_fault(chunk, content, squared_norm)
+        is_masked = payload.encoding is Encoding.MASKED
+        range_fault = None if is_masked else describe_range_fault(chunk, content, squared_norm)
         own_bytes = self.memory_bytes - self._foreign_bytes
         is_spilled = not is_foreign and own_bytes + size > self._memory_budget
         if is_spilled:
@@ -194,7 +196,7 @@ class Staging:
         return terms
 
     async def sum_chunks(
-        self, group_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember]
+        self, group_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember], encoding: Encoding
     ) -> None:
         """Replace the members' payloads of `chunk` with one sum. Their checksums and norms stay.
 
@@ -206,7 +208,7 @@ class Staging:
         if not terms or originals != {i: self._get_chunk(i, chunk) for i in originals}:
             return  # another attempt has replaced them
         weights = {member.upload_id: member.weights[chunk.block] for member in members}
-        weighted_sum = StagedSum(weights, encode_values(fold_payloads(None, terms)))
+        weighted_sum = StagedSum(weights, encode_values(fold_payloads(None, terms), encoding))
         for upload_id, staged in originals.items():
             upload = self.uploads[upload_id]
             upload.group_id = group_id

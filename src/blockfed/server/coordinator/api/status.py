@@ -12,6 +12,7 @@ from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledge
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES, compute_thresholds
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Network, Peer
@@ -21,6 +22,12 @@ from blockfed.server.coordinator.example_threshold import Cohort, find_smallest_
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 ALERT_HOLD_COUNT = 3
+FAULT_HOLD_REASONS = (  # one such hold raises an alert
+    HoldReason.NON_FINITE_RESULT,
+    HoldReason.MASK_SUM_WITHHELD,
+    HoldReason.INVALID_MASKED_SUM,
+    HoldReason.SEALED_UPDATE_LOST,
+)
 ALERT_REGRESSION_COUNT = 5  # as in alerts.yml
 MAX_REGRESSION_ALERTS = 5
 # A round is overdue once its commit has taken this share of its duration, within the bounds.
@@ -31,7 +38,9 @@ MAX_OVERDUE_SECONDS = 30
 
 async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> ClusterStatus:
     await context.confirm_leadership()
-    replicas = await get_replica_statuses(context.network, context.replicas)
+    replicas, mask_alerts = await asyncio.gather(
+        get_replica_statuses(context.network, context.replicas), _list_mask_alerts(context)
+    )
     with contextlib.suppress(TimeoutError, RequestError):  # an old ledger must not delay the status
         async with asyncio.timeout(REPLICA_STATUS_TIMEOUT_SECONDS):
             await context.state_store.evaluation_history.load_best_summaries(
@@ -57,7 +66,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         replicas=replicas,
         feature_level=state.feature_level,
         sites_by_release=_group_sites_by_release(context),
-        alerts=tuple(_list_alerts(context, blocks, replicas)),
+        alerts=(*_list_alerts(context, blocks, replicas), *mask_alerts),
     )
 
 
@@ -75,6 +84,18 @@ async def _get_replica_status(network: Network, address: Address) -> ReplicaStat
         )
     except RequestError:
         return None
+
+
+async def _list_mask_alerts(context: LeaderContext) -> list[str]:
+    async def find_alert(node: Address) -> str | None:
+        timeout = REPLICA_STATUS_TIMEOUT_SECONDS
+        try:
+            await context.network.call(node, GET_MASK_LIMITS, Empty(), timeout)
+        except RequestError as error:
+            return f"{node.node} of the mask service is unavailable: {error.code}"
+        return None
+
+    return list(filter(None, await asyncio.gather(*map(find_alert, context.federation.mask_nodes))))
 
 
 def _get_due_time(context: LeaderContext) -> float | None:
@@ -180,7 +201,7 @@ def _list_alerts(
     cohorts = _find_cohorts(context, context.state_store.round.parent.ledger.updates)
     for name, block in blocks.items():
         health = block.last_round
-        is_non_finite = health.hold_reason is HoldReason.NON_FINITE_RESULT
+        is_fault = health.hold_reason in FAULT_HOLD_REASONS
         if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES and (cohort := cohorts.get(name)):
             alerts.append(
                 f"block {name} was held in the last round: {health.hold_reason}. Without the "
@@ -188,7 +209,7 @@ def _list_alerts(
                 f"{cohort.example_count:,} {' '.join([*cohort.modalities, 'examples'])}, and "
                 f"min_examples.{name} is {block.min_examples:,}. {REMEDIES}"
             )
-        elif is_non_finite or health.consecutive_holds >= ALERT_HOLD_COUNT:
+        elif is_fault or health.consecutive_holds >= ALERT_HOLD_COUNT:
             alerts.append(
                 f"block {name} was held in the last {health.consecutive_holds} rounds: "
                 f"{health.hold_reason}"

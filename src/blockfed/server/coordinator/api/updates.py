@@ -8,6 +8,7 @@ from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Peer
 from blockfed.protocol.sites import (
     POLL_SECONDS,
+    Declaration,
     SubmitRequest,
     UpdateState,
     UpdateStatus,
@@ -15,6 +16,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.server.coordinator.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.masked_round import find_envelope_faults
 from blockfed.server.coordinator.uploads import PendingUpload
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
@@ -56,15 +58,28 @@ async def advance_update(
     context: LeaderContext, site: SiteRecord, request: SubmitRequest
 ) -> UpdateStatus:
     state_store, declaration = context.state_store, request.declaration
+    fault, is_envelope_checked = request.fault, declaration.envelope is None
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
         state_store.refusals.check_limit(site.name)
-        if not (request.fault or state_store.check_declaration(site, declaration)):
-            return _advance_upload(context, site.name, request)
+        if not (fault or state_store.check_declaration(site, declaration)):
+            upload = context.uploads.by_site.get(site.name)
+            if upload and upload.declaration == declaration:
+                return _advance_upload(context, upload, request)
+            if not _can_start_upload(context, site.name, declaration):
+                return UpdateStatus(state=UpdateState.WAITING)
+            if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
+                upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
+                context.uploads.add_upload(upload)
+                context.admission_signal.notify()
+                return _advance_upload(context, upload, request)
+            faults = await find_envelope_faults(context, {site.name: declaration.envelope})
+            fault, is_envelope_checked = faults.get(site.name), True
+            continue
         if upload := _find_upload(context, site.name, declaration.update_id):
             if upload.completion:  # its batch decides: a refusal now would discard the whole fold
                 return UpdateStatus(state=UpdateState.COMPLETE)
             context.uploads.remove_upload(upload)
-        await state_store.refuse_declaration(site, declaration, request.fault)
+        await state_store.refuse_declaration(site, declaration, fault)
     if upload := _find_upload(context, site.name, declaration.update_id):
         context.uploads.remove_upload(upload)
     return status
@@ -75,18 +90,20 @@ def _find_upload(context: LeaderContext, site: str, update_id: str) -> PendingUp
     return upload if upload and upload.declaration.update_id == update_id else None
 
 
-def _advance_upload(context: LeaderContext, site: str, request: SubmitRequest) -> UpdateStatus:
-    now, upload = get_monotonic_time(), context.uploads.by_site.get(site)
-    if upload is None or upload.declaration != request.declaration:
-        # A site's second update waits until its first is final, or abandoned by its process.
-        is_other_active = upload and (
-            upload.completion or now - upload.active_at < ABSENT_SITE_SECONDS
-        )
-        if is_other_active or site in context.state_store.round.updates:
-            return UpdateStatus(state=UpdateState.WAITING)
-        upload = PendingUpload(site, request.declaration, active_at=now)
-        context.uploads.add_upload(upload)
-        context.admission_signal.notify()
+def _can_start_upload(context: LeaderContext, site: str, declaration: Declaration) -> bool:
+    """A site's second update waits until its first is final, or abandoned by its process."""
+    open_round, other = context.state_store.round, context.uploads.by_site.get(site)
+    if other and (other.completion or get_monotonic_time() - other.active_at < ABSENT_SITE_SECONDS):
+        return False
+    if open_round.has_lost_updates and not open_round.has_sealed_update(site, declaration):
+        return False
+    return site not in open_round.updates
+
+
+def _advance_upload(
+    context: LeaderContext, upload: PendingUpload, request: SubmitRequest
+) -> UpdateStatus:
+    now = get_monotonic_time()
     upload.active_at = now + request.poll_seconds - POLL_SECONDS  # silent during a longer poll
     upload.bytes_per_second = request.upload_bytes_per_second
 
@@ -94,7 +111,7 @@ def _advance_upload(context: LeaderContext, site: str, request: SubmitRequest) -
         return UpdateStatus(state=UpdateState.WAITING)
     completion = request.completion
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
-        context.completion_limiter.acquire_units(site)
+        context.completion_limiter.acquire_units(upload.site)
         upload.completion, upload.completed_at = completion, now
         context.driver_signal.notify()
     if upload.completion:

@@ -1,0 +1,23 @@
+"""The handler that tells a site how to weight and scale a masked update."""
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty, Peer
+from blockfed.protocol.sites import MaskingParameters
+from blockfed.server.coordinator.context import LeaderContext
+
+
+async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -> MaskingParameters:
+    site, config = await context.get_enrolled_site(peer), context.federation.secure_aggregation
+    if config is None or context.masks is None:
+        raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
+    limits = await context.masks.fetch_limits()  # never cached: an old capacity is refused
+    return MaskingParameters(
+        site=site.name,
+        service_key=limits.service_key,
+        latest_number=context.state_store.state.latest.number,
+        weight_multiplier=site.weight_multiplier,
+        weight_limit=limits.weight_limits.get(site.name),
+        weight_capacity=limits.weight_capacity,
+        max_delta=config.max_delta,
+        max_buffer_value=config.max_buffer_value,
+    )

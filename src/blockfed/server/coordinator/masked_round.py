@@ -1,0 +1,153 @@
+"""The leader's part of secure aggregation. See journal/sealed-round.md."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import NoReturn
+
+from blockfed.model.ledger import HoldReason
+from blockfed.model.schema import format_names
+from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
+from blockfed.protocol.masks import (
+    CHECK_ENVELOPES,
+    PREPARE_MASKS,
+    SEAL_ROUND,
+    Envelope,
+    Envelopes,
+    PrepareMasks,
+    SealRequest,
+    SectionId,
+)
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
+from blockfed.server.coordinator.envelopes import find_capacity_faults
+from blockfed.server.coordinator.seal import SealedRound
+from blockfed.server.coordinator.state import BatchRecord
+from blockfed.server.coordinator.voiding import reset_round
+from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient
+
+MIN_HEADER_BYTES_PER_SECOND = 200e3  # that a mask node verifies
+
+logger = logging.getLogger(__name__)
+
+
+async def find_envelope_faults(
+    context: LeaderContext, envelopes_by_site: Mapping[str, Envelope | None]
+) -> dict[str, Refusal]:
+    """Return, by site, a refusal for each envelope that the mask service would not seal."""
+    envelopes = {site: envelope for site, envelope in envelopes_by_site.items() if envelope}
+    if context.masks is None or not envelopes:
+        return {}
+    request = Envelopes(envelopes=tuple(envelopes.values()))
+    try:
+        reply = await context.masks.call(CHECK_ENVELOPES, request, _get_timeout(request))
+        limits = await context.masks.fetch_limits()
+    except RequestError as error:  # a site would take a permanent error for its own fault
+        raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
+    faults = {site: fault for site, fault in zip(envelopes, reply.faults, strict=True) if fault}
+    candidates = context.state_store.round.envelopes | envelopes
+    faults |= find_capacity_faults(
+        {site: e for site, e in candidates.items() if site not in faults}, limits.weight_capacity
+    )
+    return {
+        site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault)
+        for site, fault in faults.items()
+        if site in envelopes
+    }
+
+
+async def record_seal(
+    context: LeaderContext, sealed: SealedRound, is_still_valid: Callable[[], bool]
+) -> None:
+    """Fix the round's members in etcd, unless one is refused or `is_still_valid` abandons it."""
+    context.set_activity("the mask service to check the round's envelopes")
+    # After the seal, a member that has left the service's roster would hold all of its blocks.
+    if faults := await find_envelope_faults(context, sealed.round.envelopes):
+        await reset_round(context, faults, f"the mask service refuses {format_names(faults)}")
+        return
+    record = BatchRecord(
+        batch_id=context.issue_stamp(), updates=(), sealed_sections=_list_sections(sealed)
+    )
+    await context.state_store.record_batch(record, {}, is_still_valid)
+
+
+async def release_mask_sums(
+    context: LeaderContext, masks: MaskClient, sealed: SealedRound
+) -> SealedRound:
+    """Have the service seal the recorded members, and hold each block that cannot be unmasked.
+
+    Every leader sends the same request. A later change of settings or sites can only hold blocks.
+    """
+    open_round = context.state_store.round
+    members = open_round.sealed_updates
+
+    def list_blocks(sites: Iterable[str]) -> list[str]:
+        return [block for site in sites for block in members[site].example_counts]
+
+    revoked_sites = members.keys() - context.state_store.sites.keys()
+    sealed = sealed.hold_blocks(list_blocks(revoked_sites), HoldReason.SEALED_SITE_REVOKED)
+    lost_sites = members.keys() - open_round.updates.keys()
+    sealed = sealed.hold_blocks(list_blocks(lost_sites), HoldReason.SEALED_UPDATE_LOST)
+    if not sealed.buffer_weights:
+        return sealed
+    context.set_activity("the mask service to seal the round")
+    request = SealRequest(
+        round_number=open_round.number,
+        envelopes=tuple(open_round.envelopes.values()),
+        sections=open_round.sealed_sections,
+    )
+    withheld = set(_list_sections(sealed)).difference(await _send_seal(masks, request))
+    return sealed.hold_blocks((section.block for section in withheld), HoldReason.MASK_SUM_WITHHELD)
+
+
+async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
+    """Have `node` add the masks of the probable members before the seal."""
+    open_round, sent_digests = context.state_store.round, set[str]()
+    while True:
+        await asyncio.sleep(TICK_SECONDS)
+        if open_round is not context.state_store.round:
+            open_round, sent_digests = context.state_store.round, set()
+        uploads = context.uploads.by_upload_id.values()
+        expected = [u.declaration.envelope for u in uploads if u.completion]
+        expected += open_round.envelopes.values()
+        envelopes = {e.digest: e for e in expected if e and e.digest not in sent_digests}
+        if not envelopes or open_round.is_sealed:
+            continue
+        request = PrepareMasks(
+            envelopes=tuple(envelopes.values()),
+            round_number=open_round.number,
+            value_counts=tuple(chunk.value_count for chunk in context.layout.chunks),
+        )
+        with contextlib.suppress(RequestError):
+            await context.network.call(node, PREPARE_MASKS, request, _get_timeout(request))
+            sent_digests.update(envelopes)
+
+
+async def _send_seal(masks: MaskClient, request: SealRequest) -> Sequence[SectionId]:
+    """Return the released sections: none if, as after a restore, the round has another seal."""
+    try:
+        reply = await masks.call(SEAL_ROUND, request, _get_timeout(request))
+    except RequestError as error:
+        if not error.is_permanent:
+            raise
+        logger.error("the mask service refuses to seal round %d: %s", request.round_number, error)
+        return ()
+    for (block, kind), rule in reply.held:
+        logger.warning("the mask service withholds the %s sum of block %s: %s", kind, block, rule)
+    for fault in reply.faults:
+        logger.warning("the mask service reports: %s", fault)
+    return reply.released
+
+
+def _list_sections(sealed: SealedRound) -> tuple[SectionId, ...]:
+    """Return the sections that advance."""
+    buffer_only_blocks = sealed.buffer_weights.keys() - sealed.parameter_weights.keys()
+    chunks = sealed.round.layout.get_trainable_chunks(sealed.buffer_weights, buffer_only_blocks)
+    return tuple(dict.fromkeys(SectionId(chunk.block, chunk.kind) for chunk in chunks))
+
+
+def _get_timeout(request: Envelopes) -> float:
+    header_bytes = sum(len(envelope.header_json) for envelope in request.envelopes)
+    return TIMEOUT_SECONDS + header_bytes / MIN_HEADER_BYTES_PER_SECOND

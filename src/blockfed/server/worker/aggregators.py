@@ -1,0 +1,108 @@
+"""All that differs at a worker between sums of plaintext and of masked updates."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Protocol
+
+from blockfed.aggregation.value_range import describe_range_fault
+from blockfed.codec.kernels import Values, find_largest_magnitude, view_bytes
+from blockfed.codec.masked import unmask_sum
+from blockfed.concurrency import run_all
+from blockfed.model.capacity import MAX_SITE_COUNT
+from blockfed.model.codec import Encoding
+from blockfed.model.config import SecureAggregationConfig
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.masks import READ_MASK_SUMS, ReadMaskSums, list_mask_nodes
+from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.workers import Finalize
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient
+
+# Lengthens the wait for one frame: a node that has not prepared a sum computes it on request.
+MODEL_BYTES_PER_TIMEOUT_SECOND = 100e6
+ROUNDING_FACTOR = 1 + 2**-20  # bounds the float32 errors of masking and unmasking
+
+# Turns a chunk's accumulator and total weight into its weighted sum, or None if that is invalid.
+SumDecoder = Callable[[Chunk, Values, float], Values | None]
+
+
+class Aggregator(Protocol):
+    sum_encoding: Encoding  # of accumulators, partial sums and compacted chunks
+
+    async def load_decoder(self, command: Finalize, chunks: Iterable[Chunk]) -> SumDecoder: ...
+
+
+def create_aggregator(federation: Federation, network: Network) -> Aggregator:
+    if federation.secure_aggregation is None:
+        return FloatAggregator()
+    timeout = TIMEOUT_SECONDS + federation.layout.size / MODEL_BYTES_PER_TIMEOUT_SECOND
+    client = MaskClient(network, federation.mask_nodes)
+    return MaskedAggregator(federation.secure_aggregation, client, timeout)
+
+
+class FloatAggregator:
+    sum_encoding = Encoding.FLOAT32
+
+    async def load_decoder(self, command: Finalize, chunks: Iterable[Chunk]) -> SumDecoder:
+        return lambda _chunk, accumulator, _total_weight: accumulator
+
+
+class MaskedAggregator:
+    sum_encoding = Encoding.MASKED
+
+    def __init__(self, config: SecureAggregationConfig, client: MaskClient, timeout: float) -> None:
+        self._config = config
+        self._client = client
+        self._timeout = timeout
+
+    async def load_decoder(self, command: Finalize, chunks: Iterable[Chunk]) -> SumDecoder:
+        """Download the mask sums of `chunks`, each from the node that has prepared it."""
+        if (unmasking := command.unmasking) is None:
+            return lambda *_: None  # the round is not sealed, so no block advances
+        mask_sums: dict[int, memoryview] = {}
+        chunks_by_nodes = defaultdict(list)
+        for chunk in chunks:
+            chunks_by_nodes[tuple(list_mask_nodes(self._client.nodes, chunk.index))].append(chunk)
+        download = partial(self._download_sums, unmasking.round_number, mask_sums)
+        await run_all(
+            self._client.try_nodes(nodes, partial(download, node_chunks))
+            for nodes, node_chunks in chunks_by_nodes.items()
+        )
+        return lambda chunk, accumulator, total_weight: self._decode_sum(
+            chunk,
+            accumulator,
+            total_weight,
+            mask_sums.pop(chunk.index),
+            unmasking.scales[chunk.kind],
+        )
+
+    async def _download_sums(
+        self, round_number: int, output: dict[int, memoryview], chunks: list[Chunk], node: Address
+    ) -> None:
+        counts = {chunk.index: chunk.value_count for chunk in chunks if chunk.index not in output}
+        request = ReadMaskSums(round_number=round_number, value_counts=counts)
+        network = self._client.network
+        async with network.download(node, READ_MASK_SUMS, request, self._timeout) as frames:
+            while header := await frames.read_header():
+                if Encoding.MASKED.is_payload_size(header.size, counts.get(header.index, -1)):
+                    output[header.index] = await frames.read_payload()
+        if missing_indexes := counts.keys() - output.keys():
+            detail = f"{node} sent no mask sum of chunk {min(missing_indexes)}"
+            raise RequestError(ErrorCode.MISSING_STATE, detail)
+
+    def _decode_sum(
+        self, chunk: Chunk, masked: Values, total_weight: float, mask_sum: memoryview, scale: float
+    ) -> Values | None:
+        """Apply to the mean the bounds that no server can check in a masked update."""
+        values = unmask_sum(view_bytes(masked), mask_sum, scale)
+        is_buffer = chunk.kind is TensorKind.BUFFER
+        max_value = self._config.max_buffer_value if is_buffer else self._config.max_delta
+        limit = ROUNDING_FACTOR * max_value * total_weight + MAX_SITE_COUNT * scale
+        if values is None or not find_largest_magnitude(values) <= limit:
+            return None
+        if is_buffer and describe_range_fault(chunk, view_bytes(values / total_weight), 0):
+            return None
+        return values

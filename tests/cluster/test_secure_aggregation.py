@@ -1,0 +1,238 @@
+"""Masked rounds on real processes, with real clients."""
+
+import secrets
+from contextlib import ExitStack
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from blockfed import Client
+from blockfed.codec.masked import compute_scale, mask_values
+from blockfed.model.codec import Encoding
+from blockfed.model.manifest import VersionId
+from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.sites import GET_MASKING_PARAMETERS
+from blockfed.security.envelopes import build_envelope, read_signing_key
+from blockfed.site import masking
+from blockfed.testing import LocalCluster
+from tests.cluster.federation import TIMEOUT, RawSite, add_noise, write_inputs
+
+MAX_DELTA = 0.25
+SITE_COUNT = 5
+BLOCKS = ("fusion", "encoder.xray")
+SECTION = f"[secure_aggregation]\nenabled = true\nmax_delta = {MAX_DELTA}\nmax_buffer_value = 4"
+
+
+class MaskedFederation:
+    def __init__(self, cluster, stack):
+        self.cluster = cluster
+        self.directories = [cluster.enroll_site(f"site-{i}", ["xray"]) for i in range(SITE_COUNT)]
+        self.clients = [stack.enter_context(Client(path)) for path in self.directories]
+        self.raw_site = stack.enter_context(RawSite(self.directories[0]))
+        call = self.raw_site._leader.call(GET_MASKING_PARAMETERS, Empty())
+        self.parameters = self.raw_site.run_coroutine(call, TIMEOUT)
+
+    def fetch_version(self):
+        return self.clients[0].fetch_version(timeout=TIMEOUT)
+
+    def submit_update(self, index, count=100, tensors=None, **options):
+        base = self.clients[index].fetch_version(timeout=TIMEOUT)
+        tensors, counts = tensors or add_noise(base, index), dict.fromkeys(BLOCKS, count)
+        return self.clients[index].submit_update(base, tensors, counts, timeout=TIMEOUT, **options)
+
+    def close_round(self):
+        """Return the hold reason of each of `BLOCKS`."""
+        record = self.cluster.operator.get_record(self.cluster.close_round(TIMEOUT), TIMEOUT)
+        return [record.ledger.blocks[block].hold_reason for block in BLOCKS]
+
+    def build_declaration(self, *, is_masked=True):
+        version = self.fetch_version()
+        base = VersionId(number=version.number, digest=version.digest)
+        declaration = self.raw_site.build_declaration(base, {"fusion": 100})
+        if not is_masked:
+            return declaration
+        mask = masking.UpdateMask(self.directories[0], self.parameters, base.number)
+        declaration = mask.attach_envelope(self.raw_site.layout, declaration)
+        return declaration.replace(encoding=Encoding.MASKED, norms={"fusion": 1})
+
+
+@pytest.fixture(scope="module")
+def masked(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("masked")
+    inputs = write_inputs(directory, fusion=SECTION)
+    with LocalCluster(*inputs, directory, 1, 3) as cluster, ExitStack() as stack:
+        yield MaskedFederation(cluster, stack)
+
+
+@pytest.mark.parametrize("indexes", [(0, 1, 2), (4, 2, 0), (3, 1, 4, 0), (4, 3, 2, 1, 0)])
+def test_any_subset_and_order_equals_the_integer_reference(masked, indexes):
+    name, base = "fusion.weight", masked.fetch_version()
+    old_values, scale = (
+        base.tensors[name],
+        compute_scale(MAX_DELTA, masked.parameters.weight_capacity),
+    )
+    units, total_weight = np.zeros(old_values.shape, np.int64), 0
+    for index in indexes:
+        tensors, count = add_noise(base, index), int(masked.parameters.weight_limit) - index
+        for row, bound in enumerate(np.float32([MAX_DELTA, -MAX_DELTA])):
+            is_exact = old_values[row] + bound - old_values[row] == bound
+            tensors[name][row] = old_values[row] + bound * is_exact
+            assert is_exact.any()
+        masked.submit_update(index, count, tensors)
+        units += np.rint((tensors[name] - old_values) * np.float32(count / scale)).astype(np.int64)
+        total_weight += count
+
+    assert masked.close_round() == [None, None]
+
+    mean = units.astype(np.float32) * np.float32(scale) / np.float32(total_weight)
+    np.testing.assert_array_equal(masked.fetch_version().tensors[name], old_values + mean)
+
+
+def test_wrong_mask_holds_only_its_block_and_raises_an_alert(masked):
+    base, faulty_chunk = masked.fetch_version(), masked.raw_site.layout.blocks["fusion"].chunks[1]
+
+    def mask_wrongly(values, seed, chunk_index, **options):
+        seed = secrets.token_bytes(32) if chunk_index == faulty_chunk.index else seed
+        return mask_values(values, seed, chunk_index, **options)
+
+    submissions = [masked.submit_update(index) for index in range(3)]
+    with mock.patch.object(masking, "mask_values", mask_wrongly):
+        masked.submit_update(3)
+
+    assert masked.close_round() == ["invalid_masked_sum", None]
+    outcome = submissions[0].wait(TIMEOUT)
+    assert (outcome.held_blocks, outcome.counted_blocks) == (["fusion"], ["encoder.xray"])
+    new_values = masked.fetch_version().tensors["fusion.weight"]
+    np.testing.assert_array_equal(new_values, base.tensors["fusion.weight"])
+    assert "invalid_masked_sum" in str(masked.cluster.operator.get_status(TIMEOUT).alerts)
+
+
+@pytest.mark.parametrize("value", [-3.9, 100])
+def test_negative_or_excessive_mean_of_a_variance_holds_the_block(masked, value):
+    def mask_other_values(values, seed, chunk_index, *, max_value, **options):
+        if max_value != MAX_DELTA:
+            values[:] = value
+        return mask_values(values, seed, chunk_index, max_value=100, **options)
+
+    masked.submit_update(0)
+    masked.submit_update(1)
+    with mock.patch.object(masking, "mask_values", mask_other_values):
+        masked.submit_update(2)
+
+    assert masked.close_round() == [None, "invalid_masked_sum"]
+
+
+def test_dominant_site_holds_its_blocks(masked):
+    submissions = [masked.submit_update(i, count) for i, count in enumerate([100, 100, 801])]
+
+    assert masked.close_round() == ["mask_sum_withheld"] * 2
+    assert set(submissions[2].wait(TIMEOUT).held_blocks) == set(BLOCKS)
+
+
+def test_operator_cannot_lower_the_minimum_of_the_mask_service(masked):
+    masked.cluster.operator.change_settings({"rounds.min_contributors": 2}, TIMEOUT)
+    masked.submit_update(0)
+    masked.submit_update(1)
+
+    hold_reasons = masked.close_round()
+
+    masked.cluster.operator.change_settings({"rounds.min_contributors": 3}, TIMEOUT)
+    assert hold_reasons == ["mask_sum_withheld"] * 2
+
+
+def test_buffer_only_contributions_do_not_release_the_parameters(masked):
+    base, name = masked.fetch_version(), "xray.norm.running_var"
+    for index in range(3):
+        masked.submit_update(index, buffer_only_blocks=["encoder.xray"] if index else [])
+
+    assert masked.close_round() == [None, "too_few_parameter_contributors"]
+
+    tensors = masked.fetch_version().tensors
+    np.testing.assert_array_equal(tensors["xray.weight"], base.tensors["xray.weight"])
+    expected = np.mean([add_noise(base, index)[name] for index in range(3)], axis=0)
+    np.testing.assert_allclose(tensors[name], expected, rtol=0, atol=1e-4)
+
+
+def test_ledger_has_the_weights_that_the_sites_applied(masked):
+    old_base, limit = masked.fetch_version(), masked.parameters.weight_limit
+    masked.close_round()
+    masked.clients[0].submit_update(old_base, add_noise(old_base, 0), {"fusion": 2000})
+    masked.submit_update(1, 2000)
+    masked.submit_update(2, 2 * int(limit))
+
+    assert masked.close_round() == [None, "too_few_contributors"]
+
+    ledger = masked.cluster.operator.get_record(old_base.number + 2, TIMEOUT).ledger
+    weights = [update.weights["fusion"] for update in ledger.updates]
+    assert weights == pytest.approx([2000 / 2**0.5, 2000, limit])
+
+
+def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(masked):
+    base = masked.fetch_version()
+    for index in range(1, SITE_COUNT):
+        masked.submit_update(index, 10, add_noise(base, index, scale=1e-5))
+
+    with pytest.raises(UpdateRefusedError, match="norm_outlier"):
+        masked.submit_update(0, 10, add_noise(base, 0, scale=0.03))
+    with pytest.raises(UpdateRefusedError, match="invalid_example_count"):
+        masked.submit_update(0, 4000, add_noise(base, 0, scale=1e-5))
+
+    assert masked.close_round() == [None, None]
+
+
+def test_plaintext_declaration_gets_no_grant(masked):
+    status = masked.raw_site.submit_declaration(masked.build_declaration(is_masked=False))
+
+    assert (status.plan, status.refusal.reason) == (None, "masking_required")
+
+
+@pytest.mark.parametrize(
+    ("header_changes", "section_changes", "expected_detail"),
+    [
+        ({"site": "site-1"}, {}, "is for site 'site-1'"),
+        ({"base_number": 1000}, {}, "base version 1000"),
+        ({}, {"scale": 1.0}, "scales differ"),
+        ({}, {"stop": 1}, "chunks or scales differ"),
+        ({}, {"weight": 101.0}, "weight 101, above 100"),
+        ({"service_key": "09" + "00" * 31}, {}, "another key"),
+    ],
+)
+def test_envelope_must_match_the_declaration(
+    masked, header_changes, section_changes, expected_detail
+):
+    declaration = masked.build_declaration()
+    header = declaration.envelope.header
+    sections = tuple(section._replace(**section_changes) for section in header.sections)
+    header = header.replace(sections=sections, **header_changes)
+    envelope = build_envelope(header, bytes(32), read_signing_key(masked.directories[0]))
+
+    refusal = masked.raw_site.submit_declaration(declaration.replace(envelope=envelope)).refusal
+
+    assert refusal.reason == "invalid_envelope"
+    assert expected_detail in refusal.detail
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_detail"),
+    [({"signature": "0" * 128}, "not signed"), ({"header_json": "[]"}, "malformed")],
+)
+def test_corrupt_envelope_gets_no_grant(masked, changes, expected_detail):
+    declaration = masked.build_declaration()
+    envelope = type(declaration.envelope)(**declaration.envelope.model_dump() | changes)
+
+    refusal = masked.raw_site.submit_declaration(declaration.replace(envelope=envelope)).refusal
+
+    assert expected_detail in refusal.detail
+
+
+def test_worker_refuses_a_plaintext_frame_of_a_masked_update(masked):
+    declaration = masked.build_declaration()
+    plan = masked.raw_site.submit_declaration(declaration).plan
+    frame = masked.raw_site.build_frames(declaration, 0.1)[0]._replace(encoding=Encoding.FLOAT32)
+
+    with pytest.raises(RequestError) as error:
+        masked.raw_site.send_frames(plan, [frame])
+
+    assert error.value.code is ErrorCode.BAD_REQUEST
