@@ -35,6 +35,7 @@ from tests.support import edit_grant, wait_until
 
 SITE_PATHS = {
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
+    "/v1/budget/merge",
     *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report", "/v1/relay"),
     *("/v1/update/persist", "/v1/persisted/put", "/v1/witness", "/v1/round", "/v1/leader"),
     *("/v1/check/time", "/v1/check/requirements", "/v1/check/upload", "/v1/check/download"),

@@ -31,6 +31,7 @@ COMMANDS = {
     "site check": "enrollment:check_site",
     "site mask-setup": "enrollment:configure_masking",
     "site log": "egress:show_egress_log",
+    "site budget": "budget:show_budget",
     "site list": "sites:list_sites",
     "site update": "sites:update_site",
     "site revoke": "sites:revoke_site",

@@ -19,6 +19,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.protocol.sites import Outcome
+from blockfed.site.budget import BudgetLedger
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.exit_hook import exit_handlers
 from blockfed.site.rounds import RoundInfo, fetch_round_info
@@ -116,6 +117,10 @@ class Client(Session):
     def pending_submissions(self) -> list[Submission]:
         """The updates without a final outcome."""
         return [Submission(self, update) for update in list(self._site.pending_updates.values())]
+
+    def attach_ledger(self, ledger: BudgetLedger, timeout: float | None = None) -> None:
+        """For the PyTorch loops, which verify that `ledger` covers each of their updates."""
+        self.run_coroutine(self._site.attach_ledger(ledger), timeout)
 
     def get_schema(self, timeout: float | None = None) -> Schema:
         return self.run_coroutine(self._site.get_profile(), timeout).layout.schema

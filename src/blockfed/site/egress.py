@@ -10,10 +10,11 @@ from typing import Any
 from blockfed.client.fetch import Profile
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.sites import Declaration, Refusal
+from blockfed.site.budget import BudgetLedger
 from blockfed.site.egress_log import EgressRecord, append_record
 from blockfed.site.outbox import OutboxEntry, OutboxRecord
 from blockfed.site.pinned_profile import pin_profile
-from blockfed.site.policy import PolicyFile
+from blockfed.site.policy import PolicyError, PolicyFile
 
 
 class EgressGuard:
@@ -37,6 +38,7 @@ class EgressGuard:
         policy_file = PolicyFile(self._directory, is_resend)
         policy_file.check_declaration(record.declaration)
         policy_file.check_lookup_tables(record.changed_tables)
+        self._read_epsilon(policy_file, record.declaration)
         return policy_file
 
     def authorize_update(
@@ -52,6 +54,7 @@ class EgressGuard:
                 kind="update",
                 is_resumed=is_resumed,
                 declaration=entry.declaration,
+                epsilon=self._read_epsilon(policy_file, entry.declaration),
                 payload_bytes=entry.estimate_size(profile.layout),
                 payload_digest=compute_payload_digest(entry.record.checksums),
             )
@@ -59,6 +62,8 @@ class EgressGuard:
 
     def authorize_fault(self, declaration: Declaration, fault: Refusal) -> None:
         policy_file = PolicyFile(self._directory)
+        if policy_file.policy.differential_privacy:
+            raise PolicyError("a fault report would bypass the noise of differential privacy")
         policy_file.check_declaration(declaration)
         self._append_record(policy_file, kind="fault", declaration=declaration, fault=fault)
 
@@ -71,6 +76,18 @@ class EgressGuard:
         request = request.replace(example_counts=counts)
         self._append_record(policy_file, kind="evaluation", evaluation=request)
         return request
+
+    def _read_epsilon(self, policy_file: PolicyFile, declaration: Declaration) -> float | None:
+        """Under differential privacy, raise unless the budget's ledger covers the update."""
+        if not policy_file.policy.differential_privacy:
+            return None
+        epsilons = BudgetLedger(self._directory).read_file().update_epsilons
+        if declaration.update_id not in epsilons:
+            policy_file.refuse_egress(
+                "the update is not from a PyTorch loop with a PrivateTrainer",
+                "Use one, because of [differential_privacy]",
+            )
+        return epsilons[declaration.update_id]
 
     def _append_record(self, policy_file: PolicyFile, **fields: Any) -> None:
         append_record(self._directory, EgressRecord(policy_digest=policy_file.digest, **fields))

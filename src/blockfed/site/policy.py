@@ -25,6 +25,7 @@ from blockfed.model.record import (
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.masks import Envelope
 from blockfed.protocol.sites import Declaration
+from blockfed.site.budget_accountant import PrivacyBudget
 from blockfed.site.rounding import round_base
 from blockfed.storage.files import write_file_durably
 
@@ -60,6 +61,12 @@ allowed_lookup_tables = []
 
 # true: uploads are not compressed, so a proxy cannot tell from their size how many values changed.
 fixed_upload_size = false
+
+# Only updates from DP-SGD are sent, up to this total budget, and no metrics. Keep the table last.
+# [differential_privacy]
+# epsilon = 8
+# delta = 1e-5
+# example_counts = { report = 5000, xray = 1200 }
 """
 
 
@@ -86,6 +93,7 @@ class SitePolicy(Record):
     fixed_upload_size: StrictBool = False
     mask_service_key: Digest | None = None  # if set, only masked updates are sent
     min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
+    differential_privacy: PrivacyBudget | None = None
 
     def round_counts(self, counts: Mapping[str, Any]) -> dict[str, Any]:
         """Round down, so that no count overstates. A later check refuses one that is left as is."""
@@ -145,6 +153,11 @@ class PolicyFile:
             )
 
     def check_metrics(self, metric_names: Collection[str]) -> None:
+        if metric_names and self.policy.differential_privacy:
+            self.refuse_egress(
+                f"the metrics {format_names(metric_names)} would bypass the noise",
+                "Omit them, because of [differential_privacy]",
+            )
         if names := _find_forbidden(metric_names, self.policy.allowed_metrics):
             self.refuse_egress(
                 f"the metrics {names} are not allowed", "Omit them, or add them to allowed_metrics"

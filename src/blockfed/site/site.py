@@ -30,6 +30,7 @@ from blockfed.protocol.sites import (
     select_refusal,
 )
 from blockfed.site.attestation import read_attestation
+from blockfed.site.budget import BudgetLedger
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
@@ -85,6 +86,7 @@ class Site:
         self._egress = EgressGuard(directory)
         with contextlib.suppress(OSError):  # the default also applies without the file
             write_default_policy(directory)
+        self._ledger: BudgetLedger | None = None
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
         self._selector = PrecisionSelector(leader)
@@ -109,6 +111,10 @@ class Site:
             self._profile = self._profile or profile  # a concurrent fetch may have a newer one
             self._on_layout(self._profile.layout)
         return self._profile
+
+    async def attach_ledger(self, ledger: BudgetLedger) -> None:
+        await ledger.synchronize_charges(self._leader, (await self.get_profile()).feature_level)
+        self._ledger = ledger
 
     async def fetch_version(
         self,
@@ -216,6 +222,8 @@ class Site:
             trained_counts,
         )
         masking = await fetch_masking_parameters(self._directory, self._leader, profile)
+        if self._ledger:
+            await self._ledger.synchronize_charges(self._leader, profile.feature_level)
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             return builder.encode_update(self._outbox, base, precision, masking)
@@ -245,6 +253,8 @@ class Site:
             await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
             entry, temporary_path = await write_draft(precision)
         try:
+            if self._ledger:
+                await asyncio.to_thread(self._ledger.record_update, entry.declaration.update_id)
             if masking:  # the log has to name the stored mask, which a retry's draft lacks
                 self._egress.check_update(entry.record)
             elif entry.declaration.update_id not in self.pending_updates:  # a retry sends nothing

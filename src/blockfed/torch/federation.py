@@ -22,6 +22,7 @@ from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.counts import validate_step_count
+from blockfed.site.policy import PolicyError
 from blockfed.site.rounds import UploadTimer
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
@@ -100,6 +101,9 @@ def _run_rounds(
         training_round: TrainingRound | None = None
         resources.callback(lambda: training_round and training_round._save_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):
+            if session.privacy and not session.privacy.has_budget():
+                logger.warning("the privacy budget is spent, so this site starts no further round")
+                break
             training_round = TrainingRound(session, previous=training_round)
             yield training_round
             session.save_private_blocks(is_submitted=False)
@@ -206,6 +210,8 @@ class TrainingRound:
         session, base, started_at = self._session, self._get_base(), time.monotonic()
         if self._submission:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
+        if session.privacy and step_count is not None:
+            raise PolicyError("with differential privacy, submit counts the steps; omit step_count")
         step_count = self._step_counter.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
         self._iterates.restore_iterates(self._restore_limited_blocks())
@@ -341,7 +347,7 @@ class TrainingRound:
             },
         )
         values = self._progress.values or select_tensors(session.binding, blocks, kind)
-        session.progress_store.save_progress(SavedProgress(record, values, snapshot))
+        session.save_progress(SavedProgress(record, values, snapshot))
 
     def _get_base(self) -> Version:
         if self._base is None:

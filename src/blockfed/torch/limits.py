@@ -51,6 +51,9 @@ class TrainingLimiter:
         self._has_warned_without_examples = False
 
     def count_step(self, example_counts: Mapping[str, int], step_counts: Counts) -> None:
+        if privacy := self._session.privacy:
+            privacy.validate_example_counts(example_counts)
+            step_counts = privacy.validate_step_counts(step_counts)
         self.examples.count_step(step_counts)
         self._exceeded_blocks.update(self.limited_blocks)
         self._example_counts = dict(example_counts)

@@ -230,7 +230,7 @@ class Merger:
         values = select_tensors(session.binding, blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
         names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
         snapshot = {name: self._snapshot.tensors[name] for name in names}
-        session.progress_store.save_progress(SavedProgress(record, values, snapshot))
+        session.save_progress(SavedProgress(record, values, snapshot))
 
     def wait_for_version(self, timeout: float | None) -> None:
         """Wait for a round that is about to close, if steps follow the pending update."""

@@ -23,10 +23,11 @@ from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import BlockSelection, BlockSelector
+from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.private_history import PrivateHistory
-from blockfed.torch.progress import ProgressStore
+from blockfed.torch.progress import ProgressStore, SavedProgress
 from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.statistics import validate_frozen_statistics
@@ -70,7 +71,11 @@ class SiteSession:
     def __init__(
         self, model: nn.Module, client: Client, selector: BlockSelector, timeout: float | None
     ) -> None:
-        read_policy(client.directory)  # an invalid file raises before any training
+        policy = read_policy(client.directory)  # an invalid file raises before any training
+        self.privacy, state_directory = None, client.directory
+        if policy.differential_privacy:
+            self.privacy, selector = PrivateSession(model, client, timeout), NoisyValueSelector()
+            state_directory = self.privacy.state_directory
         self.client = client
         self.timeout = timeout
         self.selector = selector
@@ -81,9 +86,9 @@ class SiteSession:
         self._changed_constants: set[str] = set()
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
-        self._private_store = PrivateStore(client.directory, model)
-        self._private_history = PrivateHistory(client.directory)
-        self.progress_store = ProgressStore(client.directory)
+        self._private_store = PrivateStore(state_directory, model)
+        self._private_history = PrivateHistory(state_directory)
+        self.progress_store = ProgressStore(state_directory)
         self._restore_private_blocks()
 
     def record_private_step(self) -> None:
@@ -105,6 +110,10 @@ class SiteSession:
             self._save_private_tensors(binding, is_submitted=False)
         except (BlockfedError, OSError, RuntimeError) as error:
             logger.error("the private blocks were not saved: %s", error)
+
+    def save_progress(self, progress: SavedProgress) -> None:
+        self._verify_privacy()
+        self.progress_store.save_progress(progress)
 
     def fetch_version(self, after: int | None, timeout: float | None) -> Version:
         """Return the latest version above `after`, with every shared block of the module."""
@@ -145,6 +154,8 @@ class SiteSession:
 
         `progress_blocks` hold training from earlier rounds that has not counted.
         """
+        if self.privacy:
+            self.privacy.validate_example_counts(example_counts)
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
         if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:
@@ -176,6 +187,10 @@ class SiteSession:
         except (UpdateRefusedError, TooFewExamplesError) as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
 
+    def _verify_privacy(self) -> None:
+        if self.privacy:
+            self.privacy.guard.verify_tensors()
+
     def _update_frozen_blocks(self, names: frozenset[str]) -> None:
         if frozen := (names - self.frozen_blocks) & self.binding.permitted_blocks:
             message = "the operator has frozen blocks %s: their training is discarded at each load"
@@ -198,6 +213,7 @@ class SiteSession:
             history.record_save(tensors.values())
 
     def _save_private_tensors(self, binding: ModelBinding, is_submitted: bool) -> None:
+        self._verify_privacy()
         self._private_store.save_tensors(binding.private_tensors, is_submitted)
         self._private_history.record_save(binding.private_tensors.values())
 

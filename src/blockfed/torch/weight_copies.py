@@ -14,6 +14,7 @@ from torch.optim.swa_utils import AveragedModel
 from torch.utils.hooks import RemovableHandle
 
 from blockfed.torch.arrays import get_local_values
+from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.optimizers import WeightCopy, find_optimizer_copies
 
 LoadHook = Callable[[str, Tensor], object]
@@ -98,17 +99,19 @@ def copy_tensors(
     """Copy each source that has a target. An interrupt is raised only after the last copy."""
     if not sources:
         return
-    writer = TensorWriter(nn.Module() if model is None else model)
+    model = nn.Module() if model is None else model
+    writer = TensorWriter(model)
 
     def copy_all() -> None:
         for name in filter(targets.__contains__, sources):
             writer.write_tensor(targets[name], sources[name])
 
-    try:
-        copy_all()
-    except BaseException:
-        copy_all()  # Completing the load needs no second copy of the model; an undo would.
-        raise
+    with allow_changes(model):
+        try:
+            copy_all()
+        except BaseException:
+            copy_all()  # Completing the load needs no second copy of the model; an undo would.
+            raise
 
 
 def has_load_hook(model: nn.Module) -> bool:

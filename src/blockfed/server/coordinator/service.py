@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import Signal, run_until_first
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
+from blockfed.protocol.budget import MERGE_CHARGES
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
@@ -75,6 +76,7 @@ class Coordinator:
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
+        self.add_route(router, MERGE_CHARGES, partial(api.budget.merge_charges, self._store))
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
         self.add_route(router, operators.GET_STATUS, api.status.get_status)

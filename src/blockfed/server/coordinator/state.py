@@ -24,6 +24,7 @@ REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
 ACTION_PREFIX = "actions/"  # + round number/sequence: Action
 EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: EvaluationReport
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
+BUDGET_PREFIX = "budgets/"  # + site: Charges
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
 SECONDS_PER_DAY = 86_400

@@ -2,6 +2,7 @@
 
 from blockfed.server.coordinator.api import (
     activity,
+    budget,
     commits,
     control,
     evaluation,
@@ -17,6 +18,7 @@ from blockfed.server.coordinator.api import (
 
 __all__ = [
     "activity",
+    "budget",
     "commits",
     "control",
     "evaluation",

@@ -1,0 +1,46 @@
+"""A site's charges to its differential-privacy budget, of which the cluster keeps a copy."""
+
+from typing import Annotated, Self
+
+from pydantic import Field, StringConstraints
+
+from blockfed.model.record import Count, PositiveNumber, Record
+from blockfed.protocol.rpc import Call, Role
+from blockfed.protocol.sites import MAX_STEP_COUNT
+
+MAX_JOB_COUNT = 2048
+
+JobId = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{16}$")]
+
+
+class Mechanism(Record):
+    """A Poisson-subsampled Gaussian mechanism."""
+
+    noise_multiplier: PositiveNumber
+    sample_rate: Annotated[float, Field(gt=0, lt=1)]
+
+
+class Charge(Record):
+    mechanism: Mechanism
+    step_count: Annotated[Count, Field(ge=1, le=MAX_STEP_COUNT)]
+
+
+class Charges(Record):
+    """Each job only raises its own count, so diverged copies merge without loss."""
+
+    jobs: dict[JobId, Charge] = {}
+
+    def merge_charges(self, other: "Charges") -> Self:
+        newer_jobs = {
+            job_id: charge
+            for job_id, charge in other.jobs.items()
+            if job_id not in self.jobs or charge.step_count > self.jobs[job_id].step_count
+        }
+        # A known job keeps its mechanism, so that no merge can lower epsilon.
+        for job_id in newer_jobs.keys() & self.jobs.keys():
+            newer_jobs[job_id] = newer_jobs[job_id].replace(mechanism=self.jobs[job_id].mechanism)
+        return self.replace(jobs=self.jobs | newer_jobs)
+
+
+# Served by the coordinator, from feature level 2. The reply is the stored result of the merge.
+MERGE_CHARGES = Call("/v1/budget/merge", {Role.SITE}, Charges, Charges)

@@ -1,0 +1,123 @@
+"""The durable ledger of a site's differential-privacy budget. See docs/differential-privacy.md."""
+
+import asyncio
+import logging
+import secrets
+from pathlib import Path
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import Record
+from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
+from blockfed.site.budget_accountant import BudgetCheck, PrivacyBudget, compute_epsilon, count_steps
+from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
+from blockfed.storage.files import hold_file_lock
+from blockfed.storage.records import read_record, write_record
+from blockfed.transport.leader import LeaderClient
+
+LEDGER_FILE_NAME = "budget.json"
+RECENT_UPDATE_COUNT = 32
+
+logger = logging.getLogger(__name__)
+
+
+class LedgerRecord(Record):
+    charges: Charges
+    # The spent epsilon at each of the latest updates, by ID. Only these updates may be sent.
+    update_epsilons: dict[str, float] = {}
+
+
+class BudgetLedger:
+    """One job's access to the ledger. Several processes may use one site directory."""
+
+    def __init__(self, site_directory: Path) -> None:
+        self.directory = site_directory.absolute()
+        self._path = self.directory / LEDGER_FILE_NAME
+        self._lock_path = self._path.with_suffix(".lock")
+        self._job_id = secrets.token_hex(8)
+        self._step_count = 0  # of this job; also in memory, in case a restore replaces the file
+        self._check = BudgetCheck(self.read_budget())
+
+    def read_budget(self) -> PrivacyBudget:
+        if (budget := read_policy(self.directory).differential_privacy) is None:
+            raise ConfigurationError(
+                f"{self.directory / POLICY_FILE_NAME} has no [differential_privacy] table; "
+                "add one with epsilon, delta and example_counts"
+            )
+        return budget
+
+    def create_file(self) -> None:
+        """Create a ledger without charges, unless one exists."""
+        with hold_file_lock(self._lock_path):
+            if not self._path.exists():
+                write_record(self._path, LedgerRecord(charges=Charges()))
+
+    def read_file(self) -> LedgerRecord:
+        if not self._path.exists():
+            raise ConfigurationError(
+                f"the privacy ledger {self._path} does not exist; restore it or, before the "
+                f"site's first private step, run `blockfed site budget {self.directory} --create`"
+            )
+        return read_record(self._path, LedgerRecord)
+
+    def compute_spent_epsilon(self) -> float:
+        return compute_epsilon(count_steps(self.read_file().charges), self.read_budget().delta)
+
+    def can_charge_step(self, mechanism: Mechanism) -> bool:
+        with hold_file_lock(self._lock_path):
+            return self._is_within_budget(self._add_step(self.read_file().charges, mechanism))
+
+    def charge_step(self, mechanism: Mechanism) -> bool:
+        """Record one step durably. Returns False, without a charge, if it exceeds the budget."""
+        with hold_file_lock(self._lock_path):
+            record = self.read_file()
+            if not self._is_within_budget(charges := self._add_step(record.charges, mechanism)):
+                return False
+            write_record(self._path, record.replace(charges=charges))
+            self._step_count = charges.jobs[self._job_id].step_count
+            return True
+
+    async def synchronize_charges(self, leader: LeaderClient, feature_level: int) -> None:
+        """Merge the ledger and the cluster's copy into both."""
+        if feature_level < 2:
+            logger.warning(
+                "servers at feature level %d keep no copy of %s, so a restore would lose charges",
+                feature_level,
+                self._path,
+            )
+            return
+        charges = await leader.call(MERGE_CHARGES, self.read_file().charges)
+        await asyncio.to_thread(self._merge_charges, charges)
+
+    def record_update(self, update_id: str) -> None:
+        """Permit the update to be sent, or raise if the merged charges exceed the budget."""
+        with hold_file_lock(self._lock_path):
+            record = self.read_file()
+            budget = self.read_budget()
+            epsilon = compute_epsilon(count_steps(record.charges), budget.delta)
+            if not self._is_within_budget(record.charges):
+                raise PolicyError(
+                    f"the steps in {self._path} have epsilon={epsilon:.3f}, "
+                    f"above the policy's {budget.epsilon:g}; nothing was sent"
+                )
+            items = [*record.update_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
+            write_record(self._path, record.replace(update_epsilons=dict(items)))
+
+    def _merge_charges(self, charges: Charges) -> None:
+        with hold_file_lock(self._lock_path):
+            record = self.read_file()
+            if (merged := record.charges.merge_charges(charges)) != record.charges:
+                write_record(self._path, record.replace(charges=merged))
+                logger.warning("%s lacked charges that the cluster has; they are added", self._path)
+
+    def _add_step(self, charges: Charges, mechanism: Mechanism) -> Charges:
+        stored = charges.jobs.get(self._job_id)  # a forked process may have raised it
+        if stored is None and len(charges.jobs) >= MAX_JOB_COUNT:
+            raise PolicyError(f"{self._path} has its limit of {MAX_JOB_COUNT} jobs")
+        step_count = max(self._step_count, stored.step_count if stored else 0) + 1
+        charge = Charge(mechanism=mechanism, step_count=step_count)
+        return Charges(jobs=charges.jobs | {self._job_id: charge})
+
+    def _is_within_budget(self, charges: Charges) -> bool:
+        if (budget := self.read_budget()) != self._check.budget:
+            self._check = BudgetCheck(budget)
+        return self._check.is_within_budget(charges)

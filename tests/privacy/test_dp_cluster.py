@@ -1,0 +1,305 @@
+"""Differential privacy at a site of a running cluster."""
+
+import shutil
+import signal
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from opacus import GradSampleModule
+from safetensors.numpy import save_file
+from torch.testing import assert_close
+
+from blockfed import Client
+from blockfed.cli import evaluation, exchange
+from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger
+from blockfed.site.policy import PolicyError
+from blockfed.testing import LocalCluster
+from blockfed.torch import join_continuously, join_federation, write_initial_model
+from blockfed.transport.leader import LeaderClient
+from tests.privacy.dp_support import (
+    EXAMPLE_COUNTS,
+    PLANNED_STEP_COUNT,
+    count_charged_steps,
+    create_model,
+    create_trainer,
+    require_privacy,
+)
+
+CONFIG = """
+name = "test"
+rounds = { min_contributors = 1, duration_seconds = 86400 }
+training = { max_local_epochs = 2 }
+blocks = [
+    { name = "encoder", tensors = ["0.*"], modalities = ["xray"] },
+    { name = "head", tensors = ["2.*"], private = true },
+]
+"""
+KILLED_JOB = """
+import os, signal, sys
+from pathlib import Path
+from blockfed.site.upload import UpdateSender
+from blockfed.torch import join_federation
+from tests.privacy.dp_support import create_model, create_trainer
+
+def kill_process(*arguments):
+    os.kill(os.getpid(), signal.SIGKILL)
+
+model, directory = create_model(), Path(sys.argv[1])
+trainer = create_trainer(model, directory)
+for training_round in join_federation(model, directory):
+    for _ in range(3):
+        trainer.take_step()
+    if sys.argv[2] == "charge":
+        os.replace = os.rename = kill_process
+        trainer.take_step()
+        sys.exit()
+    UpdateSender.wait_until_committed = kill_process
+    training_round.submit(trainer.example_counts).wait()
+"""
+
+pytestmark = pytest.mark.filterwarnings("ignore:Full backward hook")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("federation")
+    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
+    config_path.write_text(CONFIG)
+    write_initial_model(create_model(), model_path, config_path)
+    with LocalCluster(
+        config_path, model_path, directory / "cluster", replica_count=1, worker_count=1
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def plain_directory(cluster):
+    cluster.close_round()
+    return cluster.enroll_site(uuid.uuid4().hex, modalities=["xray"])
+
+
+@pytest.fixture
+def directory(plain_directory):
+    return require_privacy(plain_directory)
+
+
+@pytest.fixture
+def sent_requests(monkeypatch):
+    """The declarations, fault reports and evaluations that this process sends."""
+    requests, call = [], LeaderClient.call
+
+    def record_call(client, endpoint, request, *args, **kwargs):
+        if hasattr(request, "declaration") or hasattr(request, "metrics"):
+            requests.append(request)
+        return call(client, endpoint, request, *args, **kwargs)
+
+    monkeypatch.setattr(LeaderClient, "call", record_call)
+    return requests
+
+
+def commit_updates(cluster):
+    return cluster.operator.get_record(cluster.close_round()).ledger.updates
+
+
+def train_rounds(cluster, directory, step_count, round_count=None, model=None):
+    """Return the committed updates."""
+    model, updates = model or create_model(), []
+    trainer = create_trainer(model, directory)
+    for training_round in join_federation(model, directory, round_count=round_count):
+        for _ in range(step_count):
+            if trainer.take_step():
+                training_round.finish_step(
+                    trainer.example_counts, example_count=trainer.step_example_counts
+                )
+        training_round.submit(trainer.example_counts)
+        updates += commit_updates(cluster)
+    return updates
+
+
+@pytest.mark.parametrize("wrap_model", [lambda model: model, GradSampleModule])
+def test_loop_ends_at_the_budget(cluster, directory, wrap_model):
+    updates = train_rounds(cluster, directory, 9, model=wrap_model(create_model()))
+
+    assert [update.step_count for update in updates] == [9, 3]
+    assert count_charged_steps(directory) == PLANNED_STEP_COUNT
+    assert train_rounds(cluster, directory, 1) == []
+
+
+def test_continuous_loop_ends_at_the_budget(cluster, directory):
+    model, updates = create_model(), []
+    trainer = create_trainer(model, directory)
+
+    with join_continuously(model, directory, trainer.example_counts, steps_per_round=3) as site:
+        while trainer.take_step():
+            site.finish_step()
+            if count_charged_steps(directory) % 3 == 0:
+                site.wait_for_upload()
+                updates += commit_updates(cluster)
+
+    assert updates[0].step_count == 3
+    assert count_charged_steps(directory) == PLANNED_STEP_COUNT
+
+
+def test_declaration_is_the_same_without_patients(cluster, directory, sent_requests):
+    declarations = []
+    for patients in (torch.randn(500, 4), torch.zeros(3, 4), []):
+        model = create_model()
+        trainer = create_trainer(model, directory, patients)
+        for training_round in join_federation(model, directory, round_count=1):
+            trainer.take_step()
+            training_round.submit(trainer.example_counts)
+            trained_weight = model[0].weight.clone()
+            cluster.close_round()
+        assert_close(model[0].weight, trained_weight)
+        declarations.append(sent_requests[-1].declaration.model_dump(exclude={"update_id", "base"}))
+
+    assert declarations[0] == declarations[1] == declarations[2]
+    assert declarations[0]["example_counts"] == {"encoder": 40}
+
+
+@pytest.mark.parametrize("kill_point", ["charge", "upload"])
+def test_ledger_covers_the_steps_of_a_killed_job(cluster, directory, kill_point):
+    command = [sys.executable, "-c", KILLED_JOB, directory, kill_point]
+    assert subprocess.run(command, cwd=Path(__file__).parents[2]).returncode == -signal.SIGKILL
+
+    with Client(directory):
+        step_counts = [update.step_count for update in commit_updates(cluster)]
+
+    assert step_counts == ([3] if kill_point == "upload" else [])
+    assert count_charged_steps(directory) == 3
+
+
+@pytest.mark.parametrize("has_ledger", [True, False])
+def test_restored_directory_recovers_its_charges(cluster, directory, tmp_path, has_ledger):
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    train_rounds(cluster, directory, 8, round_count=1)
+    if not has_ledger:
+        (backup / LEDGER_FILE_NAME).unlink()
+        BudgetLedger(backup).create_file()
+
+    assert [update.step_count for update in train_rounds(cluster, backup, 8)] == [4]
+
+
+def test_concurrent_copy_of_the_directory_cannot_overspend(cluster, directory, tmp_path):
+    copy, model = shutil.copytree(directory, tmp_path / "copy"), create_model()
+    trainer = create_trainer(model, copy)
+    for training_round in join_federation(model, copy, round_count=1):
+        assert all(trainer.take_step() for _ in range(8))
+        train_rounds(cluster, directory, 8, round_count=1)
+        with pytest.raises(PolicyError, match="above the policy's 2"):
+            training_round.submit(trainer.example_counts)
+
+    assert not commit_updates(cluster)
+
+
+def test_client_and_file_commands_send_nothing(directory, tmp_path, sent_requests):
+    base_path, trained_path = tmp_path / "base.safetensors", tmp_path / "trained.safetensors"
+    exchange.fetch_version(directory, base_path)
+    with Client(directory) as client:
+        version = client.fetch_version()
+        tensors = {name: values + 1 for name, values in version.tensors.items()}
+        save_file(tensors, trained_path)
+        for send in (
+            lambda: client.submit_update(version, tensors, {"encoder": 40}),
+            lambda: client.start_update(version, tensors, {"encoder": 40}),
+            lambda: client.report_evaluation(version, {"auc": 0.9}, 40),
+            lambda: exchange.submit_update(directory, trained_path, ["xray=40"], base_path),
+            lambda: evaluation.report_evaluation(directory, base_path, ["auc=0.9"], ["auc=40"]),
+            lambda: next(join_federation(create_model(), directory)),
+            lambda: join_continuously(create_model(), directory, EXAMPLE_COUNTS).__enter__(),
+        ):
+            with pytest.raises(PolicyError, match=r"differential.privacy"):
+                send()
+
+    assert not sent_requests
+
+
+def test_loop_refuses_metrics_and_other_counts(directory, sent_requests):
+    model = create_model()
+    trainer = create_trainer(model, directory)
+    for training_round in join_federation(model, directory, round_count=1):
+        trainer.take_step()
+        with pytest.raises(PolicyError, match="metrics 'loss'"):
+            training_round.submit(EXAMPLE_COUNTS, {"loss": 1})
+        with pytest.raises(PolicyError, match="metrics 'auc'"):
+            training_round.report_evaluation({"auc": 1}, 40)
+        with pytest.raises(PolicyError, match="trainer's example_counts"):
+            training_round.submit({"xray": 43})
+        with pytest.raises(PolicyError, match="trainer's step_example_counts"):
+            training_round.finish_step(EXAMPLE_COUNTS, example_count=11)
+        with pytest.raises(PolicyError, match="omit step_count"):
+            training_round.submit(EXAMPLE_COUNTS, step_count=43)
+
+    assert not sent_requests
+
+
+def test_fault_is_not_reported(directory, sent_requests):
+    with Client(directory) as client:
+        client.attach_ledger(BudgetLedger(directory))
+        version = client.fetch_version()
+        tensors = {name: values * np.nan for name, values in version.tensors.items()}
+        with pytest.raises(UpdateRefusedError, match="NaN"):
+            client.submit_update(version, tensors, {"encoder": 40})
+
+    assert not sent_requests
+
+
+def take_plain_step(model, layer_index):
+    model(torch.randn(8, 4)).sum().backward()
+    torch.optim.SGD(model[layer_index].parameters(), lr=0.1, weight_decay=0.1).step()
+
+
+@pytest.mark.parametrize("layer_index", [0, 2], ids=["shared", "private"])
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_step_of_another_optimizer_is_neither_sent_nor_saved(
+    directory, sent_requests, layer_index, is_continuous
+):
+    model = create_model()
+    trainer = create_trainer(model, directory)
+
+    def train_continuously():
+        with join_continuously(model, directory, EXAMPLE_COUNTS) as site:
+            trainer.take_step()
+            take_plain_step(model, layer_index)
+            site.finish_step()
+
+    def train_round():
+        for training_round in join_federation(model, directory):
+            trainer.take_step()
+            take_plain_step(model, layer_index)
+            training_round.submit(EXAMPLE_COUNTS)
+
+    for train in (train_continuously if is_continuous else train_round, trainer.take_step):
+        with pytest.raises(PolicyError, match=f"'{layer_index}.weight' changed without the noise"):
+            train()
+
+    assert not sent_requests
+    assert not list(directory.glob("differential-privacy/*.safetensors"))
+
+
+def test_state_from_before_the_policy_is_not_used(cluster, plain_directory, sent_requests):
+    directory, model = plain_directory, create_model()
+    for _ in join_federation(model, directory, round_count=1):
+        take_plain_step(model, 2)
+    client = Client(directory)
+    version = client.fetch_version()
+    tensors = {name: values + 1 for name, values in version.tensors.items()}
+    client.submit_update(version, tensors, {"encoder": 40})
+    client.close(persist=False)
+    assert (directory / "private.safetensors").exists()
+    require_privacy(directory)
+    sent_requests.clear()
+
+    Client(directory).close()
+    model = create_model()
+    initial_head = model[2].weight.clone()
+    train_rounds(cluster, directory, 0, round_count=0, model=model)
+
+    assert not sent_requests
+    assert_close(model[2].weight, initial_head)

@@ -1,0 +1,244 @@
+import json
+import math
+import multiprocessing
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+import pytest
+import torch
+from opacus import GradSampleModule
+from scipy import stats
+from torch import nn
+from torch.nn.utils import parameters_to_vector
+from torch.testing import assert_close
+
+from blockfed.cli.budget import show_budget
+from blockfed.errors import ConfigurationError
+from blockfed.protocol.budget import Charge, Charges, Mechanism
+from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger
+from blockfed.site.budget_accountant import compute_epsilon, count_steps
+from blockfed.site.policy import PolicyError
+from blockfed.torch.dp import PrivateTrainer
+from blockfed.torch.dp_random import sample_indexes, sample_noise
+from tests.privacy.dp_support import (
+    DELTA,
+    EPSILON,
+    PLANNED_STEP_COUNT,
+    count_charged_steps,
+    create_model,
+    create_trainer,
+    require_privacy,
+)
+
+EXPECTED_BATCH_SIZE = 10
+
+pytestmark = pytest.mark.filterwarnings("ignore:Full backward hook")
+
+
+@pytest.fixture
+def directory(tmp_path):
+    torch.manual_seed(0)
+    return require_privacy(tmp_path)
+
+
+@pytest.fixture
+def without_randomness(monkeypatch):
+    monkeypatch.setattr("blockfed.torch.dp.sample_indexes", lambda size, _: list(range(size)))
+    monkeypatch.setattr("blockfed.torch.dp_gradients.sample_noise", torch.zeros)
+
+
+def measure_gradient_sum(model, trainer):
+    before = parameters_to_vector(model.parameters())
+    assert trainer.take_step()
+    return (before - parameters_to_vector(model.parameters())).detach() * EXPECTED_BATCH_SIZE
+
+
+def compute_clipped_sum(model, patients, compute_losses):
+    total = 0
+    for patient in patients:
+        loss, parameters = compute_losses(patient[None]).sum(), list(model.parameters())
+        gradient = parameters_to_vector(
+            torch.autograd.grad(loss, parameters, materialize_grads=True)
+        )
+        total += gradient / max(1, gradient.norm())
+    return total
+
+
+@pytest.mark.usefixtures("without_randomness")
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("max_batch_size", [1, 3, 64])
+def test_step_sums_jointly_clipped_gradients(directory, is_wrapped, max_batch_size):
+    model, patients = create_model(), torch.randn(7, 5, 4)
+
+    def compute_losses(batch):  # with norms on both sides of max_grad_norm
+        return model(batch).sum((1, 2)) * batch[:, 0, 0] ** 3
+
+    expected = compute_clipped_sum(model, patients, compute_losses)
+    module = GradSampleModule(model) if is_wrapped else model
+    trainer = create_trainer(
+        module, directory, patients, compute_losses, max_batch_size=max_batch_size
+    )
+
+    assert_close(measure_gradient_sum(model, trainer), expected, atol=1e-4, rtol=0)
+
+
+@pytest.mark.usefixtures("without_randomness")
+def test_layer_call_outside_the_loss_leaves_no_gradient_for_the_next_step(directory):
+    model, patients = create_model(), torch.randn(7, 4)
+
+    def compute_losses(batch):
+        model(batch)
+        return model(batch)[:, 0] / 10
+
+    trainer = create_trainer(model, directory, patients, compute_losses)
+    for _ in range(2):
+        expected = compute_clipped_sum(model, patients, compute_losses)
+        assert_close(measure_gradient_sum(model, trainer), expected, atol=1e-4, rtol=0)
+
+
+@pytest.mark.usefixtures("without_randomness")
+@pytest.mark.parametrize("value", [math.nan, math.inf, 1e30])
+def test_one_patient_changes_the_sum_by_at_most_the_clipping_norm(directory, value):
+    model, patients = nn.Linear(4, 1), torch.randn(7, 4)
+    others = compute_clipped_sum(model, patients[1:], lambda batch: model(batch).square())
+    patients[0] = value
+
+    total = measure_gradient_sum(model, create_trainer(model, directory, patients))
+
+    assert (total - others).norm() <= 1.001
+
+
+def test_empty_sample_is_charged_and_has_the_calibrated_noise(directory):
+    model = nn.Linear(1000, 200)
+    trainer = create_trainer(model, directory, patients=[], max_grad_norm=3)
+
+    deviation = measure_gradient_sum(model, trainer).std().item()
+
+    assert deviation == pytest.approx(3 * trainer.noise_multiplier, rel=0.02)  # 12 standard errors
+    assert count_charged_steps(directory) == 1
+
+
+def test_noise_is_normal_and_samples_are_poisson():
+    assert stats.kstest(sample_noise(200_000).numpy(), "norm").pvalue > 1e-15
+    sizes = torch.tensor([len(sample_indexes(100, 0.25)) for _ in range(5000)]).double()
+    assert sizes.mean().item() == pytest.approx(25, abs=0.7)  # 11 standard errors
+    assert sizes.var().item() == pytest.approx(18.75, abs=4)
+
+
+def test_equal_seeds_give_different_noise_and_samples(directory):
+    sums, samples = [], []
+    for _ in range(2):
+        torch.manual_seed(0)
+        model = create_model()
+        sums.append(measure_gradient_sum(model, create_trainer(model, directory, patients=[])))
+        samples.append(sample_indexes(1000, 0.5))
+
+    assert not torch.allclose(*sums)
+    assert samples[0] != samples[1]
+
+
+def test_trainer_charges_before_each_step_and_stops_at_the_budget(
+    directory, without_randomness, capsys
+):
+    model, charged_counts = create_model(), []
+
+    def compute_losses(batch):
+        charged_counts.append(count_charged_steps(directory))
+        return model(batch)[:, 0]
+
+    trainer = create_trainer(model, directory, compute_losses=compute_losses)
+    results = [trainer.take_step() for _ in range(PLANNED_STEP_COUNT + 2)]
+    show_budget(directory, create=True, as_json=True)
+
+    assert results == [True] * PLANNED_STEP_COUNT + [False] * 2
+    assert charged_counts == list(range(1, PLANNED_STEP_COUNT + 1))
+    assert EPSILON - 0.01 <= json.loads(capsys.readouterr().out)["spent_epsilon"] <= EPSILON
+    assert not create_trainer(model, directory).take_step()
+
+
+def test_processes_with_different_mechanisms_cannot_overspend(directory):
+    mechanisms = [Mechanism(noise_multiplier=noise, sample_rate=0.1) for noise in (2, 2.5)]
+    with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as executor:
+        ledgers = [BudgetLedger(directory), BudgetLedger(directory)]
+        results = list(
+            executor.map(BudgetLedger.charge_step, ledgers * 80, mechanisms * 80, chunksize=80)
+        )
+
+    counts = count_steps(BudgetLedger(directory).read_file().charges)
+    assert counts.total() == sum(results) < len(results)
+    assert compute_epsilon(counts, DELTA) <= EPSILON
+    assert compute_epsilon(counts + Counter({(2, 0.1): 1}), DELTA) > EPSILON
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected"),  # from PLDAccountant of Google's dp-accounting 0.7.0
+    [
+        ({(1.132, 0.08): 320}, 7.9836),
+        ({(0.8, 0.004): 10000}, 3.5349),
+        ({(1.5, 0.05): 200, (3, 0.25): 100}, 4.5818),
+    ],
+)
+def test_epsilon_agrees_with_an_independent_accountant(counts, expected):
+    assert expected <= compute_epsilon(Counter(counts), DELTA) <= expected + 0.02
+
+
+def test_merge_never_lowers_a_charge():
+    def build_charges(noise_multiplier, step_count):
+        mechanism = Mechanism(noise_multiplier=noise_multiplier, sample_rate=0.1)
+        return Charges(jobs={"0" * 16: Charge(mechanism=mechanism, step_count=step_count)})
+
+    assert build_charges(1, 5).merge_charges(build_charges(1, 4)) == build_charges(1, 5)
+    assert build_charges(1, 5).merge_charges(build_charges(99, 6)) == build_charges(1, 6)
+
+
+@pytest.mark.parametrize("content", [None, "", "{}"])
+def test_missing_or_damaged_ledger_is_an_error(directory, content):
+    trainer, path = create_trainer(create_model(), directory), directory / LEDGER_FILE_NAME
+    path.unlink() if content is None else path.write_text(content)
+
+    with pytest.raises(ConfigurationError, match=LEDGER_FILE_NAME):
+        trainer.take_step()
+
+
+@pytest.mark.usefixtures("without_randomness")
+@pytest.mark.parametrize(
+    ("layer", "message"),
+    [
+        (nn.BatchNorm1d(5), "batch statistics"),
+        (nn.BatchNorm1d(5, track_running_stats=False).eval(), "batch statistics"),
+        (nn.InstanceNorm1d(5, track_running_stats=True), "running_mean.* without the noise"),
+    ],
+)
+def test_normalization_statistics_are_refused(directory, layer, message):
+    model = nn.Sequential(layer, nn.Linear(4, 1), nn.Flatten())
+
+    with pytest.raises(PolicyError, match=message):
+        create_trainer(model, directory, torch.randn(7, 5, 4)).take_step()
+
+
+@pytest.mark.usefixtures("without_randomness")
+def test_rows_that_are_not_patients_are_refused(directory):
+    model, patients = create_model(), torch.randn(7, 5, 4)
+
+    def compute_flattened_losses(batch):
+        return model(batch.flatten(0, 1)).view(len(batch), -1).sum(1)
+
+    with pytest.raises(ConfigurationError, match="one loss for each patient"):
+        create_trainer(model, directory, patients, lambda batch: model(batch).mean()).take_step()
+    with pytest.raises(ConfigurationError, match="35 rows for 7 patients"):
+        create_trainer(model, directory, patients, compute_flattened_losses).take_step()
+    trainer = create_trainer(model, directory, patients, compute_flattened_losses, max_batch_size=1)
+    expected = compute_clipped_sum(model, patients, compute_flattened_losses)
+    assert_close(measure_gradient_sum(model, trainer), expected, atol=1e-4, rtol=0)
+
+
+def test_optimizer_with_momentum_is_refused(directory):
+    model = create_model()
+    optimizer = torch.optim.Adam(model.parameters())
+    model(torch.randn(4)).backward()
+    optimizer.step()
+
+    with pytest.raises(PolicyError, match="pass a new optimizer"):
+        PrivateTrainer(
+            model, optimizer, [], model, directory, sample_rate=0.1, planned_step_count=1
+        )
