@@ -151,7 +151,7 @@ def test_roster_invites_only_new_sites_when_it_is_applied_again(cluster):
     invite_site(cluster, "1e5")
     listed_rows = list(csv.reader(io.StringIO(run_command(cluster, "site", "list", "--csv"))))
     assert "'1e5" in [row[0] for row in listed_rows]
-    assert ["r149", "enrolled", "report xray", "1.5"] in listed_rows
+    assert ["r149", "enrolled", "report xray", "1.5", "no"] in listed_rows
 
 
 def test_running_client_follows_an_update(cluster):

@@ -17,6 +17,7 @@ from blockfed.cli.output import (
     print_result,
     show_transfer,
 )
+from blockfed.client.reader import VersionReader
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import Schema
@@ -39,6 +40,9 @@ def fetch_version(
     after: Annotated[
         int | None, typer.Option(min=0, help="Wait for a version above this number.")
     ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="Fetch this named version. Training is not affected.")
+    ] = None,
     site_blocks_only: Annotated[
         bool, typer.Option("--site-blocks-only", help="Omit the modalities that the site lacks.")
     ] = False,
@@ -46,14 +50,24 @@ def fetch_version(
     as_json: JsonOption = False,
 ) -> None:
     """Write the latest version's shared tensors as a safetensors file."""
-    with Client(site_directory) as client, show_transfer("Fetching") as on_progress:
-        version = client.wait_for_version(
-            -1 if after is None else after,
-            site_blocks_only=site_blocks_only,
-            timeout=timeout,
-            on_progress=on_progress,
-        )
-        write_base_file(output, client.get_schema(timeout), version)
+    if name is not None:
+        if after is not None or site_blocks_only:
+            raise typer.BadParameter(
+                "it excludes --after and --site-blocks-only", param_hint="--name"
+            )
+        with VersionReader(site_directory) as reader, show_transfer("Fetching") as on_progress:
+            version = reader.export_named_version(
+                output, name, timeout=timeout, on_progress=on_progress
+            )
+    else:
+        with Client(site_directory) as client, show_transfer("Fetching") as on_progress:
+            version = client.wait_for_version(
+                -1 if after is None else after,
+                site_blocks_only=site_blocks_only,
+                timeout=timeout,
+                on_progress=on_progress,
+            )
+            write_base_file(output, client.get_schema(timeout), version)
     if as_json:
         revisions = version.block_revisions
         print_json({"version_number": version.number, "block_revisions": revisions, "path": output})

@@ -9,6 +9,7 @@ from typing import Any
 
 from pydantic_core import to_json
 from rich import progress
+from rich.cells import cell_len
 from rich.console import Console
 from rich.table import Table
 
@@ -34,12 +35,31 @@ def print_result(value: Any, text: str, as_json: bool) -> None:
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    table = Table(box=None, pad_edge=False, header_style="bold")
-    for header in headers:
-        table.add_column(header, overflow="fold")
-    for row in rows:
-        table.add_row(*map(str, row))
-    console.print(table)
+    """Lines break only between words, so a table with long names can exceed the console's width."""
+    cells = [list(map(str, row)) for row in rows]
+    columns = list(zip(headers, *cells, strict=True))
+    widths = [max(cell_len(word) for word in " ".join(c).split(" ")) for c in columns]
+    padding = 2 * (len(headers) - 1)
+    full_widths = [max(map(cell_len, column)) for column in columns]
+    for index in sorted(range(len(columns)), key=lambda i: full_widths[i] - widths[i]):
+        free_width = max(console.width - padding - sum(widths), 0)
+        widths[index] = min(full_widths[index], widths[index] + free_width)
+    table = Table(box=None, pad_edge=False, header_style="bold", width=padding + sum(widths))
+    for header, width in zip(headers, widths, strict=True):
+        table.add_column(header, overflow="fold", width=width)
+    for row in cells:
+        table.add_row(*row)
+    console.print(table, crop=False)
+
+
+def format_duration(seconds: float) -> str:
+    """Return the two largest units, such as `9 min 58 s`."""
+    minutes, seconds = divmod(round(seconds), 60)
+    hours, minutes = divmod(minutes, 60)
+    days, hours = divmod(hours, 24)
+    if days or hours:
+        return f"{days} d {hours} h" if days else f"{hours} h {minutes} min"
+    return f"{minutes} min {seconds} s" if minutes else f"{seconds} s"
 
 
 def format_time(unix_time: float) -> str:

@@ -24,13 +24,13 @@ from blockfed.cli.output import (
 )
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
-from blockfed.operator.invitation import invite_sites, is_invitation_expired
+from blockfed.operator.invitation import check_valid_days, invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
 from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.protocol.membership import Registry, SiteRecord, SiteState
 from blockfed.storage.files import create_directory, write_file_durably
 
-COLUMNS = ("name", "state", "modalities", "weight_multiplier")
+COLUMNS = ("name", "state", "modalities", "weight_multiplier", "read_only")
 REVOCATION_TIMEOUT_SECONDS = 120
 
 NameArgument = Annotated[str, typer.Argument(help="The site's name.")]
@@ -38,12 +38,17 @@ ModalitiesOption = Annotated[
     list[str] | None, typer.Option("--modalities", "-m", help="Such as report,xray.")
 ]
 WeightOption = Annotated[float | None, typer.Option(help="Scales the site's example counts.")]
+ReadOnlyOption = Annotated[
+    bool | None,
+    typer.Option("--read-only/--no-read-only", help="It can fetch and evaluate, but not train."),
+]
 
 
 def create_invitations(
     name: Annotated[str | None, typer.Argument(help="The site's name.")] = None,
     modalities: ModalitiesOption = None,
     weight_multiplier: WeightOption = None,
+    is_read_only: ReadOnlyOption = None,
     roster: Annotated[
         Path | None, typer.Option(help="A CSV file: name, modalities, weight_multiplier.")
     ] = None,
@@ -56,17 +61,18 @@ def create_invitations(
     as_json: JsonOption = False,
 ) -> None:
     """Write a single-use token for one site, or for each new site of a roster."""
-    if (name is None) == (roster is None) or (roster and (modalities or weight_multiplier)):
+    has_options = modalities or weight_multiplier or is_read_only is not None
+    if (name is None) == (roster is None) or (roster and has_options):
         raise ConfigurationError("give either a site's name and its options, or --roster FILE")
-    if not 0 < valid_days <= 90:
-        raise ConfigurationError(f"--valid-days must be above 0 and at most 90; got {valid_days}")
+    check_valid_days(valid_days)
     paths = {}
     with Operator(directory) as operator:
         registry = operator.get_registry(timeout)
         if roster:
             entries = _select_new_entries(read_roster(roster, registry.modalities), registry)
         else:
-            entries = [_build_single_entry(str(name), modalities, weight_multiplier, registry)]
+            entry = _build_single_entry(str(name), modalities, weight_multiplier, registry)
+            entries = [entry.replace(is_read_only=bool(is_read_only))]
         create_directory(output_directory)
         for site, token in invite_sites(operator, entries, timedelta(valid_days), timeout):
             paths[site] = output_directory / f"{site}.token"
@@ -100,19 +106,24 @@ def update_site(
     name: NameArgument,
     modalities: ModalitiesOption = None,
     weight_multiplier: WeightOption = None,
+    is_read_only: ReadOnlyOption = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Replace a site's modalities or its weight multiplier, from its next update on."""
-    if modalities is None and weight_multiplier is None:
-        raise ConfigurationError("give --modalities, --weight-multiplier or both")
+    """Replace a site's modalities, weight multiplier or role, from its next update on."""
+    if modalities is None and weight_multiplier is None and is_read_only is None:
+        raise ConfigurationError("give --modalities, --weight-multiplier or --read-only")
     build_entry(name, (), 1 if weight_multiplier is None else weight_multiplier)  # validates both
     with Operator(directory) as operator:
         known_names = operator.get_registry(timeout).modalities
         names = parse_modalities(",".join(modalities), known_names) if modalities else None
         site = operator.update_site(
-            name, modalities=names, weight_multiplier=weight_multiplier, timeout=timeout
+            name,
+            modalities=names,
+            weight_multiplier=weight_multiplier,
+            is_read_only=is_read_only,
+            timeout=timeout,
         )
     if as_json:
         print_json(site)
@@ -120,17 +131,18 @@ def update_site(
         print_table(COLUMNS, [_format_row(site)])
 
 
-def revoke_site(
-    name: NameArgument,
+def revoke_sites(
+    names: Annotated[list[str], typer.Argument(help="One or more sites.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = REVOCATION_TIMEOUT_SECONDS,
 ) -> None:
-    """Refuse a site's key or token on every node, and drop its update from the open round."""
+    """Refuse each site's key or token on every node, and drop its update from the open round."""
     with Operator(directory) as operator:
-        result = operator.revoke_site(name, timeout)
-    print(f"Revoked {name!r}. No later version counts it.")
+        result = operator.revoke_sites(names, timeout)
+    pronoun, article = ("them", "Each") if names[1:] else ("it", "Its")
+    print(f"Revoked {format_names(set(names))}. No later version counts {pronoun}.")
     if result.is_update_dropped:
-        print("Its accepted update is dropped, and the open round is rebuilt without it.")
+        print(f"{article} accepted update is dropped, and the open round is rebuilt without it.")
     if result.replayed_count:
         print(f"Updates that the cluster replays for exited sites: {result.replayed_count}.")
     if result.resending_sites:
@@ -153,6 +165,7 @@ def _select_new_entries(entries: Sequence[RosterEntry], registry: Registry) -> l
         if site := sites.get(entry.name):
             is_equal = set(site.modalities) == set(entry.modalities) and (
                 site.weight_multiplier == entry.weight_multiplier
+                and site.is_read_only == entry.is_read_only
             )
             note = "" if is_equal else "; its row differs, so apply it with `blockfed site update`"
             print(f"Skipped {site.name}, which is {site.state}{note}.", file=sys.stderr)
@@ -164,4 +177,5 @@ def _format_row(site: SiteRecord) -> tuple[str, ...]:
     if site.state is SiteState.INVITED:
         expiry_time = datetime.fromtimestamp(site.invitation_expires_at, UTC)
         state = "expired" if is_invitation_expired(site) else f"invited until {expiry_time:%F}"
-    return site.name, state, " ".join(site.modalities), f"{site.weight_multiplier:.15g}"
+    multiplier, read_only = f"{site.weight_multiplier:.15g}", "yes" if site.is_read_only else "no"
+    return site.name, state, " ".join(site.modalities), multiplier, read_only

@@ -13,15 +13,12 @@ from blockfed.cli.options import (
     JsonOption,
     TimeoutOption,
 )
-from blockfed.cli.output import console, print_json, print_table
-from blockfed.errors import BlockfedError
+from blockfed.cli.output import console, format_duration, print_json, print_table
 from blockfed.model.schema import format_names
 from blockfed.operator.operator import Operator
 from blockfed.protocol.operators import ClusterStatus
-from blockfed.protocol.replicas import GET_REPLICA_STATUS
-from blockfed.protocol.rpc import Address, Empty
+from blockfed.protocol.versioning import RELEASE
 
-HEALTH_TIMEOUT_SECONDS = 2
 HEALTH_INTERVAL_SECONDS = 0.25
 
 
@@ -48,7 +45,7 @@ def check_health(
     deadline = time.monotonic() + wait
     with Operator(directory) as operator:
         while True:
-            faults = {a.node: _list_faults(operator, a) for a in operator.connection.replicas}
+            faults = operator.check_health()
             if not any(faults.values()) or time.monotonic() >= deadline:
                 break
             time.sleep(HEALTH_INTERVAL_SECONDS)
@@ -62,7 +59,7 @@ def check_health(
 
 def _print_status(status: ClusterStatus) -> None:
     seconds = max(status.seconds_to_deadline, 0)
-    schedule = "is paused" if status.is_paused else f"closes in {seconds:.0f} s"
+    schedule = "is paused" if status.is_paused else f"closes in {format_duration(seconds)}"
     if status.waiting_for:
         schedule = f"is closing, and waits for {status.waiting_for}"
     updates = ", ".join(f"{count} {state}" for state, count in status.update_counts.items())
@@ -99,7 +96,10 @@ def _print_status(status: ClusterStatus) -> None:
     console.print(f"\nThe feature level is {status.feature_level}.")
     if status.sites_by_release:
         groups = sorted(status.sites_by_release.items())
-        rows = ((release, len(names), format_names(names)) for release, names in groups)
+        rows = (  # only the sites that need an upgrade are named
+            (release, len(names), "" if release in (RELEASE, "unknown") else format_names(names, 4))
+            for release, names in groups
+        )
         print_table(("release", "sites", ""), rows)
     for alert in status.alerts:
         console.print(f"ALERT: {alert}", style="red")
@@ -112,7 +112,9 @@ def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:
         detail = "no answer"
         if replica:
             free_gigabytes = replica.free_disk_bytes / 1e9
-            detail = f"stores version {replica.stored_version}, {free_gigabytes:,.1f} GB free"
+            number = replica.stored_version
+            stored = "is copying versions" if number is None else f"stores version {number}"
+            detail = f"{stored}, {free_gigabytes:,.1f} GB free"
         rows.append((name, replica.release if replica else "", role, detail))
     for worker in status.workers:
         staged_megabytes = (worker.staged_memory_bytes + worker.staged_disk_bytes) / 1e6
@@ -126,11 +128,3 @@ def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:
             )
         )
     return rows
-
-
-def _list_faults(operator: Operator, address: Address) -> list[str]:
-    try:
-        status = operator.call_replica(address, GET_REPLICA_STATUS, Empty(), HEALTH_TIMEOUT_SECONDS)
-    except (BlockfedError, TimeoutError) as error:
-        return [str(error)]
-    return status.list_faults()

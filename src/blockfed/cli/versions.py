@@ -29,7 +29,9 @@ from blockfed.model.version import VersionRecord
 from blockfed.operator.evaluations import EvaluationRow
 from blockfed.operator.operator import Operator
 
-NumberArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest.")]
+VersionArgument = Annotated[
+    str | None, typer.Argument(help="A number or a name. Default: the latest.")
+]
 DirectionOption = Annotated[
     Direction | None, typer.Option(help="Which extreme is best. Default: by the metric's name.")
 ]
@@ -52,6 +54,7 @@ def list_versions(
             _summarize_version(operator.get_record(number, timeout))
             | {"is_retained": number in status.retained_versions}
             | {"is_pinned": number in status.pinned_versions}
+            | {"names": [name for name, n in status.version_names.items() if n == number]}
             | {"is_best": number in status.best_versions}
             for number in numbers
         ]
@@ -75,13 +78,14 @@ def list_versions(
 
 
 def show_version(
-    number: NumberArgument = None,
+    version: VersionArgument = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
     """Show a version's blocks and metrics. With --json, also every counted update."""
     with Operator(directory) as operator:
+        number = resolve_version(operator, version, timeout)
         number = operator.get_status(timeout).latest.number if number is None else number
         record = operator.get_record(number, timeout)
         evaluation = operator.get_evaluation(number, timeout)
@@ -149,7 +153,7 @@ def compare_versions(
 
 
 def export_version(
-    number: NumberArgument = None,
+    version: VersionArgument = None,
     output: Annotated[Path | None, OUTPUT_FILE_OPTION] = None,
     adapter: Annotated[
         Path | None, typer.Option(file_okay=False, help="Write a PEFT adapter there instead.")
@@ -165,11 +169,12 @@ def export_version(
     """Write a retained version's shared tensors as a safetensors file, or its PEFT adapter."""
     if (path := output or adapter) is None or (output and adapter):
         raise ConfigurationError("give either --output FILE or --adapter DIRECTORY")
-    if best is not None and number is not None:
+    if best is not None and version is not None:
         raise ConfigurationError("give either a version number or --best METRIC")
     if direction and best is None:
         raise ConfigurationError("--direction needs --best METRIC")
     with Operator(directory) as operator, show_transfer("Exporting") as on_progress:
+        number = resolve_version(operator, version, timeout)
         if best is not None:
             number = operator.find_best_version(best, direction=direction, timeout=timeout)
         export = operator.export_adapter if adapter else operator.export_version
@@ -221,6 +226,13 @@ def unpin_version(
     print(f"Version {number} is not pinned.")
 
 
+def resolve_version(operator: Operator, text: str | None, timeout: float | None) -> int | None:
+    """Return the number that a `VersionArgument` stands for."""
+    if text is None:
+        return None
+    return int(text) if text.isdecimal() else operator.resolve_version_name(text, timeout)
+
+
 def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
     notes = {
         "best": row.is_best,
@@ -245,6 +257,8 @@ def _summarize_version(record: VersionRecord) -> dict[str, Any]:
 
 
 def _describe_retention(summary: dict[str, Any]) -> str:
+    if summary["names"]:
+        return f"named {', '.join(summary['names'])}"
     if summary["is_pinned"]:
         return "pinned"
     if summary["is_best"]:

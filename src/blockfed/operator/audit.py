@@ -9,7 +9,7 @@ from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
-from blockfed.operator.operator import Operator
+from blockfed.operator.session import OperatorSession
 from blockfed.protocol import control
 from blockfed.protocol.control import MAX_ITEMS_PER_CHECK, StoredItems
 from blockfed.protocol.replicas import GET_REPLICA_STATUS
@@ -66,7 +66,7 @@ def list_contributions(record: VersionRecord) -> list[Contribution]:
     return contributions
 
 
-def list_actions(operator: Operator, timeout: float | None = None) -> list[Action]:
+def list_actions(operator: OperatorSession, timeout: float | None = None) -> list[Action]:
     """Return the whole audit log, oldest first. Only ledgers that have actions are read."""
     recent = operator.call(control.GET_RECENT_ACTIONS, Empty(), timeout)
     actions = list(recent.actions)
@@ -79,7 +79,7 @@ def list_actions(operator: Operator, timeout: float | None = None) -> list[Actio
 
 
 def walk_chain(
-    operator: Operator, latest: VersionId, timeout: float | None
+    operator: OperatorSession, latest: VersionId, timeout: float | None
 ) -> Iterator[VersionRecord]:
     """Yield `latest` and its ancestors, each verified against the digest in its successor."""
     expected_digest: Digest | None = latest.digest
@@ -91,7 +91,7 @@ def walk_chain(
         yield record
 
 
-def verify_history(operator: Operator, timeout: float | None = None) -> Verification:
+def verify_history(operator: OperatorSession, timeout: float | None = None) -> Verification:
     """Have every replica reread all records and all retained chunks. Raises for a broken chain."""
     status = operator.get_status(timeout)
     checks = [_StorageCheck(operator, address, timeout) for address in operator.connection.replicas]
@@ -121,7 +121,7 @@ def verify_history(operator: Operator, timeout: float | None = None) -> Verifica
 class _StorageCheck:
     """Collects what one replica lacks. After a timeout, that replica is not called again."""
 
-    def __init__(self, operator: Operator, address: Address, timeout: float | None) -> None:
+    def __init__(self, operator: OperatorSession, address: Address, timeout: float | None) -> None:
         self.address = address
         self._operator = operator
         self._timeout = timeout

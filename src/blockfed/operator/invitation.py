@@ -6,8 +6,9 @@ from datetime import timedelta
 
 from blockfed.client.connection import read_site_connection
 from blockfed.client.token import Invitation, encode_token
-from blockfed.operator.operator import Operator
+from blockfed.errors import ConfigurationError
 from blockfed.operator.roster import RosterEntry
+from blockfed.operator.session import OperatorSession
 from blockfed.protocol.membership import (
     ADD_SITES,
     MAX_SITES_PER_REQUEST,
@@ -25,13 +26,20 @@ from blockfed.security.authority import (
 )
 
 
+def check_valid_days(valid_days: float) -> None:
+    if not 0 < valid_days <= 90:
+        raise ConfigurationError(f"--valid-days must be above 0 and at most 90; got {valid_days}")
+
+
 def invite_sites(
-    operator: Operator,
+    operator: OperatorSession,
     entries: Sequence[RosterEntry],
     validity: timedelta,
     timeout: float | None = None,
 ) -> Iterator[tuple[str, str]]:
     """Yield each site's name and token once it is registered. Its earlier token becomes invalid."""
+    if any(entry.is_read_only for entry in entries):
+        operator.check_feature_level("a read-only site", timeout)
     authority = CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
     connection = read_site_connection(operator.directory)
     for start in range(0, len(entries), MAX_SITES_PER_REQUEST):

@@ -1,55 +1,49 @@
 """The operator's client."""
 
-import contextlib
-import math
-import tempfile
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
 from pathlib import Path
 
 from pydantic import JsonValue, ValidationError
 
 from blockfed.client.connection import CONNECTION_FILE_NAME
-from blockfed.client.fetch import Profile, VersionFetcher, fetch_profile
-from blockfed.client.leases import lease_versions
+from blockfed.client.fetch import fetch_profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.revocations import record_revocations
-from blockfed.client.session import Session
-from blockfed.client.version_cache import Version, VersionCache
 from blockfed.client.version_file import write_version_file
-from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.model.adapters import ADAPTERS_KEY
 from blockfed.model.best_versions import (
     Direction,
 )
 from blockfed.model.config import Settings
-from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
-from blockfed.model.layout import Layout
-from blockfed.model.record import Digest, describe_validation_error
-from blockfed.model.version import VersionRecord
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.ledger import Action
+from blockfed.model.record import describe_validation_error
+from blockfed.operator import audit, invitation, lineage, recovery, revocation
 from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
 from blockfed.operator.evaluations import EvaluationTable
-from blockfed.operator.roster import build_entry
+from blockfed.operator.model_card import ModelCard, build_model_card
+from blockfed.operator.roster import RosterEntry, build_entry
+from blockfed.operator.session import OperatorSession
 from blockfed.protocol import membership, operators
 from blockfed.protocol.control import (
     CHANGE_SETTINGS,
     SET_PAUSED,
     SET_PINNED,
+    SET_VERSION_NAME,
+    NamingRequest,
     PauseRequest,
     PinRequest,
     SettingsChange,
 )
-from blockfed.protocol.errors import RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.protocol.operators import (
-    ClusterStatus,
     Progress,
     RollbackRequest,
     VersionNumber,
 )
-from blockfed.protocol.rpc import Address, Call, Empty, Peer, Reply, Request, Role
+from blockfed.protocol.rpc import Call, Empty, Peer, Request, Role
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
     CertificateAuthority,
@@ -57,82 +51,55 @@ from blockfed.security.authority import (
 )
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
-from blockfed.transport.download import ChunkDownloader, StoreChunk
-from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 
-class Operator(Session):
+class Operator(OperatorSession):
     """Operates the federation whose directory `blockfed init` wrote."""
 
-    def call(
-        self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
-    ) -> Reply:
-        return self.run_coroutine(self._leader.call(endpoint, request), timeout)
+    def check_health(self) -> dict[str, list[str]]:
+        """Return each replica's faults, by name. It needs no quorum."""
+        return {a.node: recovery.list_replica_faults(self, a) for a in self.connection.replicas}
 
-    def call_replica(
+    def accept_loss(self, highest_number: int, timeout: float | None = None) -> int:
+        """Like `blockfed version accept-loss`. Returns the number of the latest version."""
+        return recovery.accept_loss(self, highest_number, timeout)
+
+    def list_contributions(
+        self, number: int, timeout: float | None = None
+    ) -> list[audit.Contribution]:
+        return audit.list_contributions(self.get_record(number, timeout))
+
+    def list_actions(self, timeout: float | None = None) -> list[Action]:
+        return audit.list_actions(self, timeout)
+
+    def verify_history(self, timeout: float | None = None) -> audit.Verification:
+        return audit.verify_history(self, timeout)
+
+    def trace_influence(self, site_name: str, timeout: float | None = None) -> lineage.Influence:
+        """Return which blocks of which versions depend on the updates of a site."""
+        return lineage.trace_influence(self, site_name, timeout)
+
+    def build_model_card(
         self,
-        address: Address,
-        endpoint: Call[Request, Reply],
-        request: Request,
+        number: int | None = None,
+        *,
+        has_site_names: bool = True,
         timeout: float | None = None,
-    ) -> Reply:
-        """Call one replica, whether or not it leads."""
-        client = LeaderClient(self._network, [address])
-        try:
-            return self.run_coroutine(client.call(endpoint, request), timeout)
-        except TimeoutError:
-            raise TimeoutError(client.describe_errors() or f"{address} does not answer") from None
+    ) -> ModelCard:
+        """Describe a version, by default the latest. `render_markdown` gives the document."""
+        return build_model_card(self, number, has_site_names, timeout)
 
-    @contextlib.contextmanager
-    def lease_versions(
-        self, numbers: Iterable[int], timeout: float | None = None
-    ) -> Iterator[set[int]]:
-        """Yield those of `numbers` that are retained, and keep them until the block ends."""
-        stack = contextlib.AsyncExitStack()
-        lease = lease_versions(self._leader, numbers)
-        try:
-            yield self.run_coroutine(stack.enter_async_context(lease), timeout)
-        finally:
-            self.run_coroutine(stack.aclose(), None)
-
-    def download_chunks(
-        self, digests: Sequence[Digest], store: StoreChunk, timeout: float | None = None
+    def name_version(
+        self, number: int, name: str, *, move: bool = False, timeout: float | None = None
     ) -> None:
-        """Pass each chunk, verified, to `store`. Retries for `timeout` seconds without progress."""
-        replicas = self.connection.replicas
-        downloader = ChunkDownloader(self._network, replicas, TRANSFER_TIMEOUT_SECONDS)
-        remaining_digests = dict.fromkeys(digests)
+        """Retain a version while it has `name`. `move` takes `name` from another version."""
+        self.check_feature_level("naming a version", timeout)
+        request = NamingRequest.model_construct(name=name, number=number, may_move=move)
+        self.call(SET_VERSION_NAME, request, timeout)
 
-        async def store_chunk(digest: Digest, payload: memoryview) -> None:
-            await store(digest, payload)
-            remaining_digests.pop(digest, None)
-
-        async def download_remaining_chunks() -> None:
-            backoff, deadline = Backoff(), None
-            while count := len(remaining_digests):
-                try:
-                    await downloader.download_chunks(dict(remaining_digests), store_chunk)
-                except RequestError as error:
-                    now = get_monotonic_time()
-                    if deadline is None or len(remaining_digests) < count:
-                        deadline = now + (math.inf if timeout is None else timeout)
-                    if error.is_permanent or now > deadline:
-                        raise
-                    await backoff.sleep()
-
-        self.run_coroutine(download_remaining_chunks(), None)
-
-    def get_status(self, timeout: float | None = None) -> ClusterStatus:
-        return self.call(operators.GET_STATUS, Empty(), timeout)
-
-    def get_record(self, number: int, timeout: float | None = None) -> VersionRecord:
-        """Return the manifest and the ledger of a version. Both are kept forever."""
-        return self.call(operators.GET_RECORD, VersionNumber(number=number), timeout)
-
-    def get_evaluation(self, number: int, timeout: float | None = None) -> Summaries:
-        """Return each metric's mean, site count and example count for a version."""
-        return self.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
+    def unname_version(self, name: str, timeout: float | None = None) -> None:
+        self.resolve_version_name(name, timeout)
+        self.call(SET_VERSION_NAME, NamingRequest(name=name, number=None), timeout)
 
     def compare_versions(
         self, recent_count: int = MAX_REPORT_DELAY_ROUNDS, timeout: float | None = None
@@ -235,9 +202,12 @@ class Operator(Session):
         write_adapters(directory, read_adapter_index(layout), layout.schema, version)
         return version.number
 
-    def get_registry(self, timeout: float | None = None) -> membership.Registry:
-        """Return the invited, enrolled and revoked sites, and the model's modalities."""
-        return self.call(membership.LIST_SITES, Empty(), timeout)
+    def invite_sites(
+        self, entries: Sequence[RosterEntry], valid_days: float = 14, timeout: float | None = None
+    ) -> dict[str, str]:
+        """Return a single-use token for each entry, by name. It replaces an unused token."""
+        invitation.check_valid_days(valid_days)
+        return dict(invitation.invite_sites(self, entries, timedelta(valid_days), timeout))
 
     def update_site(
         self,
@@ -245,6 +215,7 @@ class Operator(Session):
         *,
         modalities: Sequence[str] | None = None,
         weight_multiplier: float | None = None,
+        is_read_only: bool | None = None,
         timeout: float | None = None,
     ) -> SiteRecord:
         """Replace the values that are not None, from the site's next update on."""
@@ -254,17 +225,21 @@ class Operator(Session):
             name=name,
             modalities=None if modalities is None else entry.modalities,
             weight_multiplier=weight_multiplier,
+            is_read_only=is_read_only,
         )
+        if is_read_only is not None:
+            self.check_feature_level("a read-only site", timeout)
         return self.call(membership.UPDATE_SITE, change, timeout)
 
     def revoke_site(self, name: str, timeout: float | None = None) -> membership.RevocationResult:
         """Refuse a site's key or token on every node, and drop its update from the open round."""
-        request = membership.SiteName(name=build_entry(name, (), 1).name)
-        result = self.call(membership.REVOKE_SITE, request, timeout)
-        sites = self.get_registry(timeout).sites
-        revoked_sites = (site for site in sites if site.state is membership.SiteState.REVOKED)
-        record_revocations(self.directory, (site.credential_id for site in revoked_sites))
-        return result
+        return self.revoke_sites([name], timeout)
+
+    def revoke_sites(
+        self, names: Iterable[str], timeout: float | None = None
+    ) -> membership.RevocationResult:
+        """Like `revoke_site` for each of `names`. If one is unknown, no site is revoked."""
+        return revocation.revoke_sites(self, names, timeout)
 
     def revoke_credentials(
         self, node_name: str, credential_ids: Sequence[str], timeout: float | None = None
@@ -308,32 +283,6 @@ class Operator(Session):
                 authority.issue_credentials(peer, output_directory / site.name)
                 write_record(output_directory / site.name / CONNECTION_FILE_NAME, self.connection)
         return {name: output_directory / name for name in sites}
-
-    def _download_version(
-        self,
-        profile: Profile,
-        parent_directory: Path,
-        number: int | None,
-        timeout: float | None,
-        on_progress: ProgressCallback | None,
-    ) -> tuple[Version, Layout]:
-        with contextlib.ExitStack() as stack:
-            directory = stack.enter_context(
-                tempfile.TemporaryDirectory(dir=parent_directory, ignore_cleanup_errors=True)
-            )
-            while number is None:  # a slow export that followed the latest version might never end
-                latest = self.call(operators.GET_LATEST, Empty(), timeout).number
-                if stack.enter_context(self.lease_versions([latest], timeout)):
-                    number = latest
-            cache = VersionCache(Path(directory), profile.layout)
-            stack.callback(cache.close_files)  # NFS cannot remove a directory with an open file
-            fetch = VersionFetcher(self._leader, profile).fetch_version(
-                cache, lambda layout: layout.blocks, number=number, on_progress=on_progress
-            )
-            version_id, manifest = self.run_coroutine(fetch, timeout)
-            layout = profile.layout.select_extensions(manifest.extensions)
-            version = cache.open_version(version_id, manifest, list(layout.blocks))
-            return replace(version, file=None), layout
 
     async def _write_credential(self) -> None:
         """Sign locally if possible, which also replaces a certificate that has expired."""

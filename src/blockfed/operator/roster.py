@@ -25,7 +25,9 @@ FIELDS_BY_HEADING = {
     "weightmultiplier": "weight_multiplier",
     "multiplier": "weight_multiplier",
     "weight": "weight_multiplier",
+    "readonly": "is_read_only",
 }
+BOOLEANS = {"yes": True, "true": True, "1": True, "no": False, "false": False, "0": False}
 NAME_RULE = "1 to 64 ASCII letters, digits, '.', '_' or '-', starting with a letter or a digit"
 
 Row = tuple[int, list[str]]  # the line number, and the cells without surrounding whitespace
@@ -35,6 +37,7 @@ class RosterEntry(Record):
     name: Name
     modalities: tuple[str, ...] = ()
     weight_multiplier: WeightMultiplier = 1
+    is_read_only: bool = False
 
 
 def read_roster(path: Path, known_modalities: Sequence[str]) -> list[RosterEntry]:
@@ -110,7 +113,11 @@ def _parse_row(
             f"{multiplier}0 or as {re.sub('[,.]', '', multiplier)}"
         )
     name = values["name"].removeprefix("'")  # marks a name such as 007 as text in a spreadsheet
-    return build_entry(name, modalities, multiplier.replace(",", "."))
+    is_read_only = BOOLEANS.get((values.get("is_read_only") or "no").lower())
+    if is_read_only is None:
+        raise ConfigurationError(f"read_only is {values['is_read_only']!r:.100}, not yes or no")
+    entry = build_entry(name, modalities, multiplier.replace(",", "."))
+    return entry.replace(is_read_only=is_read_only)
 
 
 def _find_header(text: str) -> tuple[str, list[str], Iterator[Row]]:

@@ -24,6 +24,12 @@ class PinRequest(Record):
     is_pinned: bool
 
 
+class NamingRequest(Record):
+    name: Label
+    number: Count | None  # None removes the name
+    may_move: bool = False  # from another version
+
+
 class SettingsChange(Record):
     # By key of federation.toml, such as `rounds.max_staleness`. None restores the default.
     values: Annotated[dict[Label, JsonValue], Field(min_length=1, max_length=100)]
@@ -73,6 +79,7 @@ _OPERATORS = {Role.OPERATOR}
 # Served by the coordinator.
 SET_PAUSED = Call("/v1/operator/pause", _OPERATORS, PauseRequest, Empty)
 SET_PINNED = Call("/v1/operator/pin", _OPERATORS, PinRequest, Empty)
+SET_VERSION_NAME = Call("/v1/operator/name", _OPERATORS, NamingRequest, Empty)
 CHANGE_SETTINGS = Call("/v1/operator/settings", _OPERATORS, SettingsChange, Settings)
 GET_RECENT_ACTIONS = Call("/v1/operator/actions", _OPERATORS, Empty, RecentActions)
 GET_SNAPSHOT = Call("/v1/operator/snapshot", _OPERATORS, Empty, Snapshot)

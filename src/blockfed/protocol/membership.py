@@ -5,7 +5,7 @@ from typing import Annotated, Self
 
 from pydantic import Field, FiniteFloat, StringConstraints
 
-from blockfed.model.record import Digest, Name, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Name, Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 
 MAX_SITES_PER_REQUEST = 100
@@ -30,6 +30,7 @@ class SiteRecord(Record):
     state: SiteState = SiteState.ENROLLED
     invitation_expires_at: FiniteFloat = 0  # Unix time
     join_key_digest: Digest | None = None  # of the public key that used the token
+    is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block; from level 2
 
 
 class SiteBatch(Record):
@@ -45,11 +46,16 @@ class SiteName(Record):
     name: Name
 
 
+class SiteNames(Record):
+    names: Annotated[tuple[Name, ...], Field(min_length=1, max_length=MAX_SITES_PER_REQUEST)]
+
+
 class SiteChange(SiteName):
     """A field that is None keeps its value."""
 
     modalities: tuple[Name, ...] | None = None
     weight_multiplier: WeightMultiplier | None = None
+    is_read_only: Annotated[bool | None, OMIT_IF_NONE] = None
 
 
 class RevocationResult(Record):
@@ -111,6 +117,7 @@ ADD_SITES = Call("/v1/operator/sites/add", _OPERATORS, SiteBatch, Empty)
 LIST_SITES = Call("/v1/operator/sites/list", _OPERATORS, Empty, Registry)
 UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteRecord)
 REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, RevocationResult)
+REVOKE_SITES = Call("/v1/operator/sites/revoke-batch", _OPERATORS, SiteNames, RevocationResult)
 REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
 REPEAT_REVOCATIONS = Call(
     "/v1/replica/revocations/repeat",

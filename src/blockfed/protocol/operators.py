@@ -34,6 +34,7 @@ class ClusterStatus(Record):
     latest: VersionId
     retained_versions: tuple[int, ...]
     pinned_versions: tuple[int, ...] = ()
+    version_names: dict[str, int] = {}
     best_versions: tuple[int, ...] = ()
     seconds_to_deadline: float
     waiting_for: str | None = None  # what the commit waits for; None until the round is due

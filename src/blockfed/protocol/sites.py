@@ -271,6 +271,10 @@ class VersionOffer(Record):
     frozen_blocks: tuple[str, ...] = ()
 
 
+class VersionNames(Record):
+    numbers: dict[str, int]  # by name
+
+
 class ChunkRequest(Record):
     """The reply's frame indexes are positions in `digests`. An unknown digest has no frame."""
 
@@ -284,6 +288,7 @@ _READERS = {Role.SITE, Role.OPERATOR}
 GET_PROFILE = Call("/v1/profile", _READERS, Empty, SiteProfile)
 GET_VERSION = Call("/v1/version", _READERS, VersionRequest, VersionOffer)
 GET_MASKING_PARAMETERS = Call("/v1/masking", _SITES, Empty, MaskingParameters)
+GET_VERSION_NAMES = Call("/v1/version/names", _READERS, Empty, VersionNames)
 SUBMIT_UPDATE = Call("/v1/update", _SITES, SubmitRequest, UpdateStatus)
 # Served by workers.
 STAGE_CHUNKS = Upload("/v1/staging/put", _SITES, Grant, Empty)

@@ -12,6 +12,7 @@ from typing import Any
 
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
+from blockfed.client.reader import VersionReader
 from blockfed.client.session import Session
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.version_cache import Version
@@ -60,7 +61,7 @@ class Submission:
         )
 
 
-class Client(Session):
+class Client(VersionReader):
     """Every call retries through outages, for `timeout` seconds in all or else without limit.
 
     Opening a client resumes the updates that an earlier process left in the site's outbox.

@@ -165,11 +165,13 @@ def _repeat_history(
 def _repeat_action(
     layout: Layout, action: Action, values: dict[str, str], state: ClusterState
 ) -> ClusterState:
-    """Apply a revocation, a pin or a setting to `state`, and to the site records in `values`."""
+    """Apply a revocation, a pin, a name or a setting to `state`, and to the sites in `values`."""
     arguments: dict[str, Any] = action.arguments
     credential_ids, pinned_numbers = set(state.revoked_credentials), set(state.pinned_versions)
     if action.command == RENEWAL_COMMAND:
         return state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
+    if action.command in ("version name", "version unname"):
+        return state.set_version_name(**arguments)
     if action.command == "config set":
         return apply_change(
             layout, state, SettingsChange.model_construct(values=arguments["values"])
@@ -180,10 +182,12 @@ def _repeat_action(
         pinned_numbers.add(arguments["number"])
     elif action.command == "version unpin":
         pinned_numbers.discard(arguments["number"])
-    elif action.command == "site revoke" and (key := SITE_PREFIX + arguments["name"]) in values:
-        site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
-        values[key] = site.model_dump_json()
-        credential_ids.add(site.credential_id)
+    elif action.command == "site revoke":
+        names = arguments.get("names") or [arguments["name"]]
+        for key in values.keys() & {SITE_PREFIX + name for name in names}:
+            site = SiteRecord.decode(values[key]).replace(state=SiteState.REVOKED)
+            values[key] = site.model_dump_json()
+            credential_ids.add(site.credential_id)
     return state.replace(
         revoked_credentials=tuple(sorted(credential_ids)),
         pinned_versions=tuple(sorted(pinned_numbers)),
@@ -246,6 +250,7 @@ def _copy_versions(
     state = state.replace(
         daily_versions={day: daily_versions[day] for day in kept_days},
         pinned_versions=tuple(n for n in state.pinned_versions if n in complete_versions),
+        version_names={k: n for k, n in state.version_names.items() if n in complete_versions},
         best_versions=tuple(sorted(best_numbers)),
         has_initial_version=retention.initial_version and 0 in complete_versions,
         versions_before_loss=tuple(n for n in state.versions_before_loss if n in complete_versions),

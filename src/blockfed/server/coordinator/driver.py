@@ -209,8 +209,8 @@ class Driver:
         accepted_sites = state_store.round.updates
         is_complete = state_store.round.is_sealed or (
             state_store.state.settings.rounds.close_when_complete
-            and 0 < len(state_store.sites) <= len(accepted_sites)
-            and accepted_sites.keys() >= state_store.sites.keys()
+            and 0 < len(state_store.training_sites) <= len(accepted_sites)
+            and accepted_sites.keys() >= state_store.training_sites
         )
         return self._context.schedule.get_cutoff(
             now, accepted_sites, is_paused=state_store.state.is_paused, is_complete=is_complete

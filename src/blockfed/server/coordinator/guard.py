@@ -74,7 +74,8 @@ class Guard:
         self._passed_updates.clear()
         names_by_modalities = defaultdict(list)
         for site in sites.values():
-            names_by_modalities[site.modalities].append(site.name)
+            if not site.is_read_only:
+                names_by_modalities[site.modalities].append(site.name)
         for name, block in self._layout.blocks.items():
             groups = (g for key, g in names_by_modalities.items() if block.is_permitted(key))
             permitted_sites = set[str]().union(*groups)

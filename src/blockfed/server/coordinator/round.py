@@ -238,6 +238,9 @@ class OpenRound:
         return None
 
     def _check_blocks(self, site: SiteRecord, example_counts: Mapping[str, int]) -> Refusal | None:
+        if site.is_read_only:
+            detail = f"site {site.name!r} is read-only: it can fetch and evaluate, but not train"
+            return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
         known_names = {block.name for block in self.layout.schema.blocks}
         if unknown_names := example_counts.keys() - known_names:
             detail = f"the model has no block {format_names(unknown_names)}"

@@ -85,6 +85,7 @@ class ClusterState(_StateHeader):
     peak_staleness: int = 0  # the largest S of any commit since `recent_versions` was last changed
     daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
     pinned_versions: tuple[int, ...] = ()
+    version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # from feature level 2
     best_versions: tuple[int, ...] = ()
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
     has_recent_evaluations: bool = False  # at any commit since `recent_versions` was last changed
@@ -105,7 +106,8 @@ class ClusterState(_StateHeader):
         """The versions that are retained beyond the recent ones, and in backups."""
         initial_versions = [0] if self.has_initial_version else []
         daily_versions = self.daily_versions.values()
-        return {*initial_versions, *daily_versions, *self.best_versions, *self.pinned_versions}
+        selected_versions = (*self.pinned_versions, *self.version_names.values())
+        return {*initial_versions, *daily_versions, *self.best_versions, *selected_versions}
 
     @property
     def recent_versions(self) -> set[int]:
@@ -116,6 +118,16 @@ class ClusterState(_StateHeader):
     def retained_versions(self) -> list[int]:
         leased_versions = (lease.numbers for lease in self.leases.values())
         return sorted(self.archived_versions.union(self.recent_versions, *leased_versions))
+
+    def check_feature_level(self, feature: str) -> None:
+        if self.feature_level < 2:
+            detail = f"{feature} needs feature level 2; upgrade every server"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+    def set_version_name(self, name: str, number: int | None) -> Self:
+        """Return the state in which `name` is that of version `number`, or of none."""
+        others = {other: n for other, n in self.version_names.items() if other != name}
+        return self.replace(version_names=others if number is None else others | {name: number})
 
     def check_retained(self, number: int) -> None:
         if number not in self.retained_versions:

@@ -95,6 +95,7 @@ class StateStore:
         self.round = open_round
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
+        self.training_sites: set[str] = set()  # the enrolled ones that are not read-only
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placement: Placement | None = None
         self.refusals = RefusalTable()
@@ -344,11 +345,14 @@ class StateStore:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
         for site in sites:
             self.registry[site.name] = site
-            if old_site := self.sites.pop(site.name, None):
+            if (old_site := self.sites.pop(site.name, None)) and not old_site.is_read_only:
+                self.training_sites.remove(site.name)
                 self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
             if site.state is SiteState.ENROLLED:
-                self.site_counts.update(get_permitted_blocks(site.modalities))
                 self.sites[site.name] = site
+                if not site.is_read_only:
+                    self.training_sites.add(site.name)
+                    self.site_counts.update(get_permitted_blocks(site.modalities))
 
     def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
         number = self.round.number

@@ -18,6 +18,7 @@ from blockfed.protocol.membership import (
     SiteBatch,
     SiteChange,
     SiteName,
+    SiteNames,
     SiteRecord,
     SiteState,
 )
@@ -45,7 +46,7 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
         sites_by_lowercase = {name.lower(): site for name, site in state_store.registry.items()}
         new_sites = []
         for site in request.sites:
-            _check_modalities(context, site)
+            _check_permissions(context, site)
             old_site = sites_by_lowercase.get(site.name.lower())
             if old_site is None or old_site.credential_id != site.credential_id:  # else a retry
                 _check_replacement(context, old_site, site)
@@ -69,7 +70,7 @@ async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -
         site = _get_record(context, request.name).replace(**changes)
         if site.state is SiteState.REVOKED:
             raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
-        _check_modalities(context, site)
+        _check_permissions(context, site)
         _check_capacity(context, [site])
         return [site]
 
@@ -79,25 +80,36 @@ async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -
 
 
 async def revoke_site(context: LeaderContext, peer: Peer, request: SiteName) -> RevocationResult:
-    """Reply once no version that is committed later can count the site."""
-    state_store, name = context.state_store, request.name
+    return await revoke_sites(context, peer, SiteNames(names=(request.name,)))
+
+
+async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -> RevocationResult:
+    """Reply once no version that is committed later can count any of the sites."""
+    state_store, names = context.state_store, sorted(set(request.names))
+
+    def list_accepted_names() -> list[str]:
+        return [name for name in names if name in state_store.round.updates]
+
     await context.confirm_leadership()
-    result = _describe_rebuild(context, name)
+    result = _describe_rebuild(context, names)
+    arguments: dict[str, object] = {"names": names} if names[1:] else {"name": names[0]}
     await state_store.save_sites(
-        lambda: [_get_record(context, name).replace(state=SiteState.REVOKED)],
-        build_action(peer, "site revoke", name=name),
+        lambda: [_get_record(context, name).replace(state=SiteState.REVOKED) for name in names],
+        build_action(peer, "site revoke", **arguments),
     )
-    if name in state_store.round.updates:  # it may have been accepted during the write
-        result = _describe_rebuild(context, name)
-    if upload := context.uploads.by_site.get(name):
-        context.uploads.remove_upload(upload)
-    context.publish_changes([name])
+    if list_accepted_names():  # one may have been accepted during the write
+        result = _describe_rebuild(context, names)
+    for name in names:
+        if upload := context.uploads.by_site.get(name):
+            context.uploads.remove_upload(upload)
+    context.publish_changes(names)
     context.driver_signal.notify()
     for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
-        if name not in state_store.round.updates:
+        if not (accepted_names := list_accepted_names()):
             return result
-        await context.site_signals[name].wait(REVOCATION_POLL_SECONDS)
-    raise RequestError(ErrorCode.UNAVAILABLE, f"the open round still holds an update of {name!r}")
+        await context.site_signals[accepted_names[0]].wait(REVOCATION_POLL_SECONDS)
+    detail = f"the open round still holds an update of {format_names(accepted_names)}"
+    raise RequestError(ErrorCode.UNAVAILABLE, detail)
 
 
 async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocation) -> Empty:
@@ -150,14 +162,14 @@ async def get_requirements(context: LeaderContext, peer: Peer, _: Empty) -> Roun
     )
 
 
-def _describe_rebuild(context: LeaderContext, revoked_site: str) -> RevocationResult:
+def _describe_rebuild(context: LeaderContext, revoked_names: Sequence[str]) -> RevocationResult:
     updates = context.state_store.round.updates
-    if revoked_site not in updates:
+    if updates.keys().isdisjoint(revoked_names):
         return RevocationResult()
     persisted_ids = {
         (update.site, update.declaration.update_id) for update in context.persisted.updates.values()
     }
-    other_sites = sorted(updates.keys() - {revoked_site})
+    other_sites = sorted(updates.keys() - set(revoked_names))
     resending_sites = [s for s in other_sites if (s, updates[s].update_id) not in persisted_ids]
     return RevocationResult(
         is_update_dropped=True,
@@ -172,7 +184,9 @@ def _get_record(context: LeaderContext, name: str) -> SiteRecord:
     raise RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
 
 
-def _check_modalities(context: LeaderContext, site: SiteRecord) -> None:
+def _check_permissions(context: LeaderContext, site: SiteRecord) -> None:
+    if site.is_read_only:
+        context.state_store.state.check_feature_level("a read-only site")
     known_names = list_modalities(context.layout.schema.blocks)
     if unknown_names := sorted(set(site.modalities).difference(known_names)):
         detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"

@@ -54,6 +54,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         latest=state.latest,
         retained_versions=tuple(state.retained_versions),
         pinned_versions=state.pinned_versions,
+        version_names=state.version_names,
         best_versions=state.best_versions,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         waiting_for=None if _get_due_time(context) is None else context.activity,

@@ -1,0 +1,103 @@
+"""Follows each block's values through the ledgers, across holds and rollbacks."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.ledger import AcceptedUpdate, Ledger
+from blockfed.model.version import VersionRecord
+from blockfed.operator.session import OperatorSession
+
+
+@dataclass(frozen=True)
+class InfluenceRange:
+    """Consecutive versions in which the same blocks depend on a site."""
+
+    first_version: int
+    last_version: int
+    direct_blocks: tuple[str, ...]  # their values include an update of the site
+    indirect_blocks: tuple[str, ...]  # others trained them from a base that depends on the site
+
+
+@dataclass(frozen=True)
+class Influence:
+    ranges: list[InfluenceRange]  # together, every version
+    influenced_names: dict[str, int]  # the named versions that depend on the site
+    independent_version: int | None  # the newest retained version that does not
+
+
+def list_counted_updates(ledger: Ledger) -> Iterator[tuple[str, AcceptedUpdate]]:
+    """Yield each block with each update that changed its parameters or its buffers."""
+    for update in ledger.updates:
+        for block in update.example_counts:
+            if not ledger.blocks[block].is_held_for(is_buffer_only=True):
+                yield block, update
+
+
+def walk_lineage(
+    read_record: Callable[[int], VersionRecord], number: int
+) -> Iterator[tuple[VersionRecord, set[str]]]:
+    """Yield version `number` and its ancestors, newest first, each with the blocks it supplies."""
+    pending_blocks = defaultdict(set, {number: set(read_record(number).manifest.blocks)})
+    while pending_blocks:
+        blocks = pending_blocks.pop(number := max(pending_blocks))
+        yield (record := read_record(number)), blocks
+        if (source := record.manifest.rollback_of) is not None:
+            # A rollback keeps the blocks that were appended after its source.
+            restored_blocks = blocks.intersection(read_record(source).manifest.blocks)
+            if restored_blocks:
+                pending_blocks[source] |= restored_blocks
+            blocks = blocks - restored_blocks
+        if extension := record.manifest.new_extension:
+            blocks = blocks - {block.name for block in extension.blocks}
+        if blocks and number > 0:
+            pending_blocks[number - 1] |= blocks
+
+
+def list_influence_ranges(records: Iterable[VersionRecord], site_name: str) -> list[InfluenceRange]:
+    """Return the ranges of `records`, which are consecutive from version 0."""
+    empty = frozenset[str]()
+    state = empty, empty, empty  # all blocks, the direct ones, and those with any influence
+    states: list[tuple[frozenset[str], frozenset[str], frozenset[str]]] = []  # by version
+    for record in records:
+        direct, influenced = set(state[1]), set(state[2])
+        if (source := record.manifest.rollback_of) is not None:
+            restored_blocks, restored_direct, restored_influenced = states[source]
+            direct = (direct - restored_blocks) | restored_direct
+            influenced = (influenced - restored_blocks) | restored_influenced
+        for block, update in list_counted_updates(record.ledger):
+            if update.site == site_name:
+                direct.add(block)
+            if update.site == site_name or states[update.base_version][2]:
+                influenced.add(block)
+        new_state = frozenset(record.manifest.blocks), frozenset(direct), frozenset(influenced)
+        state = state if new_state == state else new_state  # equal states share their memory
+        states.append(state)
+    ranges = []
+    for blocks, group in itertools.groupby(range(len(states)), lambda n: states[n][1:]):
+        numbers, indirect = list(group), sorted(blocks[1] - blocks[0])
+        ranges.append(
+            InfluenceRange(numbers[0], numbers[-1], tuple(sorted(blocks[0])), tuple(indirect))
+        )
+    return ranges
+
+
+def trace_influence(operator: OperatorSession, site_name: str, timeout: float | None) -> Influence:
+    if all(site.name != site_name for site in operator.get_registry(timeout).sites):
+        # A restore can lose an enrollment whose updates a surviving disk has kept.
+        latest = operator.get_record(operator.get_status(timeout).latest.number, timeout)
+        if site_name not in latest.ledger.last_counted_bases:
+            raise ConfigurationError(f"there is no site {site_name!r}; see `blockfed site list`")
+    status = operator.get_status(timeout)
+    records = (operator.get_record(n, timeout) for n in range(status.latest.number + 1))
+    ranges = list_influence_ranges(records, site_name)
+    numbers = {
+        number
+        for item in ranges
+        if item.direct_blocks or item.indirect_blocks
+        for number in range(item.first_version, item.last_version + 1)
+    }
+    names = {name: number for name, number in status.version_names.items() if number in numbers}
+    return Influence(ranges, names, max(set(status.retained_versions) - numbers, default=None))

@@ -1,0 +1,45 @@
+"""Revokes sites, and records that in the operator's directory."""
+
+from collections.abc import Iterable
+
+from blockfed.client.revocations import record_revocations
+from blockfed.errors import ConfigurationError
+from blockfed.model.schema import format_names
+from blockfed.operator.roster import build_entry
+from blockfed.operator.session import OperatorSession
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import (
+    MAX_SITES_PER_REQUEST,
+    REVOKE_SITE,
+    REVOKE_SITES,
+    RevocationResult,
+    SiteName,
+    SiteNames,
+    SiteState,
+)
+
+
+def revoke_sites(
+    operator: OperatorSession, names: Iterable[str], timeout: float | None
+) -> RevocationResult:
+    if isinstance(names, str):
+        raise ConfigurationError(f"names must be a list of site names, not the string {names!r}")
+    names = tuple(dict.fromkeys(build_entry(name, (), 1).name for name in names))
+    if unknown_names := set(names) - {site.name for site in operator.get_registry(timeout).sites}:
+        detail = f"there is no site {format_names(unknown_names)}, so no site was revoked"
+        raise RequestError(ErrorCode.NOT_FOUND, f"{detail}; see `blockfed site list`")
+    if len(names) == 1 or operator.get_status(timeout).feature_level < 2:
+        results = [operator.call(REVOKE_SITE, SiteName(name=name), timeout) for name in names]
+    else:
+        size = MAX_SITES_PER_REQUEST
+        batches = (SiteNames(names=names[i : i + size]) for i in range(0, len(names), size))
+        results = [operator.call(REVOKE_SITES, batch, timeout) for batch in batches]
+    sites = operator.get_registry(timeout).sites
+    revoked_sites = (site for site in sites if site.state is SiteState.REVOKED)
+    record_revocations(operator.directory, (site.credential_id for site in revoked_sites))
+    resending_sites = {name for result in results for name in result.resending_sites}
+    return RevocationResult(
+        is_update_dropped=any(result.is_update_dropped for result in results),
+        replayed_count=max((result.replayed_count for result in results), default=0),
+        resending_sites=tuple(sorted(resending_sites.difference(names))),
+    )

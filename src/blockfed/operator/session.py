@@ -1,0 +1,89 @@
+"""The calls and reads that the operator's commands are built from."""
+
+import math
+from collections.abc import Sequence
+
+from blockfed.client.reader import VersionReader
+from blockfed.concurrency import get_monotonic_time
+from blockfed.errors import ConfigurationError
+from blockfed.model.evaluation import Summaries
+from blockfed.model.record import Digest
+from blockfed.model.version import VersionRecord
+from blockfed.protocol import membership, operators
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.evaluation import GET_EVALUATION
+from blockfed.protocol.operators import (
+    ClusterStatus,
+    VersionNumber,
+)
+from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
+from blockfed.transport.download import ChunkDownloader, StoreChunk
+from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
+
+
+class OperatorSession(VersionReader):
+    def call(
+        self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
+    ) -> Reply:
+        return self.run_coroutine(self._leader.call(endpoint, request), timeout)
+
+    def call_replica(
+        self,
+        address: Address,
+        endpoint: Call[Request, Reply],
+        request: Request,
+        timeout: float | None = None,
+    ) -> Reply:
+        """Call one replica, whether or not it leads."""
+        client = LeaderClient(self._network, [address])
+        try:
+            return self.run_coroutine(client.call(endpoint, request), timeout)
+        except TimeoutError:
+            raise TimeoutError(client.describe_errors() or f"{address} does not answer") from None
+
+    def download_chunks(
+        self, digests: Sequence[Digest], store: StoreChunk, timeout: float | None = None
+    ) -> None:
+        """Pass each chunk, verified, to `store`. Retries for `timeout` seconds without progress."""
+        replicas = self.connection.replicas
+        downloader = ChunkDownloader(self._network, replicas, TRANSFER_TIMEOUT_SECONDS)
+        remaining_digests = dict.fromkeys(digests)
+
+        async def store_chunk(digest: Digest, payload: memoryview) -> None:
+            await store(digest, payload)
+            remaining_digests.pop(digest, None)
+
+        async def download_remaining_chunks() -> None:
+            backoff, deadline = Backoff(), None
+            while count := len(remaining_digests):
+                try:
+                    await downloader.download_chunks(dict(remaining_digests), store_chunk)
+                except RequestError as error:
+                    now = get_monotonic_time()
+                    if deadline is None or len(remaining_digests) < count:
+                        deadline = now + (math.inf if timeout is None else timeout)
+                    if error.is_permanent or now > deadline:
+                        raise
+                    await backoff.sleep()
+
+        self.run_coroutine(download_remaining_chunks(), None)
+
+    def get_status(self, timeout: float | None = None) -> ClusterStatus:
+        return self.call(operators.GET_STATUS, Empty(), timeout)
+
+    def get_record(self, number: int, timeout: float | None = None) -> VersionRecord:
+        """Return the manifest and the ledger of a version. Both are kept forever."""
+        return self.call(operators.GET_RECORD, VersionNumber(number=number), timeout)
+
+    def get_evaluation(self, number: int, timeout: float | None = None) -> Summaries:
+        """Return each metric's mean, site count and example count for a version."""
+        return self.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
+
+    def get_registry(self, timeout: float | None = None) -> membership.Registry:
+        """Return the invited, enrolled and revoked sites, and the model's modalities."""
+        return self.call(membership.LIST_SITES, Empty(), timeout)
+
+    def check_feature_level(self, feature: str, timeout: float | None = None) -> None:
+        if self.get_status(timeout).feature_level < 2:
+            raise ConfigurationError(f"{feature} needs feature level 2; upgrade every server")

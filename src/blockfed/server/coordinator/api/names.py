@@ -1,0 +1,52 @@
+"""The handlers for the names of versions."""
+
+import re
+
+from blockfed.protocol.control import NamingRequest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.protocol.sites import VersionNames
+from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.state import ClusterState
+
+MAX_NAME_COUNT = 200
+NAME_PATTERN = re.compile(r"(?![0-9]+$)[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+
+async def get_names(context: LeaderContext, peer: Peer, _: Empty) -> VersionNames:
+    if peer.role is Role.SITE:
+        await context.get_enrolled_site(peer)
+    await context.confirm_leadership()
+    return VersionNames(numbers=context.state_store.state.version_names)
+
+
+async def set_name(context: LeaderContext, peer: Peer, request: NamingRequest) -> Empty:
+    def change_names(state: ClusterState) -> ClusterState:
+        if request.number is not None:
+            state.check_feature_level("naming a version")
+            state.check_retained(request.number)
+            _check_name(state, request)
+        return state.set_version_name(request.name, request.number)
+
+    await context.confirm_leadership()
+    command = "version unname" if request.number is None else "version name"
+    action = build_action(peer, command, name=request.name, number=request.number)
+    await context.state_store.change_state(change_names, action)
+    return Empty()
+
+
+def _check_name(state: ClusterState, request: NamingRequest) -> None:
+    old_number = state.version_names.get(request.name)
+    if not NAME_PATTERN.fullmatch(request.name):
+        problem = (
+            "must have 1 to 64 ASCII letters, digits, '.', '_' or '-', start with a letter or a "
+            "digit, and not be an integer"
+        )
+    elif old_number not in (None, request.number) and not request.may_move:
+        problem = f"belongs to version {old_number}, which sites may use; pass --move to change it"
+    elif old_number is None and len(state.version_names) >= MAX_NAME_COUNT:
+        problem = f"exceeds the limit of {MAX_NAME_COUNT} names; see `blockfed version unname`"
+    else:
+        return
+    raise RequestError(ErrorCode.BAD_REQUEST, f"the name {request.name!r} {problem}")
