@@ -13,6 +13,7 @@ USED = FOUNDER.replace(has_started=True, generation=7)
 OUTDATED = USED.replace(seen_generations={"x": 8})
 FOREIGN = USED.replace(founder_disk_ids=("other",))
 UNIDENTIFIED = EMPTY.replace(has_started=True, is_invalid=True)
+VERIFIED = {"requires_verified_disk": True}
 
 
 @pytest.mark.parametrize(
@@ -35,6 +36,9 @@ UNIDENTIFIED = EMPTY.replace(has_started=True, is_invalid=True)
         (USED, {"a": USED}, {"majority_seconds": 1e6, "witness": "site/x"}, "WAIT_FOR_PEERS"),
         (USED, {"a": USED}, {"is_absence_confirmed": True, "witness": "site/x"}, "WAIT_FOR_PEERS"),
         (USED, {"a": USED, "c": USED}, {"witness": "site/x"}, "START"),
+        (USED, {"a": USED}, {"majority_seconds": 1e6, **VERIFIED}, "WAIT_FOR_PEERS"),
+        (USED, {"a": USED}, {"is_absence_confirmed": True, **VERIFIED}, "WAIT_FOR_PEERS"),
+        (USED, {"a": USED, "c": EMPTY}, VERIFIED, "START"),
         (USED, {}, {"has_run": True}, "START"),
         (USED, {"a": USED, "c": USED, "d": USED}, {"member_count": 5}, "START"),
         (USED, {"a": USED, "c": USED, "d": EMPTY}, {"member_count": 5}, "WAIT_FOR_PEERS"),
