@@ -74,7 +74,9 @@ async def measure_round(cluster, service_key, signing_keys, number, has_hints):
     header = {"service_key": service_key, "min_contributors": 3, "weight_capacity": 512}
     envelopes = [
         build_envelope(
-            masks.EnvelopeHeader(site=str(n), base_number=number, sections=list_sections(n), **header),
+            masks.EnvelopeHeader(
+                site=str(n), base_number=number, sections=list_sections(n), **header
+            ),
             seeds[n],
             key,
         )

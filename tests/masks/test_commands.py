@@ -68,7 +68,9 @@ def test_three_parties_set_up_a_masked_round(tmp_path, ports, start_process):
         for value, directory in zip((0.1, 0.2, 0.6), directories.values(), strict=True):
             client = stack.enter_context(Client(directory))
             tensors = {"weight": np.full(100, value, np.float32)}
-            client.submit_update(client.fetch_version(timeout=TIMEOUT), tensors, {"trunk": 100}, timeout=TIMEOUT)
+            client.submit_update(
+                client.fetch_version(timeout=TIMEOUT), tensors, {"trunk": 100}, timeout=TIMEOUT
+            )
         operator.close_round(TIMEOUT)
         mean = client.fetch_version(timeout=TIMEOUT).tensors["weight"]
         np.testing.assert_allclose(mean, 0.3, rtol=1e-6)

@@ -7,21 +7,22 @@ their masks, is the weighted sum of the values. `docs/encodings.md` specifies th
 from collections.abc import Iterable
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
 from blockfed.codec.kernels import add_rounded_products
 from blockfed.model.codec import Encoding, Payload
+from blockfed.model.config import MAX_CHUNK_BYTES
 
 SEED_BYTES = 32
 MAX_SUM_MAGNITUDE = 2**30  # half of the values under a wrong mask exceed it
 PRODUCT_ERROR_UNITS = 2**10  # bounds the float32 rounding of all products in one sum
 MAX_TERM_COUNT = 2**20  # fixed, so that a new site does not change the scale of a pending update
-AES_BLOCK_VALUE_COUNT = 4
+TAG_VALUE_COUNT = 4
 
 RingValues = NDArray[np.uint32]
 
-_ZERO_BYTES = memoryview(bytes(1 << 20))
+_ZERO_BYTES = memoryview(bytes(MAX_CHUNK_BYTES))  # never written, so it takes no memory
 
 
 class ValueRangeError(ValueError):
@@ -86,11 +87,10 @@ def unmask_sum(
 def _generate_mask(seed: bytes, chunk_index: int, value_count: int) -> RingValues:
     """Return the AES-256-CTR keystream from the counter `chunk_index * 2 ** 32 + 2`.
 
-    That is GCM's ciphertext of zeros, which OpenSSL computes twice as fast. No tag is computed.
+    That is GCM's ciphertext of zeros, which OpenSSL computes twice as fast. The tag is dropped.
+    One call for the whole chunk lets threads scale. See journal/mask-service.md.
     """
-    encryptor = Cipher(algorithms.AES256(seed), modes.GCM(chunk_index.to_bytes(12))).encryptor()
-    mask = np.empty(value_count + AES_BLOCK_VALUE_COUNT, np.uint32)  # as `update_into` requires
-    content, size = mask.data.cast("B"), 4 * value_count
-    for start in range(0, size, len(_ZERO_BYTES)):
-        encryptor.update_into(_ZERO_BYTES[: size - start], content[start:])
+    mask = np.empty(value_count + TAG_VALUE_COUNT, np.uint32)
+    nonce, zeros = chunk_index.to_bytes(12), _ZERO_BYTES[: 4 * value_count]
+    AESGCM(seed).encrypt_into(nonce, zeros, None, mask.data.cast("B"))
     return mask[:value_count]

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
-from blockfed.codec.masked import RingValues, sum_masks
+from blockfed.codec.masked import RingValues, add_masks, sum_masks
 from blockfed.model.record import Digest
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.server.masks.seeds import SeedDecryptor
@@ -39,8 +39,8 @@ def derive_sum(old: MaskSum | None, seeds: Seeds, chunk_index: int, value_count:
         added = [seed for digest, seed in seeds.items() if digest not in old.seeds]
         removed = [seed for digest, seed in old.seeds.items() if digest not in seeds]
         if len(added) + len(removed) < len(seeds):
-            values = sum_masks(added, chunk_index, value_count)
-            values += old.values
+            values = old.values.copy()
+            add_masks(values, added, chunk_index)
             if removed:
                 values -= sum_masks(removed, chunk_index, value_count)
             return MaskSum(seeds, values)
