@@ -19,7 +19,8 @@ that only a second organization can decrypt, as in DAP. The price is the assumpt
 
 The scale follows from the sum of the weight limits. A fixed capacity would have to cover 10,000 sites of unknown size, which leaves a
 small federation a few bits. The exact sum would change with each registration, and invalidate the pending updates. Rounding it up to a power
-of two costs at most one bit, and it changes 9 times on the way from 1 to 400 equal sites.
+of two costs at most one bit, but the second site's registration still refused the first site's update. So the capacity is also at least 16 times the largest
+limit, which costs three equal sites 2.4 more bits.
 
 ## Speed
 
@@ -40,4 +41,18 @@ Two guesses were wrong. GCM does more work than CTR, but runs about twice as fas
 is a CTR keystream. Pieces that fit the L2 cache gain nothing, and with threads they lose all scaling to the GIL. With one call for
 each chunk, threads come within 10% of processes, which would need shared memory for the sums. More than 4 threads were not measured.
 
-FIGURES
+`benchmarks/mask_service.py` ran three real nodes on 4 shared cores, at a load average of 13 to 36, so its times are rough.
+
+| Masks are added | Seal | Seal and all sums | CPU in the round |
+|---|---|---|---|
+| After the seal | 0.19 / 0.25 / 0.19 s | 26.8 / 30.6 / 25.3 s | 92 / 92 / 88 s |
+| **On hints, except the last 25 updates** | 0.23 / 0.21 / 0.12 s | 3.1 / 4.1 / 2.8 s | 116 / 118 / 114 s |
+
+Hints shorten the wait 8 times, for 28% more CPU, which includes the idle nodes' polling. They are only a cache: a served sum is always
+corrected to the sealed members. The first plan sent a hint with each grant. Every upload that misses the deadline would then be subtracted after
+the seal, so the hint is sent when an upload completes.
+
+## Weights
+
+The 80% rule bounds the largest weight, but two sites can still hold nearly all of it. Counting only members above some share towards K would
+hold honest blocks with one small site, and a member just above any tolerable share conceals almost nothing. The threat model states the limit instead.

@@ -41,12 +41,13 @@ def start_process():
         process = NodeProcess(list(map(str, arguments)))
         stack.callback(process.kill)
         process.start()
+        return process
 
     with ExitStack() as stack:
         yield start
 
 
-def test_three_parties_set_up_a_masked_round(tmp_path, ports, start_process):
+def test_three_parties_set_up_the_service_and_replace_its_key(tmp_path, ports, start_process):
     run = partial(run_command, tmp_path)
     options = ["--replica", "--worker", *["--mask-node"] * 3]
     options = [f"{option}={HOST}:{ports.reserve_ports(4)}" for option in options]
@@ -55,35 +56,48 @@ def test_three_parties_set_up_a_masked_round(tmp_path, ports, start_process):
     start_process("cluster", "up", "-d", tmp_path / "federation", "--workers=1")
 
     shutil.move(tmp_path / "federation/mask-credentials", tmp_path / "received")
-    service_key = json.loads(run("masks", "init", "received", "--json"))["service_key"]
-    for directory in (tmp_path / "mask-service/nodes").iterdir():
-        start_process("masks", "node", directory, "--threads=1")
-    assert run("masks", "key").strip() == service_key
 
-    with Operator(tmp_path / "federation") as operator, ExitStack() as stack:
-        directories = operator.enroll_sites(dict.fromkeys("abc", ()), tmp_path, timeout=TIMEOUT)
-        line = run("site", "mask-setup", "a", service_key.upper()).splitlines()[-1]
-        run("masks", "add-site", *line.split(), "--weight-limit=100", TIMEOUT_OPTION)
-        run("masks", "add-local-sites", "b", "c", "--weight-limit=200", TIMEOUT_OPTION)
-        for value, directory in zip((0.1, 0.2, 0.6), directories.values(), strict=True):
-            client = stack.enter_context(Client(directory))
-            tensors = {"weight": np.full(100, value, np.float32)}
-            client.submit_update(
-                client.fetch_version(timeout=TIMEOUT), tensors, {"trunk": 100}, timeout=TIMEOUT
-            )
+    def start_service(site_names):
+        service_key = json.loads(run("masks", "init", "received", "--json"))["service_key"]
+        directories = (tmp_path / "mask-service/nodes").iterdir()
+        nodes = [start_process("masks", "node", path, "--threads=1") for path in directories]
+        assert run("masks", "key").strip() == service_key
+        for name in site_names:
+            output = run("site", "mask-setup", name, service_key.upper(), "--replace")
+            run("masks", "add-site", *output.split()[-2:], "--weight-limit=100", TIMEOUT_OPTION)
+        return nodes
+
+    def commit_round(expected_value):
+        for name, delta in zip("abc", (0.1, 0.2, 0.6), strict=True):
+            with Client(tmp_path / name) as client:
+                base = client.fetch_version(timeout=TIMEOUT)
+                tensors = {"weight": base.tensors["weight"] + delta}
+                client.submit_update(base, tensors, {"trunk": 100}, timeout=TIMEOUT)
         operator.close_round(TIMEOUT)
-        mean = client.fetch_version(timeout=TIMEOUT).tensors["weight"]
-        np.testing.assert_allclose(mean, 0.3, rtol=1e-6)
+        with Client(tmp_path / "a") as client:
+            values = client.fetch_version(timeout=TIMEOUT).tensors["weight"]
+            np.testing.assert_allclose(values, expected_value, rtol=1e-5)
+
+    with Operator(tmp_path / "federation") as operator:
+        operator.enroll_sites(dict.fromkeys("abc", ()), tmp_path, timeout=TIMEOUT)
+        nodes = start_service("a")
+        run("masks", "add-local-sites", "b", "c", TIMEOUT_OPTION)
+        commit_round(0.3)
+        for node in nodes:
+            node.kill()
+        shutil.move(tmp_path / "mask-service", tmp_path / "lost")
+        start_service("abc")
+        commit_round(0.6)
 
     run("masks", "remove-site", "c", TIMEOUT_OPTION)
     sites = json.loads(run("masks", "list-sites", "--json", TIMEOUT_OPTION))
-    assert {site["name"]: site["weight_limit"] for site in sites} == {"a": 100, "b": 200}
+    assert {site["name"]: site["weight_limit"] for site in sites} == {"a": 100, "b": 100}
 
     def list_sealed_rounds():
         statuses = json.loads(run_blockfed("masks", "status", "--json", cwd=tmp_path).stdout)
         return [status["sealed_round"] for status in statuses.values()]
 
-    wait_until(lambda: list_sealed_rounds() == [1, 1, 1], TIMEOUT)
+    wait_until(lambda: list_sealed_rounds() == [2, 2, 2], TIMEOUT)
 
 
 def test_cluster_up_starts_a_local_service(tmp_path, ports, start_process):

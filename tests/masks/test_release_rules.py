@@ -1,16 +1,19 @@
 """Each rule of the mask service, on three running nodes."""
 
 from concurrent.futures import ThreadPoolExecutor
+from operator import methodcaller
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from blockfed.protocol import masks
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.mask_administration import LIST_MASK_SITES, MaskSite
 from blockfed.protocol.masks import GET_MASK_LIMITS, Envelope, HoldRule
-from blockfed.protocol.rpc import Empty
+from blockfed.protocol.rpc import Call, Empty, Endpoint
 from blockfed.security.envelopes import get_public_key
+from blockfed.server.masks.rules import compute_weight_capacity
 from blockfed.server.masks.store import PART_BYTES
 from tests.masks.harness import BUFFERS, HEAD, PARAMETERS, TIMEOUT, WEIGHT_LIMIT
 
@@ -231,7 +234,7 @@ def test_the_roster_has_one_key_for_each_name(service):
     service.administrator.add_sites([site], TIMEOUT)
 
     limits = service.call_node(GET_MASK_LIMITS, Empty(), node_index=2)
-    assert (limits.weight_limits[first], limits.weight_capacity) == (1e6, 2**20)
+    assert (limits.weight_limits[first], limits.weight_capacity) == (1e6, 2**24)
 
 
 def test_the_operator_cannot_administer_the_service(service, tmp_path):
@@ -255,3 +258,21 @@ def test_the_operator_cannot_administer_the_service(service, tmp_path):
 
     assert public_error.code is ErrorCode.NOT_FOUND
     assert service.administrator.list_sites(TIMEOUT)
+
+
+def test_a_site_reaches_no_endpoint(service):
+    site, address = service.cluster.enroll_site("hospital"), service.cluster.mask_nodes[0].address
+    paths = [value.path for value in vars(masks).values() if isinstance(value, Endpoint)]
+    assert len(paths) == 5
+
+    for path in paths:
+        send = methodcaller("call", address, Call(path, (), Empty, Empty), Empty(), TIMEOUT)
+        with pytest.raises(RequestError, match="role site may not call"):
+            service.send_request(site, send)
+
+
+@pytest.mark.parametrize(("site_count", "expected"), [(1, 2048), (20, 2048), (21, 4096)])
+def test_the_weight_capacity_has_headroom(site_count, expected):
+    site = MaskSite(name="unused", signing_key="0" * 64, weight_limit=100)
+
+    assert compute_weight_capacity(dict.fromkeys(range(site_count), site)) == expected

@@ -34,6 +34,7 @@ from tests.operations.harness import (
 from tests.support import edit_grant, wait_until
 
 SITE_PATHS = {
+    "/v1/masking",
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
     "/v1/budget/merge",
     *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report", "/v1/relay"),
@@ -69,7 +70,7 @@ def list_methods_by_path():
     return {
         v.path: "GET" if isinstance(v, GetEndpoint) else "POST"
         for v in values
-        if isinstance(v, Endpoint)
+        if isinstance(v, Endpoint) and not v.path.startswith("/v1/masks/")  # see tests/masks/
     }
 
 

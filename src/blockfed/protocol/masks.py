@@ -109,7 +109,7 @@ class MaskLimits(Record):
     min_contributors: int
     max_weight_share: float
     weight_limits: dict[str, float]  # by registered site
-    weight_capacity: float  # the sum of `weight_limits`, rounded up to a power of two
+    weight_capacity: float  # a power of two, at least the sum of `weight_limits`
 
 
 class Envelopes(Record):

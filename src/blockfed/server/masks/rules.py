@@ -19,6 +19,8 @@ from blockfed.server.masks.seeds import SeedDecryptor
 
 Roster = Mapping[str, MaskSite]
 
+MIN_CAPACITY_SITE_COUNT = 16
+
 
 class Seal(Record):
     """The final members of a round. The default value precedes the first round."""
@@ -33,9 +35,10 @@ class Seal(Record):
 
 
 def compute_weight_capacity(roster: Roster) -> float:
-    """Round up to a power of two, so that few registrations change the sites' scales."""
-    total = math.fsum(site.weight_limit for site in roster.values())
-    return 2.0 ** math.ceil(math.log2(total or 1))
+    """Return a bound on any total weight, with headroom: a change invalidates pending updates."""
+    limits = [site.weight_limit for site in roster.values()]
+    total = max(math.fsum(limits), MIN_CAPACITY_SITE_COUNT * max(limits, default=1))
+    return 2.0 ** math.ceil(math.log2(total))
 
 
 def find_envelope_fault(
