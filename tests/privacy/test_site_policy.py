@@ -193,6 +193,8 @@ def test_enrollment_writes_the_default_policy_and_states_what_leaves(cluster, tm
         ("allowed_tables = []", "allowed_tables: unknown key"),
         ('allowed_lookup_tables = "w"', "allowed_lookup_tables"),
         ("allowed_lookup_tables = [w]", "line 1"),
+        ("", "is empty"),
+        ("round_counts_to = 0", "round_counts_to"),
     ],
 )
 def test_invalid_policy_names_the_file_and_the_cause(tmp_path, text, message):

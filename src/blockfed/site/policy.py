@@ -114,7 +114,9 @@ class PolicyFile:
         try:
             # A link to a missing file is an error, because the default allows more.
             content = path.read_bytes() if os.path.lexists(path) else DEFAULT_POLICY.encode()
-            self.policy = SitePolicy.model_validate(tomllib.loads(content.decode("utf-8-sig")))
+            if not (text := content.decode("utf-8-sig")).strip():  # as after an interrupted save
+                raise ValueError("the file is empty; restore it, or delete it to get the default")
+            self.policy = SitePolicy.model_validate(tomllib.loads(text))
         except ValidationError as error:
             raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
         except (OSError, ValueError) as error:

@@ -178,7 +178,7 @@ def test_changed_policy_stops_persistence_and_the_resend(cluster, site, capture,
 
     assert resume_updates("allowed_blocks = [") == 1  # a syntax error loses no update
     assert capture.declarations == {}
-    assert resume_updates("") == 1
+    assert resume_updates(DEFAULT_POLICY) == 1
     first, second = read_records(site)
     assert (first.is_resumed, second.is_resumed) == (False, True)
     assert first.payload_digest == second.payload_digest
