@@ -55,6 +55,10 @@ DEFAULT_POLICY = """\
 # Example counts are rounded down to a multiple of this before they are sent. The default is 1.
 # round_counts_to = 10
 
+# Under secure aggregation: the fewest sites in a sum that includes this one. The default is 3.
+# `blockfed site mask-setup` adds the key of the mask service.
+# min_contributors = 5
+
 # The lookup tables whose training this site sends, by exact tensor name. The rows that change
 # reveal the words or codes in the site's records to every member of the federation.
 allowed_lookup_tables = []

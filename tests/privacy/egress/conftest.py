@@ -16,11 +16,11 @@ from tests.support import write_init_inputs
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("egress")
     torch.manual_seed(0)
     tensors = {name: tensor.numpy() for name, tensor in build_model().state_dict().items()}
-    paths = write_init_inputs(directory, CONFIG, tensors)
+    paths = write_init_inputs(directory, getattr(request.module, "CONFIG", CONFIG), tensors)
     with LocalCluster(*paths, directory, replica_count=1, worker_count=2) as cluster:
         yield cluster
 

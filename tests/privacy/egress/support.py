@@ -4,6 +4,7 @@ import torch
 from torch import nn
 
 from blockfed.site.egress_log import read_log
+from blockfed.transport.client import HttpNetwork
 
 TIMEOUT = 90
 CONFIG = """
@@ -38,3 +39,20 @@ def shift_tensors(version):
 
 def read_records(site):
     return [line.record for line in read_log(site) if line.record]
+
+
+def submit_update(client, example_counts, **options):
+    base = client.fetch_version(timeout=TIMEOUT)
+    return client.submit_update(
+        base, shift_tensors(base), example_counts, timeout=TIMEOUT, **options
+    )
+
+
+def intercept_replies(monkeypatch, expected_endpoint, convert_reply):
+    call = HttpNetwork.call
+
+    async def intercept_call(self, address, endpoint, *arguments):
+        reply = await call(self, address, endpoint, *arguments)
+        return convert_reply(reply) if endpoint is expected_endpoint else reply
+
+    monkeypatch.setattr(HttpNetwork, "call", intercept_call)

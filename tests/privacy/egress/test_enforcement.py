@@ -14,33 +14,16 @@ from blockfed.protocol.sites import GET_PROFILE, SUBMIT_UPDATE
 from blockfed.site.egress import compute_payload_digest
 from blockfed.site.policy import DEFAULT_POLICY, PolicyFile
 from blockfed.torch import join_continuously, join_federation
-from blockfed.transport.client import HttpNetwork
 from tests.privacy.egress.conftest import Capture
 from tests.privacy.egress.support import (
     TIMEOUT,
     build_model,
+    intercept_replies,
     read_records,
-    shift_tensors,
+    submit_update,
     train_model,
 )
 from tests.support import run_blockfed
-
-
-def submit_update(client, example_counts, **options):
-    base = client.fetch_version(timeout=TIMEOUT)
-    return client.submit_update(
-        base, shift_tensors(base), example_counts, timeout=TIMEOUT, **options
-    )
-
-
-def intercept_replies(monkeypatch, expected_endpoint, convert_reply):
-    call = HttpNetwork.call
-
-    async def intercept_call(self, address, endpoint, *arguments):
-        reply = await call(self, address, endpoint, *arguments)
-        return convert_reply(reply) if endpoint is expected_endpoint else reply
-
-    monkeypatch.setattr(HttpNetwork, "call", intercept_call)
 
 
 def run_round_loop(cluster, site, example_count):
