@@ -63,8 +63,8 @@ DEFAULT_POLICY = """\
 # reveal the words or codes in the site's records to every member of the federation.
 allowed_lookup_tables = []
 
-# true: uploads are not compressed, so a proxy cannot tell from their size how many values changed.
-fixed_upload_size = false
+# If true, uploads are not compressed, so their size does not tell how many values changed.
+# fixed_upload_size = true
 
 # Only updates from DP-SGD are sent, up to this total budget, and no metrics. Keep the table last.
 # [differential_privacy]
