@@ -108,4 +108,5 @@ class VersionReader(Session):
             version_id, manifest = self.run_coroutine(fetch, timeout)
             layout = profile.layout.select_extensions(manifest.extensions)
             version = cache.open_version(version_id, manifest, list(layout.blocks))
-            return replace(version, file=None), layout
+            version = replace(version, file=None)  # closes the file before the directory's removal
+            return version, layout
