@@ -19,7 +19,38 @@ None was timed: they differ by one etcd write.
 ## Decision
 
 An operator's command may reopen a sealed round, so no site learns a candidate. Under that rule a durable seal
-protects nothing, and it was not built. Secure aggregation will need one, at the point where a mask sum is released:
-`seal_round` is the one function that such a write must follow.
+protects nothing, and a plaintext round has none.
 
 `SealedRound.build_version` and `seal_round` do no I/O. Only `LeaderContext`'s methods assign its attributes.
+
+## The durable seal of a masked round
+
+Two mask sums of sets that differ by one update reveal that update. The mask service's own seal prevents that. The
+coordinator's seal has another purpose: that no leader ever needs a second set.
+
+| Option | Result |
+|---|---|
+| No seal at the coordinator | Run in the simulation, and kept as a test. The guess was that a new leader would request a second set. Instead its check found the members' bases already sealed, and it refused all three updates of the round. |
+| A field of the cluster's state | Not built. Backups include the state but not the batches, so a restore would find a seal without members. |
+| A key with the member list | Not built. The envelopes of 400 sites with 58 blocks can exceed an etcd value, and they are in the batches already. |
+| **One more record in the batch log** | It lists only sections. Loading, deletion at a commit and exclusion from backups needed no code. |
+
+A second kind of record discards the accumulators. The members then look unaccepted, so the existing resend and replay
+paths restore them. No rule may refuse such a resend, or its outcome would change.
+
+| After the seal | Rejected | Chosen |
+|---|---|---|
+| A revocation | Count the site: the command would return and its update still enter a version. | Hold its blocks. The other sites lose one round in them. |
+| A member stays offline | Wait: one hospital could stop the federation. | Hold its blocks after the extension. |
+| A loss long after the deadline, as after an outage of the mask service | The ordinary extension, which has expired by then. Plaintext updates would count in the next round, but sealed ones cannot. | Restart it, three times at most. |
+| Uploads for the next round during a resend | Keep them: they cannot be folded, and may hold all staging space. | Drop them. |
+| A rollback | Commit the sealed round first, which needs the mask service. | Discard it. Its number and its bases are never used again. |
+
+The mask service checks each envelope three times. The first check saves an upload. The last one finds a site that has left
+the roster while the round can still be voided; after the seal it would hold all of that site's blocks.
+
+The first version continued from the seal to the commit with the snapshot from before the seal, and held every block. The
+driver now ends its step after the write, so the first attempt and a new leader's take the same path.
+
+The codec detects a wrong mask by a sum above 2^30. Workers also compare the mean with `max_delta`, which is tighter by the ratio
+of the weight capacity to the round's weight, and also catches a site that masks excessive values correctly.

@@ -14,6 +14,7 @@ from blockfed.model.config import MAX_BLOCK_COUNT, MAX_STALENESS_LIMIT, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason, RequestError
+from blockfed.protocol.masks import Envelope, EnvelopeHeader, MaskedSection
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
@@ -87,6 +88,41 @@ def test_largest_batch_fits_one_transaction(block_count, metric_count):
     batch = build_batch(state_store, limit_batch(create_uploads(200, block_count, metric_count)))
 
     assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
+
+
+@pytest.mark.parametrize("block_count", [1, 58, 1900])  # more exceed the size of a request
+def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
+    state_store, uploads = create_state_store(CheckedLeadership()), create_uploads(400, block_count)
+    declaration, number = uploads[0].declaration, -LONGEST_FLOAT
+    header = EnvelopeHeader(
+        service_key="0" * 64,
+        site=uploads[0].site,
+        base_number=0,
+        min_contributors=3,
+        weight_capacity=number,
+        sections=[
+            MaskedSection(block, kind, MAX_CHUNK_COUNT, MAX_CHUNK_COUNT, number, number)
+            for block in declaration.example_counts
+            for kind in ("parameter", "buffer")
+        ],
+    )
+    envelope = Envelope(header_json=header.encode(), encrypted_seed="0" * 160, signature="0" * 128)
+    for upload in uploads:
+        upload.declaration = declaration.replace(envelope=envelope, encoding="masked")
+    batch = build_batch(state_store, limit_batch(uploads))
+    batch = batch.replace(
+        updates=tuple(update.replace(limited_counts={}) for update in batch.updates),
+        envelopes={update.site: envelope for update in batch.updates},
+    )
+
+    assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
+
+
+def test_seal_of_the_most_blocks_fits_one_transaction():
+    sections = [(f"{i:064}", k) for i in range(MAX_BLOCK_COUNT) for k in ("parameter", "buffer")]
+    seal = BatchRecord(batch_id=SequenceId(1, 1), updates=(), sealed_sections=sections)
+
+    assert asyncio.run(create_state_store(CheckedLeadership()).record_batch(seal, {}, lambda: True))
 
 
 def test_round_with_many_sites_is_voided_and_its_refusals_are_pruned_by_one_commit():

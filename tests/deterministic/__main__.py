@@ -9,6 +9,7 @@ from collections import Counter
 from functools import partial
 
 from tests.deterministic.combined import run_combined_schedule
+from tests.deterministic.masked import run_masked_schedule
 from tests.deterministic.schedule import run_schedule
 
 
@@ -34,8 +35,10 @@ def main():
     parser.add_argument("--processes", type=int, help="default: one for each core")
     parser.add_argument("--trace", action="store_true", help="print the first seed's messages")
     parser.add_argument("--combined", action="store_true", help="see combined.py")
+    parser.add_argument("--masked", action="store_true", help="see masked.py")
     arguments = parser.parse_args()
     run = run_combined_schedule if arguments.combined else run_schedule
+    run = run_masked_schedule if arguments.masked else run
     if arguments.trace:
         result = run(arguments.first_seed)
         print(*result.format_trace(), *result.failures, sep="\n")

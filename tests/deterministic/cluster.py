@@ -7,15 +7,24 @@ import traceback
 from pathlib import Path
 from unittest import mock
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from safetensors.numpy import save_file
 
+from blockfed.protocol.mask_administration import MaskSite, ReleaseRules
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.workers import WorkerInfo
+from blockfed.security.envelopes import SIGNING_KEY_FILE_NAME, get_public_key
 from blockfed.server.cluster.initialize import initialize_federation
 from blockfed.server.deployment import nodes
+from blockfed.server.masks import store as mask_store
+from blockfed.server.masks.service import MaskService
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.server.replica.service import Replica
 from blockfed.server.worker.service import Worker
+from blockfed.site.policy import POLICY_FILE_NAME
+from blockfed.testing.history.probe import MASKING_CONFIG
 from tests.deterministic.disk import Disk
 from tests.deterministic.loop import ProcessLoop
 from tests.deterministic.network import Fabric, SimulatedNetwork
@@ -23,6 +32,7 @@ from tests.deterministic.store import Consensus, SimulatedStore
 
 SYNC_STEP = "disk/sync"
 DRAIN_TIMEOUT_SECONDS = 10
+SERVICE_KEY = X25519PrivateKey.from_private_bytes(bytes(range(32)))
 
 
 class Node:
@@ -88,6 +98,9 @@ class Cluster:
         self.federation = federation.replace(
             cluster=config.cluster, initial_settings=config.settings
         )
+        self.mask_nodes = []
+        if config.probe.is_masked:
+            self._start_mask_service()
         self.replicas = [
             Node(self, Role.REPLICA, f"replica-{index}", self._run_replica)
             for index in range(config.probe.replica_count)
@@ -122,6 +135,36 @@ class Cluster:
     def find_leader(self):
         return next(iter(self.list_leaders()), None)
 
+    def set_up_masking(self, node):
+        """Give a site's disk the pinned key of the mask service, and its own signing key."""
+        policy = f'mask_service_key = "{get_public_key(SERVICE_KEY)}"\nmin_contributors = 2\n'
+        key = _derive_signing_key(node.peer.name).private_bytes(
+            Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+        )
+        node.disk.restore_image({POLICY_FILE_NAME: policy.encode(), SIGNING_KEY_FILE_NAME: key})
+
+    def _start_mask_service(self):
+        async def run_node(node):
+            store, rules = SimulatedStore(consensus, node), ReleaseRules(min_contributors=2)
+            node.service = MaskService(self.mask_nodes.index(node), 3, SERVICE_KEY, store, rules)
+            await node.service.run()
+
+        self.mask_nodes = [Node(self, Role.MASK, f"mask-{index}", run_node) for index in range(3)]
+        self.mask_consensus = consensus = Consensus(self.fabric, self.mask_nodes)
+        consensus.values[mask_store.ROSTER_REVISION_KEY] = b"1"
+        for name in self.probe.site_names:
+            key, limit = (
+                get_public_key(_derive_signing_key(name)),
+                MASKING_CONFIG.local_weight_limit,
+            )
+            site = MaskSite(name=name, signing_key=key, weight_limit=limit)
+            consensus.values[mask_store.SITE_PREFIX + name] = site.encode()
+        self.federation = self.federation.replace(
+            secure_aggregation=MASKING_CONFIG, mask_nodes=tuple(n.address for n in self.mask_nodes)
+        )
+        for node in self.mask_nodes:
+            node.start()
+
     async def _run_replica(self, node):
         store = SimulatedStore(self.consensus, node)
         node.service = Replica(
@@ -154,9 +197,13 @@ class Cluster:
         await node.service.run()
 
 
+def _derive_signing_key(site):
+    return Ed25519PrivateKey.from_private_bytes(site.encode().ljust(32))
+
+
 def create_federation(probe):
     """Return a federation as `blockfed init` creates it, and its first replica's disk image."""
-    return _initialize_federation(probe.replace(replica_count=1, max_staleness=1))
+    return _initialize_federation(probe.replace(replica_count=1, max_staleness=1, is_masked=False))
 
 
 @functools.cache

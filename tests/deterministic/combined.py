@@ -33,6 +33,16 @@ ADDED_STEPS = (workers.READ_PARTIAL_SUMS.path, workers.COMPACT.path)
 
 def run_combined_schedule(seed):
     config = _draw_combined_config(random.Random(seed))
+    scenario = _Scenario()
+    with force_mechanisms(config, has_compaction=seed % 2) as mocks:
+        result = schedule.run_schedule(seed, config=config, scenario=scenario.run)
+    counts = {name: function.call_count for name, function in mocks.items()}
+    return replace(result, counts=result.counts | counts | scenario.counts)
+
+
+@contextlib.contextmanager
+def force_mechanisms(config, has_compaction):
+    """Yield, by the name of each mechanism, the mock that counts its uses."""
     partial_sums = mock.Mock(wraps=shard.Shard.compute_partial_sums)
     compactions = mock.Mock(wraps=shard.Shard.compact_uploads)
     early_votes = mock.Mock(wraps=early_vote.store_candidate)
@@ -50,22 +60,15 @@ def run_combined_schedule(seed):
         (PrecisionSelector, "select_precision", _draw_precision),
         (faults, "ROUND_STEPS", (*faults.ROUND_STEPS, *ADDED_STEPS, *ADDED_STEPS)),
     ]
-    if seed % 2:
+    if has_compaction:
         replacements += [
             (uploads.UploadTable, "has_waiting_uploads", True),
             (uploads.UploadTable, "is_batch_due", _is_batch_due_after_compaction),
         ]
-    scenario = _Scenario()
     with contextlib.ExitStack() as stack:
         for owner, name, value in replacements:
             stack.enter_context(mock.patch.object(owner, name, value))
-        result = schedule.run_schedule(seed, config=config, scenario=scenario.run)
-    counts = {
-        "partial_sums": partial_sums.call_count,
-        "compactions": compactions.call_count,
-        "early_votes": early_votes.call_count,
-    }
-    return replace(result, counts=result.counts | counts | scenario.counts)
+        yield {"partial_sums": partial_sums, "compactions": compactions, "early_votes": early_votes}
 
 
 def _draw_combined_config(generator):

@@ -144,7 +144,7 @@ class Injector:
         leader = cluster.find_leader()
         nodes = sorted(cluster.replicas, key=lambda node: node is not leader)[:spare_count]
         running_workers = [node for node in cluster.workers if node.is_running]
-        nodes += running_workers[1:2]
+        nodes += running_workers[1:2] + cluster.mask_nodes[:1]
         for node in nodes:
             faults = [self.isolate_node, self.cut_off_sites]
             fault = self._random.choice(faults + [self.fill_disk] * (node in cluster.replicas))
@@ -192,6 +192,7 @@ class Injector:
     def _inject(self, name, participants):
         cluster = self._cluster
         nodes = [*cluster.replicas, *cluster.workers, *(s.node for s in self._workload.sites)]
+        nodes += cluster.mask_nodes
         if name in ("replace_disk", "corrupt_file"):
             nodes = cluster.replicas
         elif name == "drain_worker":
@@ -232,8 +233,8 @@ class Injector:
 
     def isolate_node(self, node, seconds):
         """Cut `node` off from the other servers, in one direction or in both."""
-        servers = [n for n in (*self._cluster.replicas, *self._cluster.workers) if n is not node]
-        self._block_links(node, servers, seconds)
+        servers = [*self._cluster.replicas, *self._cluster.workers, *self._cluster.mask_nodes]
+        self._block_links(node, [server for server in servers if server is not node], seconds)
         if node.peer.role is Role.REPLICA and seconds < math.inf:
             now = self._scheduler.now
             event = events.Isolation(

@@ -191,6 +191,8 @@ class Auditor:
         self._heads = {}
         for value in self._cluster.consensus.read_prefix(BATCH_PREFIX).values():
             batch = BatchRecord.decode(value)
+            if batch.discards_accumulators:
+                self._heads = {}
             for update in batch.updates:
                 self._heads |= dict.fromkeys(update.example_counts, batch.batch_id)
         self._head_chunks = {}

@@ -46,6 +46,7 @@ class Fabric:
         self.recent_uploads = deque(maxlen=8)  # of sites: (node, address, grant, frames)
         # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
         self.step_observers = []
+        self.frame_observers = []  # each takes (path, decompressed frame)
 
     def draw_latency(self):
         return self.scheduler.draw_seconds(1e-4, self.max_latency_seconds)
@@ -161,7 +162,9 @@ class _Connection:
             sent_frames.append(self._decompress_frame(frame, request))
             payload = bytearray(frame.payload)
             self._check_privacy(sent_frames[-1].payload)
-            is_checksummed = not re.search("accumulators|partial-sums", self._endpoint.path)
+            for observe in self._fabric.frame_observers:
+                observe(self._endpoint.path, sent_frames[-1])
+            is_checksummed = not re.search("accumulators|sums", self._endpoint.path)
             if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
                 payload[:1] = [payload[0] ^ 1] if payload else [1]
             if not (self._is_reset or self._draw_reset()):

@@ -125,14 +125,14 @@ class Simulation:
         workload.record(events.LatestRead, OPERATOR, number=number, is_final=True)
 
 
-async def _inject_random_faults(simulation):
+async def inject_random_faults(simulation):
     await simulation.injector.inject_faults(FAULT_SECONDS)
     with simulation.injector.inject_lasting_fault():
         await simulation.wait_for_progress()
 
 
 @defer_garbage_collection()
-def run_schedule(seed, features=None, steps=None, *, config=None, scenario=_inject_random_faults):
+def run_schedule(seed, features=None, steps=None, *, config=None, scenario=inject_random_faults):
     """Run the schedule of `seed`. Each other argument replaces a choice that it would draw."""
     scheduler = Scheduler(seed)
     config = config or draw_config(scheduler.random)

@@ -36,7 +36,7 @@ async def wait_for_record(simulation, number):
     return versions[number]
 
 
-def run_until_checked(scenario):
+def run_until_checked(scenario, **options):
     """Run `scenario` without the history checker, which assumes fixed settings and sites."""
 
     class ScenarioFinishedError(Exception):
@@ -47,7 +47,7 @@ def run_until_checked(scenario):
         raise ScenarioFinishedError
 
     with pytest.raises(pytest.fail.Exception, match=r"\.ScenarioFinishedError\s*$"):
-        run_scenario(run_and_stop)
+        run_scenario(run_and_stop, **options)
 
 
 @parametrize_steps

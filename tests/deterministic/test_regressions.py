@@ -24,10 +24,10 @@ from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 
 
-def run_scenario(scenario, recent_versions=None, worker_count=3):
+def run_scenario(scenario, recent_versions=None, worker_count=3, is_masked=False):
     rounds = RoundConfig(duration_seconds=4, min_contributors=2, max_staleness=3)
     config = Config(
-        probe=BASE_PROBE,
+        probe=BASE_PROBE.replace(is_masked=is_masked),
         settings=Settings(
             rounds=rounds,
             modalities={"rare": ModalityConfig(min_contributors=BASE_PROBE.rare_site_count)},

@@ -31,6 +31,7 @@ from tests.deterministic.cluster import Node
 
 MAX_TRAINING_SECONDS = 1.5
 DEFECTS = (RefusalReason.NON_FINITE_VALUE, RefusalReason.SCHEMA_MISMATCH)
+OUTLIER_DEFECTS = (RefusalReason.NORM_OUTLIER, RefusalReason.VALUE_OUT_OF_RANGE)  # by `is_masked`
 
 
 def skip_client_finiteness_check():
@@ -93,6 +94,8 @@ class SiteProgram:
         self._scheduler = workload.scheduler
         self._probe = workload.cluster.probe
         self.node = Node(workload.cluster, Role.SITE, node_name, self._run, site_name)
+        if self._probe.is_masked:
+            workload.cluster.set_up_masking(self.node)
         self.node.start()
 
     async def _run(self, node):
@@ -172,12 +175,12 @@ class SiteProgram:
             for site in other_sites
         )
         if self is last_site and has_median and "trunk" in blocks and self._draw_anomaly(0.3):
-            return RefusalReason.NORM_OUTLIER
+            return OUTLIER_DEFECTS[self._probe.is_masked]
         return self._scheduler.random.choice(DEFECTS) if self._draw_anomaly(0.05) else None
 
     async def _submit_update(self, site, update):
         tensors = self._probe.create_trained_tensors(update.base.tensors, update.event)
-        if update.event.defect is RefusalReason.NORM_OUTLIER:
+        if update.event.defect in OUTLIER_DEFECTS:
             tensors["trunk.weight"] += 1000
         with self._record_refusal(update):
             pending = await site.submit_update(update.base, tensors, update.event.example_counts)

@@ -111,5 +111,5 @@ def start_scenario(directory, plan=None, cluster_options=None, **sections):
 
 def remove_data_directories(directory):
     """Keep the logs and the record, but not etcd's preallocated files."""
-    for path in directory.glob("federation/nodes/*/data"):
+    for path in list(directory.glob("federation/**/nodes/*/data")):
         shutil.rmtree(path)

@@ -89,6 +89,21 @@ EXTENDED_FAULT_TYPES = {
         operations.expose_old_disk, targets.select_replicas, is_tolerated=False
     ),
 }
+# The further faults under secure aggregation. The first three also keep three rare sites down.
+MASKED_FAULT_TYPES = {
+    f"{verb}_each_role": FaultType(
+        partial(injectors.crash_rare_sites, inject), targets.select_one_of_each_role
+    )
+    for verb, inject in [
+        ("kill", injectors.kill_nodes),
+        ("pause", injectors.pause_nodes),
+        ("partition", injectors.partition_nodes),
+    ]
+} | {
+    "kill_mask_service": FaultType(
+        injectors.kill_nodes, targets.select_mask_nodes, is_tolerated=False
+    )
+}
 # One of these may be applied to any running node while another fault lasts.
 NESTED_FAULT_TYPES = {
     "nested_kill": FaultType(injectors.kill_nodes, targets.select_any, is_tolerated=False),

@@ -1,11 +1,17 @@
 """Reads the nodes' disks directly, so that no check depends on a server's own report."""
 
 import contextlib
+import re
 from pathlib import Path
 
 from blockfed.model.manifest import Manifest
 from blockfed.model.record import compute_digest
-from blockfed.testing.history.probe import PRIVATE_MARKER
+from blockfed.testing.history.probe import PRIVATE_MARKER, SLOT_SIZE
+
+# A slot of float32 +1 and -1. No version has one, because its values are means of several sites.
+PLAINTEXT_SLOT_PATTERN = re.compile(
+    rb"\x80[\x3f\xbf](?:\x00\x00\x80[\x3f\xbf]){%d}" % (SLOT_SIZE - 1)
+)
 
 
 def is_chunk_intact(path: Path) -> bool:
@@ -44,5 +50,14 @@ def has_private_marker(directory: Path) -> bool:
     for path in directory.rglob("*"):
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
             if PRIVATE_MARKER in path.read_bytes():
+                return True
+    return False
+
+
+def has_plaintext_update(directory: Path, pid: int | None) -> bool:
+    """Search `directory` and the open files of process `pid`: spill files have no name."""
+    for path in (*directory.rglob("*"), *Path(f"/proc/{pid}/fd").glob("*")):
+        with contextlib.suppress(OSError):
+            if path.is_file() and PLAINTEXT_SLOT_PATTERN.search(path.read_bytes()):
                 return True
     return False

@@ -6,7 +6,7 @@ import shutil
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import psutil
@@ -231,6 +231,20 @@ def kill_sites(experiment: Experiment, _: Nodes) -> Iterator[None]:
     for site in sites:
         experiment.load.signal_site(site, signal.SIGKILL)
     yield
+
+
+@contextmanager
+def crash_rare_sites(
+    inject: Callable[[Experiment, Nodes], contextlib.AbstractContextManager[None]],
+    experiment: Experiment,
+    nodes: Nodes,
+) -> Iterator[None]:
+    """Keep three sites of the rare modality down while the fault of `inject` lasts."""
+    probe = experiment.plan.probe
+    sites = experiment.random.sample(probe.site_names[: probe.rare_site_count], 3)
+    experiment.wait_for_step()
+    with experiment.load.stop_sites(sites), inject(experiment, nodes):
+        yield
 
 
 @contextmanager

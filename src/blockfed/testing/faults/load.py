@@ -6,7 +6,8 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Self
 
 from blockfed.errors import BlockfedError
@@ -19,7 +20,8 @@ class Load:
         self._run_directory = run_directory
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._is_aborted = False
-        self._lock = threading.Lock()
+        self._stopped_sites: Sequence[str] = ()
+        self._lock = threading.Condition()
         self._threads = {s: threading.Thread(target=self._supervise_site, args=[s]) for s in sites}
 
     def __enter__(self) -> Self:
@@ -39,6 +41,20 @@ class Load:
     def signal_site(self, site: str, signal_number: int) -> None:
         self._processes[site].send_signal(signal_number)
 
+    @contextmanager
+    def stop_sites(self, sites: Sequence[str]) -> Iterator[None]:
+        """Kill the processes of `sites`, and restart them only on exit."""
+        with self._lock:
+            self._stopped_sites = sites
+            for site in sites:
+                self._processes[site].kill()
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._stopped_sites = ()
+                self._lock.notify_all()
+
     def finish(self) -> None:
         """Let every site learn its last outcome, and then let the observer make the final read."""
         timeout = 2 * self._run_directory.read_plan().call_timeout_seconds
@@ -57,6 +73,7 @@ class Load:
         environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
         while True:
             with self._lock:
+                self._lock.wait_for(lambda: site not in self._stopped_sites)
                 if self._is_aborted:
                     return
                 with (self._run_directory.sites_directory / site / "log.txt").open("ab") as log:

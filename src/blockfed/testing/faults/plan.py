@@ -40,6 +40,17 @@ class Plan(Record):
         probe = self.probe.replace(continuous_site_count=CONTINUOUS_SITE_COUNT)
         return self.replace(probe=probe, connection_limits=CONNECTION_LIMITS, has_reader=True)
 
+    def enable_masking(self) -> Self:
+        """Return this plan with secure aggregation, and 14 sites that have the rare modality."""
+        probe = self.probe.replace(
+            is_masked=True,
+            site_count=14,
+            rare_site_count=14,
+            min_contributors=3,
+            rare_min_contributors=5,
+        )
+        return self.replace(probe=probe)
+
 
 class RunDirectory:
     def __init__(self, path: Path) -> None:

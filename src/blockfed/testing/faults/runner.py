@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal
 
 from blockfed.client.connection import CONNECTION_FILE_NAME
+from blockfed.model.ledger import HoldReason
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import VersionNumber
@@ -22,13 +23,18 @@ from blockfed.security.authority import (
 from blockfed.storage.records import write_record
 from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
-from blockfed.testing.faults.catalog import EXTENDED_FAULT_TYPES, FAULT_TYPES, NESTED_FAULT_TYPES
+from blockfed.testing.faults.catalog import (
+    EXTENDED_FAULT_TYPES,
+    FAULT_TYPES,
+    MASKED_FAULT_TYPES,
+    NESTED_FAULT_TYPES,
+)
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
-from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, Summary
+from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, SealedLoss, Summary
 from blockfed.testing.record import read_events
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
@@ -39,7 +45,7 @@ MODES: tuple[Mode, ...] = ("brief", "sustained", "sustained", "nested")
 OUTAGE_SECONDS = 8  # longer than the leader and worker timeouts
 SUSTAINED_VERSION_COUNT = 3
 UNENROLLED_SITE = "unenrolled"
-ALL_FAULT_TYPES = FAULT_TYPES | EXTENDED_FAULT_TYPES | NESTED_FAULT_TYPES
+ALL_FAULT_TYPES = FAULT_TYPES | EXTENDED_FAULT_TYPES | MASKED_FAULT_TYPES | NESTED_FAULT_TYPES
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +64,8 @@ def run_faults(
     run_directory, probe = RunDirectory(directory), plan.probe
     run_directory.write_plan(plan, **sections)
     paths = run_directory.config_path, run_directory.model_path, run_directory.path
-    with LocalCluster(*paths, replica_count=probe.replica_count) as cluster:
+    memory_bytes = 2 * probe.chunk_bytes if probe.is_masked else None  # so that scans see uploads
+    with LocalCluster(*paths, probe.replica_count, staging_memory_bytes=memory_bytes) as cluster:
         run_directory.enroll_sites(cluster.operator)
         with Load(run_directory, plan.actor_names) as load:
             experiment = Experiment(run_directory, cluster, load)
@@ -68,10 +75,12 @@ def run_faults(
                 for index, (name, mode) in enumerate(schedule):
                     experiment.random.seed(f"{plan.seed}/{index}")
                     _run_fault(experiment, name, mode)
+                    _scan_for_plaintext(experiment)
                 _audit_disks(experiment)
                 _fetch_as_unenrolled_site(experiment)
                 load.finish()
                 _read_summaries(experiment)
+                _read_sealed_losses(experiment)
             except TimeoutError as error:
                 experiment.record_failure(str(error))
             _check_exits(experiment)
@@ -122,6 +131,26 @@ def _audit_disks(experiment: Experiment) -> None:
     for node in cluster.nodes:
         has_marker = disks.has_private_marker(node.directory)
         record(Scan(actor=OPERATOR, location=node.name, has_private_marker=has_marker))
+
+
+def _scan_for_plaintext(experiment: Experiment) -> None:
+    for node in experiment.cluster.nodes if experiment.plan.probe.is_masked else ():
+        event = Scan(actor=OPERATOR, location=node.name, has_private_marker=False)
+        has_update = disks.has_plaintext_update(node.directory, node.pid)
+        experiment.recorder.append(event.replace(has_plaintext_update=has_update))
+
+
+def _read_sealed_losses(experiment: Experiment) -> None:
+    """Record the one kind of hold whose cause no site can observe."""
+    last_number = experiment.get_status().latest.number if experiment.plan.probe.is_masked else 0
+    for number in range(1, last_number + 1):
+        health = experiment.cluster.operator.get_record(
+            number, RECOVERY_TIMEOUT_SECONDS
+        ).ledger.blocks
+        if blocks := {b for b in health if health[b].hold_reason is HoldReason.SEALED_UPDATE_LOST}:
+            experiment.recorder.append(
+                SealedLoss(actor=OPERATOR, number=number, blocks=frozenset(blocks))
+            )
 
 
 def _read_summaries(experiment: Experiment) -> None:

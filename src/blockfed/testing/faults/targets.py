@@ -21,6 +21,19 @@ def select_minority(experiment: Experiment) -> Nodes:
     return experiment.random.sample(replicas, len(replicas) // 2)
 
 
+def select_mask_node(experiment: Experiment) -> Nodes:
+    experiment.cluster.wait_until_ready(all_replicas=True)  # an earlier target has rejoined
+    return _select_one(experiment, experiment.cluster.mask_nodes)
+
+
+def select_mask_nodes(experiment: Experiment) -> Nodes:
+    return experiment.cluster.mask_nodes
+
+
+def select_one_of_each_role(experiment: Experiment) -> Nodes:
+    return [*select_mask_node(experiment), *select_leader_and_worker(experiment)]
+
+
 def select_majority(experiment: Experiment) -> Nodes:
     replicas = experiment.cluster.replicas
     return experiment.random.sample(replicas, len(replicas) // 2 + 1)

@@ -38,7 +38,7 @@ def check_history(probe: Probe, events: Sequence[Event]) -> list[Violation]:
     Every version from 0 on needs one `Fetch` with patterns. A `LatestRead` with `is_final` adds
     the checks that need a finished run: no version is lost, and every update has an outcome.
     """
-    history = History(probe, events)
+    history = History(probe, events, is_masked=probe.is_masked)
     violations = check_promises(history, decode_contributions(probe, history))
     return [*violations, *check_steps(probe, history), *_check_coverage(history)]
 
@@ -73,6 +73,8 @@ def _check_privacy(history: History) -> Iterator[Violation]:
             yield Violation("P8", f"version {event.number} contains the unshared {sorted(names)}")
         if isinstance(event, Scan) and event.has_private_marker:
             yield Violation("P8", f"{event.location} contains the values of a private block")
+        if isinstance(event, Scan) and event.has_plaintext_update:
+            yield Violation("P8", f"{event.location} contains a plaintext update")
 
 
 def _check_connection_limits(history: History) -> Iterator[Violation]:

@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import Submit
+from blockfed.testing.history.events import SealedLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
-from blockfed.testing.history.probe import Probe, SlotContent
+from blockfed.testing.history.probe import MAX_WEIGHT_SHARE, Probe, SlotContent
 
 
 @dataclass
@@ -109,6 +109,12 @@ def _check_chunk(
             return
         staleness = number - 1 - update.base_version
         weights[key] = (weight, update.example_counts[block] / math.sqrt(1 + staleness))
+    if history.is_masked and weights:
+        weights = _fit_staleness(
+            history, number, block, {key: pair[0] for key, pair in weights.items()}
+        )
+        if (share := max(weights.values())[0]) > MAX_WEIGHT_SHARE + tolerance:
+            yield Violation("P4", f"{location}: one site has {share:.1%} of a masked sum")
     total_weight = sum(expected_weight for _, expected_weight in weights.values())
     differences = [
         f"{key} has weight {weight:.6f}, expected {expected_weight / total_weight:.6f}"
@@ -117,6 +123,33 @@ def _check_chunk(
     ]
     if differences:
         yield Violation("P3", f"{location}: {'; '.join(differences)}")
+
+
+def _fit_staleness(
+    history: History, number: int, block: str, shares: dict[UpdateKey, float]
+) -> dict[UpdateKey, tuple[float, float]]:
+    """Return each of `shares` with the permitted weight that explains all of them best.
+
+    A site masks an update with its staleness at that time, which is at most that of round `number`.
+    """
+
+    def list_weights(key: UpdateKey) -> list[float]:
+        update = history.updates[key]
+        ages = range(1, number - update.base_version + 1)
+        return [update.example_counts[block] / math.sqrt(age) for age in ages]
+
+    def fit_weights(total: float) -> dict[UpdateKey, tuple[float, float]]:
+        return {
+            key: (share, min((abs(w - share * total), w) for w in list_weights(key))[1])
+            for key, share in shares.items()
+        }
+
+    def compute_error(fit: dict[UpdateKey, tuple[float, float]]) -> float:
+        total = sum(weight for _, weight in fit.values())
+        return max(abs(share - weight / total) for share, weight in fit.values())
+
+    totals = (weight / share for key, share in shares.items() for weight in list_weights(key))
+    return min(map(fit_weights, totals), key=compute_error)
 
 
 def check_counted_updates(history: History, contributions: Contributions) -> Iterator[Violation]:
@@ -180,5 +213,26 @@ def _check_hold(
         if not is_held:
             detail = f"version {number} advances {block} with {example_count} examples"
             yield Violation("P4", detail)
-    elif is_held and len(updates) >= history.rules.get_min_contributors(block):
+    elif (
+        is_held
+        and len(updates) >= history.rules.get_min_contributors(block)
+        and not (history.is_masked and _may_withhold_sum(history, number, block, updates))
+    ):
         yield Violation("P4", f"version {number} holds {block} with {len(updates)} contributors")
+
+
+def _may_withhold_sum(history: History, number: int, block: str, updates: list[Submit]) -> bool:
+    """Return whether a sealed update was lost, or one site can dominate a sum of `block`."""
+    if any(e.number == number and block in e.blocks for e in history.get_events(SealedLoss)):
+        return True
+    for members in (updates, [u for u in updates if block not in u.buffer_only_blocks]):
+        counts = [update.example_counts[block] for update in members]
+        min_weights = [
+            u.example_counts[block] / math.sqrt(number - u.base_version) for u in members
+        ]
+        if len(members) >= history.rules.get_min_contributors(block) and any(
+            count > MAX_WEIGHT_SHARE * (count + sum(min_weights) - min_weight)
+            for count, min_weight in zip(counts, min_weights, strict=True)
+        ):
+            return True
+    return False

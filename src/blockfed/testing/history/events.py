@@ -145,6 +145,14 @@ class Threshold(BaseEvent):
     min_examples: int
 
 
+class SealedLoss(BaseEvent):
+    """The round of version `number` lost its accumulators after the seal, which may hold blocks."""
+
+    kind: Literal["sealed_loss"] = "sealed_loss"
+    number: int
+    blocks: frozenset[str]  # those of the updates that were not resent
+
+
 class Rollback(BaseEvent):
     kind: Literal["rollback"] = "rollback"
     target: int
@@ -173,6 +181,7 @@ class Scan(BaseEvent):
     kind: Literal["scan"] = "scan"
     location: str
     has_private_marker: bool
+    has_plaintext_update: bool = False  # searched for only under secure aggregation
 
 
 class Fault(BaseEvent):
@@ -202,6 +211,7 @@ Event = Annotated[
     | Fetch
     | LatestRead
     | Threshold
+    | SealedLoss
     | Rollback
     | Isolation
     | DiskAudit

@@ -63,8 +63,9 @@ class Rules(Protocol):
 
 
 class History:
-    def __init__(self, rules: Rules, events: Sequence[Event]) -> None:
+    def __init__(self, rules: Rules, events: Sequence[Event], *, is_masked: bool = False) -> None:
         self.rules = rules
+        self.is_masked = is_masked
         self.events = events
         self.updates = {UpdateKey(e.actor, e.sequence): e for e in self.get_events(Submit)}
         self.outcomes = {

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from pydantic import model_validator
 
 from blockfed.model.codec import Encoding
-from blockfed.model.config import BlockConfig, EncodingConfig
+from blockfed.model.config import BlockConfig, EncodingConfig, SecureAggregationConfig
 from blockfed.model.record import Record, compute_digest
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import BlockObservation, Submit
@@ -39,6 +39,12 @@ STEP_BLOCK = "encoder.steps"
 STEP_TENSOR = f"{STEP_BLOCK}.weight"
 STEP_MODALITY = "steps"
 MAX_STEP_COUNT = 1 << 15
+# With secure aggregation:
+MASKING_CONFIG = SecureAggregationConfig(
+    enabled=True, max_delta=2, max_buffer_value=2, local_weight_limit=512
+)
+MAX_WEIGHT_SHARE = 0.8  # the mask service's default
+RING_TOLERANCE = 5e-5
 
 
 class SlotContent(NamedTuple):
@@ -56,7 +62,9 @@ class Probe(Record):
     chunk_bytes: int = 512
     chunk_count: int = 2
     min_contributors: int = 2
-    rare_site_count: int = 3  # also K of the rare modality, so one absent site holds its block
+    rare_site_count: int = 3
+    rare_min_contributors: int | None = None  # None: all, so one absent site holds the block
+    is_masked: bool = False
     max_staleness: int = 3
     # Every upload encoding represents the updates exactly. `download` is the run's least exact one.
     encodings: EncodingConfig = EncodingConfig()
@@ -99,7 +107,9 @@ class Probe(Record):
         return [name for name, needed in BLOCK_MODALITIES.items() if modalities.issuperset(needed)]
 
     def get_min_contributors(self, block: str) -> int:
-        return self.rare_site_count if "rare" in BLOCK_MODALITIES[block] else self.min_contributors
+        if "rare" in BLOCK_MODALITIES[block]:
+            return self.rare_min_contributors or self.rare_site_count
+        return self.min_contributors
 
     def format_config(self, **sections: Mapping[str, object]) -> str:
         """Return `federation.toml`, with further keys by section, such as `rounds={...}`."""
@@ -108,8 +118,10 @@ class Probe(Record):
             "rounds": dict(rounds),
             "cluster": {"chunk_bytes": self.chunk_bytes},
             "encodings": self.encodings.model_dump(),
-            "modalities.rare": {"min_contributors": self.rare_site_count},
+            "modalities.rare": {"min_contributors": self.get_min_contributors("encoder.rare")},
         }
+        if self.is_masked:
+            tables["secure_aggregation"] = MASKING_CONFIG.model_dump()
         for name, values in sections.items():
             tables.setdefault(name, {}).update(values)
         step_modalities = {STEP_BLOCK: (STEP_MODALITY,)} if self.continuous_site_count else {}
@@ -198,6 +210,7 @@ class Probe(Record):
             for observation in (old, new)
         )
         tolerance = 16 * float(np.spacing(max(np.abs(old_patterns).max(), np.float32(1))))
+        tolerance += RING_TOLERANCE * self.is_masked
         steps = new_patterns.astype(np.float64)
         steps[:-1] -= old_patterns[:-1]  # the buffer is a mean of values, not of deltas
         if not (download := Encoding(self.encodings.download)).is_exact:

@@ -1,0 +1,136 @@
+"""Schedules with secure aggregation, and the checks of what its servers can see."""
+
+import contextlib
+import random
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+
+from blockfed.model.config import EncodingConfig
+from blockfed.protocol import masks, sites, workers
+from blockfed.server.coordinator.state import BATCH_PREFIX, BatchRecord
+from blockfed.server.masks.rules import Seal
+from blockfed.server.masks.store import SEAL_KEY, SealReference
+from blockfed.testing.history import events
+from tests.deterministic import faults, schedule
+from tests.deterministic.combined import force_mechanisms
+from tests.deterministic.config import draw_config
+
+# A site that masks is the only one that can check its values.
+FEATURES = [name for name in faults.FEATURES if name != "unchecked_client"]
+SEAL_STEPS = (masks.SEAL_ROUND.path, masks.READ_MASK_SUMS.path, workers.FINALIZE.path)
+MIN_DISTINCT_FRACTION = 0.9  # of a chunk's values; three quarters of a probe's update are zero
+
+
+class MaskAuditor:
+    def __init__(self, simulation):
+        self.released_sets = {}  # by site and base: the digests of the envelopes released with it
+        self.counts = Counter()
+        self._simulation = simulation
+        self._cluster = simulation.cluster
+        self._fail = simulation.scheduler.record_failure
+        self._requested_sets = {}  # likewise, for every request of a seal
+        self._members = {}  # of the open round, by site
+        self._lost_sites = set()
+        self._cluster.fabric.step_observers.append(self._observe_step)
+        self._cluster.fabric.frame_observers.append(self._check_frame)
+        self._cluster.consensus.write_observers.append(self._observe_write)
+        self._cluster.mask_consensus.write_observers.append(self._observe_release)
+
+    def check_hold_reasons(self):
+        for record in self._simulation.auditor.versions:
+            for block, health in record.ledger.blocks.items():
+                if health.hold_reason == "invalid_masked_sum":
+                    self._fail("store", f"version {record.manifest.number} cannot unmask {block}")
+
+    def _add_set(self, sets, envelopes, description):
+        digests = {envelope.digest for envelope in envelopes}
+        for key in ((e.header.site, e.header.base_number) for e in envelopes):
+            if sets.setdefault(key, digests) != digests:
+                self._fail("masks", f"the update {key} is in two {description} sets")
+
+    def _observe_step(self, step, is_reply, _caller, _callee, message):
+        """The service would refuse a second set, but the round would then lose its updates."""
+        if step == masks.SEAL_ROUND.path and not is_reply:
+            self._add_set(self._requested_sets, message.envelopes, "requested")
+
+    def _observe_release(self, transaction):
+        if value := transaction.puts.get(SEAL_KEY):
+            parts = self._cluster.mask_consensus.read_prefix(
+                SealReference.decode(value).part_prefix
+            )
+            seal = Seal.decode(b"".join(parts.values()))
+            if seal.reply.released:
+                self.counts["released_sets"] += 1
+                self._add_set(self.released_sets, seal.envelopes, "released")
+
+    def _check_frame(self, path, frame):
+        """Only a version's chunks may differ from uniform values."""
+        if path != sites.READ_CHUNKS.path:
+            values = np.frombuffer(frame.payload, np.uint32)
+            self.counts["masked_frames"] += 1
+            if len(np.unique(values)) <= MIN_DISTINCT_FRACTION * len(values):
+                self._fail("network", f"P8: a frame of {path} is not masked")
+
+    def _observe_write(self, transaction):
+        """Tell the history checker which blocks lacked a sealed update at their commit."""
+        for key, value in transaction.puts.items():
+            if key.startswith(BATCH_PREFIX):
+                batch = BatchRecord.decode(value)
+                resent_sites = self._lost_sites & {update.site for update in batch.updates}
+                self.counts["resent_members"] += len(resent_sites)
+                self._members |= {update.site: update for update in batch.updates}
+                self._lost_sites -= resent_sites
+                if batch.discards_accumulators:
+                    self._lost_sites = set(self._members)
+        if BATCH_PREFIX in transaction.deleted_prefixes:
+            if blocks := {b for s in self._lost_sites for b in self._members[s].example_counts}:
+                number, workload = (
+                    self._simulation.auditor.state.latest.number,
+                    self._simulation.workload,
+                )
+                workload.record(events.SealedLoss, events.OPERATOR, number=number, blocks=blocks)
+                self.counts["lost_members"] += len(self._lost_sites)
+            self._members, self._lost_sites = {}, set()
+
+
+def _lose_sealed_accumulators(simulation, loss_count):
+    """Crash every worker, and sometimes a site, while the first seals are in flight."""
+    injector, scheduler, losses = simulation.injector, simulation.scheduler, iter(range(loss_count))
+
+    def observe_step(step, is_reply, *_):
+        is_due = step == masks.SEAL_ROUND.path and scheduler.now < schedule.FAULT_SECONDS
+        if is_due and not is_reply and next(losses, None) is not None:
+            simulation.auditor.is_void_justified = True
+            site_nodes = [s.node for s in simulation.workload.sites if scheduler.draw_chance(0.2)]
+            for node in (*simulation.cluster.workers, *site_nodes):
+                if node.is_running:
+                    seconds = scheduler.random.uniform(0, 30 if node in site_nodes else 2)
+                    injector.healed_at = max(injector.healed_at, scheduler.now + seconds)
+                    injector.crash_node(node, seconds)
+
+    simulation.cluster.fabric.step_observers.append(observe_step)
+
+
+def run_masked_schedule(seed):
+    """Odd seeds also force delegated chunks and compaction."""
+    generator, auditors = random.Random(seed), []
+    config = draw_config(generator)
+    config = replace(config, probe=config.probe.replace(is_masked=True, encodings=EncodingConfig()))
+    probability = generator.choice([0.1, 0.25, 0.5])
+    features = [name for name in FEATURES if generator.random() < probability]
+    other_steps = [*faults.ROUND_STEPS, *faults.RECOVERY_STEPS, masks.CHECK_ENVELOPES.path]
+    steps = [generator.choice(SEAL_STEPS), *generator.sample(other_steps, generator.randint(0, 4))]
+
+    async def run_scenario(simulation):
+        auditors.append(MaskAuditor(simulation))
+        if generator.random() < 0.5:
+            _lose_sealed_accumulators(simulation, generator.randint(1, 3))
+        await schedule.inject_random_faults(simulation)
+        auditors[0].check_hold_reasons()
+
+    with force_mechanisms(config, True) if seed % 2 else contextlib.nullcontext({}) as mocks:
+        result = schedule.run_schedule(seed, features, steps, config=config, scenario=run_scenario)
+    counts = {name: function.call_count for name, function in mocks.items()}
+    return replace(result, counts=result.counts | counts | dict(auditors[0].counts))

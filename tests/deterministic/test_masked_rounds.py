@@ -1,0 +1,344 @@
+"""Faults and operator commands around the seal of a masked round."""
+
+import asyncio
+import functools
+from collections import Counter
+
+import pytest
+
+from blockfed.protocol import control, masks, membership, operators, replicas
+from blockfed.protocol.mask_administration import MaskSite
+from blockfed.protocol.rpc import Empty
+from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.masks.store import SEAL_KEY
+from tests.deterministic.masked import SEAL_STEPS, MaskAuditor, run_masked_schedule
+from tests.deterministic.test_operator_commands import (
+    delay_commit,
+    run_until_checked,
+    wait_for_record,
+)
+from tests.deterministic.test_regressions import connect_operator, run_scenario
+
+MIN_SCHEDULE_COUNT, MAX_SCHEDULE_COUNT = 16, 80
+REQUIRED_EVENTS = {"released_sets", "resent_members", "lost_members", "partial_sums", "compactions"}
+SITES = {"site-0", "site-1", "site-2", "site-3"}
+LARGE_SITE = MaskSite(name="large", signing_key="0" * 64, weight_limit=1e6)
+LAST_SITE_BLOCKS = ("trunk", "encoder.text")
+
+run_with_history = functools.partial(run_scenario, is_masked=True)
+run_without_history = functools.partial(run_until_checked, is_masked=True)
+
+
+def get_hold_reasons(record):
+    return {name: h.hold_reason for name, h in record.ledger.blocks.items() if h.hold_reason}
+
+
+def get_open_round(simulation):
+    return simulation.cluster.find_leader().service.coordinator.context.state_store.round
+
+
+def crash_workers(simulation):
+    for node in simulation.cluster.workers:
+        simulation.injector.crash_node(node, 1)
+
+
+async def set_paused(simulation, is_paused):
+    request = control.PauseRequest(is_paused=is_paused)
+    await connect_operator(simulation).call(control.SET_PAUSED, request)
+
+
+async def pause_complete_round(simulation):
+    """Return the number of an open round that has accepted every site."""
+    await simulation.wait_for_progress()
+    await wait_for_record(simulation, get_open_round(simulation).number)
+    await set_paused(simulation, True)
+    await simulation.wait_until(
+        lambda: get_open_round(simulation).updates.keys() == SITES, "every site is accepted"
+    )
+    return get_open_round(simulation).number
+
+
+async def replace_leader_after_release(simulation, on_crash=lambda: None):
+    """Return the record of a round whose new leader also has the upload of a fourth site."""
+    await simulation.wait_for_progress()
+    late_node, cluster = simulation.workload.sites[3].node, simulation.cluster
+    late_node.crash()
+    released = asyncio.get_running_loop().create_future()
+
+    def observe_step(step, is_reply, leader, *_):
+        if step == replicas.VOTE.path and not is_reply and not released.done():
+            open_round = get_open_round(simulation)
+            if open_round.updates.keys() == SITES - {late_node.name}:
+                released.set_result(open_round.number)
+                simulation.injector.crash_node(leader, 1)
+
+    cluster.fabric.step_observers.append(observe_step)
+    number = await released
+    on_crash()
+    for node in cluster.replicas:  # to the new leader, the deadline has not passed
+        node.clock_skew_seconds = -60
+    late_node.start()
+    return await wait_for_record(simulation, number)
+
+
+def test_masked_schedules_keep_every_promise():
+    counts = Counter()
+    for seed in range(MAX_SCHEDULE_COUNT):
+        if seed >= MIN_SCHEDULE_COUNT and counts.keys() >= REQUIRED_EVENTS:
+            break
+        result = run_masked_schedule(seed)
+        assert result.failures == [], f"seed {seed} of `python -m tests.deterministic --masked`"
+        counts += result.counts
+
+    assert counts.keys() >= REQUIRED_EVENTS
+
+
+def test_new_leader_commits_exactly_the_sealed_members():
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+
+        record = await replace_leader_after_release(simulation)
+
+        assert record.ledger.updates_by_site.keys() == SITES - {"site-3"}
+        assert get_hold_reasons(record) == {}
+
+    run_with_history(scenario)
+
+
+@pytest.fixture
+def volatile_seal(monkeypatch):
+    """Keep the coordinator's seal in the leader's memory only."""
+    record_batch = StateStore.record_batch
+
+    async def record_unless_seal(state_store, batch, *arguments):
+        if not batch.sealed_sections:
+            return await record_batch(state_store, batch, *arguments)
+        state_store.round.append_batch(batch)
+        return True
+
+    monkeypatch.setattr(StateStore, "record_batch", record_unless_seal)
+
+
+@pytest.mark.usefixtures("volatile_seal")
+def test_without_the_durable_seal_a_new_leader_loses_the_released_updates():
+    with pytest.raises(pytest.fail.Exception, match=r"voiding round \d+: the mask service refuses"):
+        test_new_leader_commits_exactly_the_sealed_members()
+
+
+@pytest.mark.usefixtures("volatile_seal")
+@pytest.mark.parametrize("kind", ["requested", "released"])
+def test_without_both_seals_an_update_is_in_two_sets(monkeypatch, kind):
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+
+        def erase_service_seal():
+            del simulation.cluster.mask_consensus.values[SEAL_KEY]
+            for node in simulation.cluster.mask_nodes:
+                simulation.injector.crash_node(node, 1)
+
+        await replace_leader_after_release(simulation, erase_service_seal)
+
+    if kind == "released":  # the request fails the run first
+        monkeypatch.setattr(MaskAuditor, "_observe_step", lambda *_: None)
+    with pytest.raises(pytest.fail.Exception, match=f"is in two {kind} sets"):
+        run_with_history(scenario)
+
+
+def test_round_that_the_service_has_sealed_differently_commits_with_held_blocks():
+    async def scenario(simulation):
+        number, leader = await pause_complete_round(simulation), simulation.cluster.find_leader()
+        request = masks.SealRequest(round_number=number, envelopes=(), sections=())
+        address = simulation.cluster.mask_nodes[0].address
+        task = leader.loop.create_task(leader.network.call(address, masks.SEAL_ROUND, request, 5))
+        await simulation.wait_until(task.done, "the service has the seal of an earlier history")
+        await set_paused(simulation, False)
+
+        record = await wait_for_record(simulation, number)
+
+        assert get_hold_reasons(record) == dict.fromkeys(record.ledger.blocks, "mask_sum_withheld")
+        assert get_hold_reasons(await wait_for_record(simulation, number + 1)) == {}
+
+    run_without_history(scenario)
+
+
+@pytest.mark.parametrize("step", SEAL_STEPS)
+def test_members_resend_after_the_loss_of_sealed_accumulators(step):
+    async def scenario(simulation):
+        auditor, number = MaskAuditor(simulation), await delay_commit(simulation, step)
+
+        crash_workers(simulation)
+
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+        assert auditor.counts["resent_members"] == len(SITES)
+
+    run_with_history(scenario)
+
+
+@pytest.mark.parametrize("is_persisted", [False, True])
+def test_lost_update_of_an_offline_member_holds_its_blocks_unless_it_is_persisted(is_persisted):
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, masks.SEAL_ROUND.path)
+        node = simulation.workload.sites[3].node
+        if is_persisted:
+            task = node.loop.create_task(node.service.persist_updates())
+            await simulation.wait_until(task.done, "the update is persisted")
+
+        node.crash()
+        crash_workers(simulation)
+        assert simulation.auditor.state.latest.number < number
+
+        record = await wait_for_record(simulation, number)
+        held_blocks = () if is_persisted else LAST_SITE_BLOCKS
+        assert get_hold_reasons(record) == dict.fromkeys(held_blocks, "sealed_update_lost")
+        assert record.ledger.updates_by_site.keys() == SITES
+        node.start()
+
+    run_with_history(scenario)
+
+
+@pytest.mark.parametrize("step", [masks.SEAL_ROUND.path, masks.READ_MASK_SUMS.path])
+def test_commit_waits_for_the_mask_service_with_an_alert(step):
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, step)
+        for node in simulation.cluster.mask_nodes:
+            simulation.injector.crash_node(node, 65)
+        await asyncio.sleep(60)
+
+        status = await connect_operator(simulation).call(operators.GET_STATUS, Empty())
+
+        assert status.latest.number == number - 1
+        assert status.waiting_for == "the mask service to seal the round"
+        assert "overdue: it waits for the mask service" in status.alerts[0]
+        assert "mask-2 of the mask service is unavailable" in status.alerts[-1]
+        assert not any("is suspended" in str(entry) for entry in simulation.scheduler.trace)
+        crash_workers(simulation)  # long after the end of the round's first extension
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+
+    run_with_history(scenario)
+
+
+def test_rollback_discards_a_sealed_round_without_the_mask_service():
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, masks.READ_MASK_SUMS.path)
+        for node in simulation.cluster.mask_nodes:
+            node.crash()
+
+        operator = simulation.workload.operator
+        assert await operator.roll_back(connect_operator(simulation), 0, number - 1) == number
+
+        for node in simulation.cluster.mask_nodes:
+            node.start()
+        await simulation.wait_for_progress()
+
+    run_with_history(scenario)
+
+
+def test_pause_delays_a_sealed_round():
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, masks.READ_MASK_SUMS.path)
+
+        await set_paused(simulation, True)
+        await asyncio.sleep(30)
+
+        assert simulation.auditor.state.latest.number == number - 1
+        await set_paused(simulation, False)
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+
+    run_with_history(scenario)
+
+
+@pytest.mark.parametrize("step", [masks.SEAL_ROUND.path, replicas.VOTE.path])
+def test_revocation_after_the_seal_holds_the_blocks_of_the_site(step):
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, step)
+        simulation.workload.sites[3].node.crash()
+
+        request = membership.SiteName(name="site-3")
+        await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+
+        record = await wait_for_record(simulation, number)
+        assert get_hold_reasons(record) == dict.fromkeys(LAST_SITE_BLOCKS, "sealed_site_revoked")
+
+    run_without_history(scenario)
+
+
+def test_settings_after_the_seal_only_hold_blocks():
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, replicas.VOTE.path)
+
+        change = control.SettingsChange(values={"rounds.min_contributors": 3, "frozen.trunk": True})
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+
+        reasons = get_hold_reasons(await wait_for_record(simulation, number))
+        assert reasons == {"trunk": "frozen", "encoder.image": "too_few_contributors"}
+
+    run_without_history(scenario)
+
+
+async def change_roster(simulation, sites=(), removed_names=()):
+    node = simulation.cluster.mask_nodes[0]
+    task = node.loop.create_task(node.service.store.change_roster(sites, removed_names))
+    await simulation.wait_until(task.done, "the roster changes")
+    task.result()
+
+
+def test_site_that_leaves_the_roster_is_refused_before_the_seal():
+    async def scenario(simulation):
+        number = await pause_complete_round(simulation)
+        simulation.auditor.is_void_justified = True
+        simulation.workload.sites[3].node.crash()
+
+        await change_roster(simulation, removed_names=["site-3"])
+        await set_paused(simulation, False)
+
+        record = await wait_for_record(simulation, number)
+        assert record.ledger.updates_by_site.keys() == SITES - {"site-3"}
+        assert get_hold_reasons(record) == {}
+
+    run_without_history(scenario)
+
+
+def test_new_capacity_does_not_refuse_a_round_whose_updates_all_have_the_old_one():
+    async def scenario(simulation):
+        number = await pause_complete_round(simulation)
+
+        await change_roster(simulation, [LARGE_SITE])
+        await set_paused(simulation, False)
+
+        record = await wait_for_record(simulation, number)
+        assert (record.ledger.updates_by_site.keys(), get_hold_reasons(record)) == (SITES, {})
+
+    run_without_history(scenario)
+
+
+def test_updates_with_different_capacities_are_never_added():
+    async def scenario(simulation):
+        number, site = await pause_complete_round(simulation), simulation.workload.sites[3]
+        other_nodes = [other.node for other in simulation.workload.sites[:3]]
+        for node in other_nodes:
+            node.crash()
+        request = operators.VersionNumber(number=number)
+        await connect_operator(simulation).call(operators.CLOSE_ROUND, request)
+        await simulation.wait_until(
+            lambda: get_open_round(simulation).updates.keys() == {site.name}, "one is accepted"
+        )
+
+        await change_roster(simulation, [LARGE_SITE])
+        for node in other_nodes:
+            node.start()
+        await asyncio.sleep(10)
+        simulation.auditor.is_void_justified, update = True, site.updates[-1]
+        await set_paused(simulation, False)
+
+        record = await wait_for_record(simulation, number + 1)
+        assert record.ledger.updates_by_site.keys() == SITES - {site.name}
+        assert get_hold_reasons(record) == {}
+        assert update.outcome.refusal_reason == "invalid_envelope"
+
+    run_without_history(scenario)
