@@ -64,13 +64,15 @@ With 200 sites that reconnect all the time, a worker's garbage fell from 65,000 
 The leader also had a cycle between a compacted group and its uploads, about 40 objects for each update. An accepted
 upload now leaves its group; only a dissolved group still waits for a collection.
 
-Two runs of 4,000 sites on 12 overloaded cores followed; [Scaling](../docs/scaling.md#site-count) has their figures.
+Two runs of 4,000 sites on 12 overloaded cores followed, and neither completed. The one with 9 workers lost a term, and was
+stopped in its first download at 38 GB. The one with 24 verified round 1 at 0.68 server CPU s for each site, peaked at
+47 GB, and lost three terms.
 
 | Observation | Change |
 |---|---|
 | The first guess was that pauses would be short without garbage. Live objects alone made them 1-2.3 CPU s. | The interval is 500 times the expected pause, up to 15 minutes. |
 | In the first run, the replicas held 21,000 sockets after a lost term, handshakes ended after 48 s or more, and two more terms were lost. Both steps of a handshake waited in one queue. | The second step has its own queue, and retries slow down with the site count. In the second run, the successor kept its term and committed after 3 minutes. That run also had fewer processes. |
-| In the second run, the term ended during the only full collection, of 1.55 CPU s. | One that is expected to exceed 0.4 s waits until the process is idle. No run of 4,000 sites has had this change. |
+| In the second run, the term ended during the only full collection, of 1.55 CPU s. | One that is expected to exceed 0.4 s waits until the process is idle. |
 
 `find_missing_versions` seemed quadratic in one profile, but a collection had only started inside it.
 
@@ -98,6 +100,11 @@ and 34 server CPU ms for each site. The leader's longest collection took 0.72 CP
 
 A sampling profile attributes 10-16% to `time.thread_time` in `measure_steps`. A call takes only 0.7 µs, so those samples
 are probably waits for a core.
+
+On 32 idle cores, the whole benchmark then completed twice; [Scaling](../docs/scaling.md#site-count) has the figures.
+A site still costs 70-80 ms more among 4,000 than among 400. That is twice the cost with a tiny model and two
+workers, so most of it is probably the workers': a site keeps only 12 idle connections to 24 workers, and repeats the
+other handshakes in each direction. This was not profiled.
 
 ## Small blocks
 
