@@ -115,6 +115,29 @@ def test_deadline_run_verifies_stale_refused_resumed_and_held_updates(start_simu
     assert report["min_duty_cycle"] <= report["median_duty_cycle"] < 0.4
 
 
+def test_masked_shards_verify_sums_and_the_hold_of_a_dominated_block(start_simulation, tmp_path):
+    (path := tmp_path / "workload.toml").write_text('extends = "tuvara"\nexample_count_sigma = 2')
+    sites = build_sites(resize_sites(load_workload(str(path)), 12))
+    blocks = {name for site in sites for name in site.example_counts}
+    counts = [[site.example_counts.get(name, 0) for site in sites] for name in blocks]
+    assert {max(values) > 0.8 * sum(values) for values in counts} == {False, True}
+    arguments = path, *SMALL_TUVARA[1:], "--secure-aggregation"
+    paths = read_output(start_simulation(*arguments, "--write-federation", tmp_path)).split()
+
+    with (
+        LocalCluster(*paths, tmp_path / "cluster", 1, 2, partitionable=False) as cluster,
+        contextlib.closing(PortReservations()) as ports,
+    ):
+        arguments += "--rounds", 2, "--federation", cluster.federation_directory
+        arguments += "--site-processes", 1, "--driver", f"{HOST}:{ports.reserve_port()}"
+        follower = start_simulation(*arguments, "--shard", "1/2")
+        report = read_report(start_simulation(*arguments, "--shard", "0/2"))
+        read_output(follower)
+
+    assert report["verified_every_element"]
+    assert report["counted_site_count"] == 12
+
+
 def test_continuous_run_uploads_before_the_deadline(start_simulation, tmp_path):
     # An upload takes 0.6 s of 12 s, and a pause 0.16 s for each block.
     workload = DEADLINE_WORKLOAD.replace("per_second = 10", "per_second = 0.75")
