@@ -4,13 +4,20 @@ import numpy as np
 import pytest
 
 from blockfed.aggregation.optimizers import advance_chunk
-from blockfed.codec.kernels import fold_payloads, view_bytes
+from blockfed.codec.kernels import add_rounded_products, fold_payloads, view_bytes
+from blockfed.codec.masked import compute_scale
 from blockfed.model.config import EncodingConfig
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.reference import Contribution, Reference
 from blockfed.simulation.values import ValueTable
-from blockfed.simulation.workload import ValueKind, load_workload, scale_workload
+from blockfed.simulation.workload import (
+    MAX_MASKED_DELTA,
+    ValueKind,
+    load_workload,
+    resize_sites,
+    scale_workload,
+)
 
 WORKLOAD = scale_workload(load_workload("tuvara"), 0.0001, None)
 LAYOUT = build_layout(WORKLOAD)
@@ -53,6 +60,28 @@ def check_chunks(reference, chunks, updates=FRESH):
     parent = sample_chunks(reference, [generate_initial_chunk(chunk) for chunk in LAYOUT.chunks])
     counted = [Contribution(site, base_version) for site, base_version, _ in updates]
     return list(reference.check_version(4, parent, sample_chunks(reference, chunks), counted))
+
+
+def test_masked_reference_accepts_ring_rounding_but_no_missing_site_or_wrong_staleness():
+    workload = resize_sites(WORKLOAD, 12).replace(is_masked=True, example_count_sigma=0)
+    sites, reference = build_sites(workload), Reference(workload, LAYOUT, round_bytes=0)
+    scale = compute_scale(MAX_MASKED_DELTA, 2**14)
+    parent = [generate_initial_chunk(chunk) for chunk in LAYOUT.chunks]
+
+    def compute_step(chunk):
+        members = [site for site in sites if chunk.block in site.example_counts]
+        units = np.zeros(chunk.value_count, np.uint32)
+        for site in members:
+            add_rounded_products(units, TABLE.get_delta(site.index, 1, chunk), 1000 / scale)
+        return (units.view(np.int32) * (scale / 1000 / len(members))).astype(np.float32)
+
+    chunks = [parent[chunk.index] + compute_step(chunk) for chunk in LAYOUT.chunks]
+    samples = sample_chunks(reference, parent), sample_chunks(reference, chunks)
+    first, *others = [Contribution(site, 1, masked_staleness=0) for site in sites]
+
+    assert not list(reference.check_version(4, *samples, [first, *others]))
+    assert list(reference.check_version(4, *samples, others))
+    assert list(reference.check_version(4, *samples, [Contribution(sites[0], 1, 1), *others]))
 
 
 def replace_lightest_site(*updates):
