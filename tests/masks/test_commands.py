@@ -81,7 +81,9 @@ def test_three_parties_set_up_the_service_and_replace_its_key(tmp_path, ports, s
     with Operator(tmp_path / "federation") as operator:
         operator.enroll_sites(dict.fromkeys("abc", ()), tmp_path, timeout=TIMEOUT)
         nodes = start_service("a")
+        assert "has no mask_service_key" in run_blockfed("site", "check", tmp_path / "b").stdout
         run("masks", "add-local-sites", "b", "c", TIMEOUT_OPTION)
+        assert "weight limit is 4096" in run_blockfed("site", "check", tmp_path / "b").stdout
         commit_round(0.3)
         for node in nodes:
             node.kill()

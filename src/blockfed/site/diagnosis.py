@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from blockfed.client.connection import open_network
+from blockfed.client.fetch import fetch_profile
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
@@ -20,7 +21,8 @@ from blockfed.protocol.membership import RoundRequirements
 from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.security.renewal import read_certificate
 from blockfed.site.directory_check import check_site_directory
-from blockfed.site.policy import read_policy
+from blockfed.site.masking import UpdateMask, fetch_masking_parameters
+from blockfed.site.policy import PolicyError, read_policy
 from blockfed.site.tls_diagnostics import (
     CheckError,
     check_identity,
@@ -194,6 +196,8 @@ class Diagnosis:
         if not requirements.workers:
             self._add_finding("workers", "none is running", "Tell the operator.")
         await self._check_nodes("workers", requirements.workers)
+        with self._record_failure("masking"):
+            await self._check_masking(leader)
         with self._record_failure("link"):
             seconds = select_probe_seconds(self._network.pool.path.scale_handshake_seconds(0.5))
             upload_rate = await _measure_rate(partial(self._send_probe, replicas[0]), seconds)
@@ -201,6 +205,22 @@ class Diagnosis:
                 self._add_finding("path", describe_path(statistics))
             download_rate = await _measure_rate(partial(self._read_probe, replicas[0]), seconds)
             self._findings.append(assess_link(requirements, upload_rate, download_rate))
+
+    async def _check_masking(self, leader: LeaderClient) -> None:
+        if any(finding.subject == "policy" for finding in self._findings):
+            return
+        try:
+            async with asyncio.timeout(4 * REQUEST_TIMEOUT_SECONDS):  # a schema can be large
+                profile = await fetch_profile(leader)
+                parameters = await fetch_masking_parameters(self._directory, leader, profile)
+            if parameters:
+                UpdateMask(self._directory, parameters, parameters.latest_number)
+                self._add_finding("masking", f"the weight limit is {parameters.weight_limit:g}")
+        except TimeoutError:
+            problem = f"no answer: {leader.describe_errors()}"
+            raise CheckError(problem, "Tell the operator.") from None
+        except (ConfigurationError, PolicyError) as error:
+            raise CheckError(str(error), "Until then, no update is sent.") from None
 
     async def _send_probe(self, address: Address, deadline: float) -> int:
         payload, frame_count = memoryview(bytes(membership.PROBE_FRAME_BYTES)), 0
