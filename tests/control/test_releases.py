@@ -15,7 +15,12 @@ from blockfed.errors import ConfigurationError
 from blockfed.operator.roster import RosterEntry, parse_roster
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
 from blockfed.protocol.versioning import RELEASE
-from tests.control.harness import TIMEOUT_SECONDS, create_cluster, run_command, submit_increment
+from tests.control.harness import (
+    TIMEOUT_SECONDS,
+    create_cluster,
+    run_command,
+    submit_increment,
+)
 from tests.support import run_blockfed
 
 XRAY = "encoder.xray"

@@ -27,7 +27,9 @@ def test_credentials_carry_the_identity_and_only_nodes_may_serve(tmp_path, autho
     credentials = Credentials(tmp_path / "peer")
     usages = credentials.certificate.extensions.get_extension_for_class(x509.ExtendedKeyUsage).value
     assert credentials.peer == peer
-    assert (ExtendedKeyUsageOID.SERVER_AUTH in usages) == (role in (Role.REPLICA, Role.WORKER))
+    assert (ExtendedKeyUsageOID.SERVER_AUTH in usages) == (
+        role in (Role.REPLICA, Role.WORKER, Role.MASK)
+    )
     assert credentials.certificate.not_valid_before_utc < datetime.now(UTC) - timedelta(hours=23)
     assert (tmp_path / "peer/ca.pem").read_bytes() == authority.certificate_pem
     assert (tmp_path / "peer/credential.pem").stat().st_mode & 0o777 == 0o600
@@ -77,11 +79,9 @@ def test_missing_or_mismatched_key_names_the_cause(tmp_path, authority):
 
 
 @pytest.mark.parametrize("role", Role)
-def test_only_the_monitor_which_cannot_renew_is_valid_as_long_as_the_authority(
-    tmp_path, authority, role
-):
+def test_only_a_role_that_cannot_renew_is_valid_as_long_as_the_authority(tmp_path, authority, role):
     authority.issue_credentials(Peer(role, "a", generate_credential_id()), tmp_path / "peer")
 
     authority_expiry = x509.load_pem_x509_certificate(authority.certificate_pem).not_valid_after_utc
     expiry = Credentials(tmp_path / "peer").certificate.not_valid_after_utc
-    assert (expiry >= authority_expiry) == (role is Role.MONITOR)
+    assert (expiry >= authority_expiry) == (role in (Role.MONITOR, Role.MASK))

@@ -24,6 +24,7 @@ from blockfed.cli.output import (
     print_table,
 )
 from blockfed.errors import ConfigurationError
+from blockfed.model.ledger import Action
 from blockfed.operator import audit
 from blockfed.operator.operator import Operator
 
@@ -71,7 +72,21 @@ def list_actions(
 ) -> None:
     """List every operator action since the federation was created."""
     with Operator(directory) as operator:
-        actions = audit.list_actions(operator, timeout)
+        _print_actions(operator.list_actions(timeout), as_json, as_csv)
+
+
+def list_certificate_actions(
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+    as_csv: CsvOption = False,
+) -> None:
+    """List every enrollment, certificate renewal, revocation and rotation."""
+    with Operator(directory) as operator:
+        _print_actions(operator.list_certificate_actions(timeout), as_json, as_csv)
+
+
+def _print_actions(actions: Iterable[Action], as_json: bool, as_csv: bool) -> None:
     rows = (
         (
             action.sequence,

@@ -66,7 +66,10 @@ def reissue_node(
     if changed_paths:
         print("These files name the new address. Copy them to their nodes and restart those first:")
         print("\n".join(f"  {path}" for path in changed_paths))
-        print("Sites that use no gateway need the new connection.json.")
+        print(
+            "Once it runs, tell the sites with `blockfed node announce`. A site that misses the "
+            "move of every replica needs the new connection.json."
+        )
     if address:
         _print_gateway_reminder(directory)
 

@@ -9,6 +9,7 @@ from blockfed.transport.threaded import ThreadedNetwork
 from blockfed.transport.tls import Credentials
 
 NODES_DIRECTORY_NAME = "nodes"
+MASK_CREDENTIALS_DIRECTORY_NAME = "mask-credentials"
 REPLICA_FILE_NAME = "replica.json"
 CONNECTION_FILE_NAME = "connection.json"
 GATEWAY_FILE_NAME = "gateway.json"  # in the operator's directory, if sites use a gateway

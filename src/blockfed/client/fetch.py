@@ -266,6 +266,7 @@ class VersionFetcher:
         request = request.replace(poll_seconds=leader.poll_seconds)
         reply = await leader.call(GET_VERSION, request)
         leader.poll_seconds = reply.poll_seconds
+        self._downloader.move_replicas(leader.replicas)
         self._downloader.timeout = TRANSFER_TIMEOUT_SECONDS * leader.load_factor
         self._downloader.stream_count = choose_stream_count(leader.load_factor)
         if reply.attestation and reply.attestation.supersedes(leader.attestation):

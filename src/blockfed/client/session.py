@@ -9,6 +9,7 @@ from concurrent.futures import CancelledError, Future
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from blockfed.client.announcements import AnnouncementFollower
 from blockfed.client.connection import open_network
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import BlockfedError
@@ -25,6 +26,13 @@ class Session:
         self.directory = Path(directory).absolute()  # the caller may change directory
         self._network, self.connection = open_network(self.directory)
         self._leader = LeaderClient(self._network, self.connection.replicas)
+        credentials = self._network.credentials
+        self._renewer = Renewer(
+            self.directory, self._write_credential, credentials, self._report_renewal
+        )
+        self._follower = AnnouncementFollower(
+            self.directory, credentials.peer.role, self._leader, self._renewer
+        )
         self._stop_requested = asyncio.Event()
         self._is_closed = False
         self._scheduling_lock = threading.RLock()  # no call is scheduled after the stop request
@@ -49,6 +57,10 @@ class Session:
         if not was_closed:
             self._loop.call_soon_threadsafe(self._stop_requested.set)
             self._thread.join()
+
+    def refresh_directory(self, timeout: float | None = None) -> None:
+        """Adopt a new certificate authority and new replica addresses, as each fetch also does."""
+        self.run_coroutine(self._follower.adopt_announcement(), timeout)
 
     def run_coroutine(
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
@@ -95,6 +107,9 @@ class Session:
     async def _write_credential(self) -> None:
         await request_certificate(self._leader, self.directory)
 
+    async def _report_renewal(self, directory: Path) -> None:
+        """The leader logs the certificates that it signs."""
+
     async def _run_with_timeout(
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
     ) -> Result:
@@ -109,12 +124,13 @@ class Session:
             raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
 
     async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
-        renewer = Renewer(self.directory, self._write_credential, self._network.credentials)
         async with self._network:
-            renewal = asyncio.create_task(renewer.run())
+            tasks = [asyncio.create_task(job.run()) for job in (self._renewer, self._follower)]
             started.set_result(asyncio.get_running_loop())
             await self._stop_requested.wait()
             await self._stop_background_work()
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(renewer.lock.acquire(), RENEWAL_GRACE_SECONDS)
-            await cancel_tasks([renewal])
+                async with asyncio.timeout(RENEWAL_GRACE_SECONDS):
+                    await self._follower.lock.acquire()
+                    await self._renewer.lock.acquire()
+            await cancel_tasks(tasks)

@@ -48,6 +48,7 @@ def invite_sites(
                 **entry.model_dump(),
                 credential_id=generate_credential_id(),
                 state=SiteState.INVITED,
+                authority_generation=authority.generation,
                 invitation_expires_at=time.time() + validity.total_seconds(),
             )
             for entry in entries[start : start + MAX_SITES_PER_REQUEST]

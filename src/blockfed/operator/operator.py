@@ -20,7 +20,7 @@ from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import Action
 from blockfed.model.record import describe_validation_error
-from blockfed.operator import audit, invitation, lineage, recovery, revocation
+from blockfed.operator import audit, invitation, lineage, recovery, revocation, rotation
 from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
 from blockfed.operator.evaluations import EvaluationTable
 from blockfed.operator.model_card import ModelCard, build_model_card
@@ -49,6 +49,7 @@ from blockfed.security.authority import (
     CertificateAuthority,
     generate_credential_id,
 )
+from blockfed.security.renewal import report_renewal
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
 
@@ -71,6 +72,14 @@ class Operator(OperatorSession):
 
     def list_actions(self, timeout: float | None = None) -> list[Action]:
         return audit.list_actions(self, timeout)
+
+    def list_certificate_actions(self, timeout: float | None = None) -> list[Action]:
+        """Return the enrollments, renewals, revocations and rotations in the audit log."""
+        return [
+            a
+            for a in self.list_actions(timeout)
+            if a.command.startswith(audit.CERTIFICATE_COMMANDS)
+        ]
 
     def verify_history(self, timeout: float | None = None) -> audit.Verification:
         return audit.verify_history(self, timeout)
@@ -250,6 +259,21 @@ class Operator(OperatorSession):
             self.call(membership.REVOKE_CREDENTIAL, request, timeout)
         record_revocations(self.directory, credential_ids)
 
+    def rotate_authority(self, timeout: float | None = None) -> int:
+        """Sign with a new key from now on, and return its generation. The old one stays trusted."""
+        return rotation.rotate_authority(self, timeout)
+
+    def get_authority_status(self, timeout: float | None = None) -> rotation.AuthorityStatus:
+        return rotation.get_authority_status(self, timeout)
+
+    def retire_authority(self, timeout: float | None = None) -> None:
+        """Stop trusting the previous authority. Raises while a site or a node still needs it."""
+        rotation.retire_authority(self, timeout)
+
+    def announce_replicas(self, timeout: float | None = None) -> list[str]:
+        """Announce the addresses in `connection.json`. Returns the sites that still lack them."""
+        return rotation.announce_replicas(self, timeout)
+
     def enroll_sites(
         self,
         sites: Mapping[str, Sequence[str]],
@@ -262,19 +286,20 @@ class Operator(OperatorSession):
 
         This is for sites that the operator runs, as in tests. A hospital makes its own key.
         """
+        authority = CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
         try:
             records = [
                 SiteRecord(
                     name=name,
                     credential_id=generate_credential_id(),
                     modalities=tuple(modalities),
+                    authority_generation=authority.generation,
                     weight_multiplier=weight_multiplier,
                 )
                 for name, modalities in sites.items()
             ]
         except ValidationError as error:
             raise ConfigurationError(f"invalid site: {describe_validation_error(error)}") from None
-        authority = CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
         for start in range(0, len(records), MAX_SITES_PER_REQUEST):
             batch = SiteBatch(sites=tuple(records[start : start + MAX_SITES_PER_REQUEST]))
             self.call(ADD_SITES, batch, timeout)
@@ -291,6 +316,10 @@ class Operator(OperatorSession):
             CertificateAuthority(path).issue_credentials(peer, self.directory)
         else:
             await super()._write_credential()
+
+    async def _report_renewal(self, directory: Path) -> None:
+        if (directory / AUTHORITY_DIRECTORY_NAME).exists():
+            await report_renewal(self._leader, directory)
 
     async def _poll_progress(self, endpoint: Call[Request, Progress], request: Request) -> int:
         while (number := (await self._leader.call(endpoint, request)).number) is None:

@@ -3,6 +3,9 @@
 import math
 from collections.abc import Sequence
 
+from cryptography import x509
+
+from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.reader import VersionReader
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
@@ -17,9 +20,12 @@ from blockfed.protocol.operators import (
     VersionNumber,
 )
 from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
+from blockfed.storage.records import read_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
 from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
+
+HANDSHAKE_TIMEOUT_SECONDS = 5
 
 
 class OperatorSession(VersionReader):
@@ -41,6 +47,19 @@ class OperatorSession(VersionReader):
             return self.run_coroutine(client.call(endpoint, request), timeout)
         except TimeoutError:
             raise TimeoutError(client.describe_errors() or f"{address} does not answer") from None
+
+    def fetch_server_certificate(self, address: Address) -> x509.Certificate:
+        fetch = self._network.fetch_server_certificate(address, HANDSHAKE_TIMEOUT_SECONDS)
+        return self.run_coroutine(fetch, None)
+
+    def reload_connection(self) -> None:
+        """Use the addresses that `blockfed node reissue` has written since this session began."""
+
+        async def move_replicas() -> None:
+            self._leader.move_replicas(self.connection.replicas)
+
+        self.connection = read_record(self.directory / CONNECTION_FILE_NAME, Connection)
+        self.run_coroutine(move_replicas(), None)
 
     def download_chunks(
         self, digests: Sequence[Digest], store: StoreChunk, timeout: float | None = None

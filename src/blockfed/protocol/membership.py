@@ -31,6 +31,9 @@ class SiteRecord(Record):
     invitation_expires_at: FiniteFloat = 0  # Unix time
     join_key_digest: Digest | None = None  # of the public key that used the token
     is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block; from level 2
+    # What the site has adopted, as in `announcements.Adoption`. Both need level 2.
+    authority_generation: Annotated[int, OMIT_IF_EMPTY] = 0
+    replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""
 
 
 class SiteBatch(Record):

@@ -5,7 +5,7 @@ deterministic simulation. There are three kinds of endpoint: a `Call` exchanges 
 an `Upload` appends frames to its request, and a `Download` replies with frames.
 """
 
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Collection, Iterable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from enum import StrEnum
@@ -75,6 +75,12 @@ class Address(Record):
 
     def __str__(self) -> str:
         return f"{self.node} ({self.host}:{self.port})"
+
+
+def replace_addresses(addresses: Iterable[Address], changes: Iterable[Address]) -> list[Address]:
+    """Return `addresses` in order, each replaced by any of `changes` that has the same node."""
+    changes_by_node = {address.node: address for address in changes}
+    return [changes_by_node.get(address.node, address) for address in addresses]
 
 
 class Empty(Record):

@@ -266,6 +266,7 @@ class VersionOffer(Record):
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
     attestation: Attestation | None = None  # of the latest version
+    announcement_digest: Annotated[str, OMIT_IF_EMPTY] = ""
     feature_level: int = 1  # as in `SiteProfile`
     upload_encodings: tuple[str, ...] = ()  # likewise
     frozen_blocks: tuple[str, ...] = ()

@@ -3,12 +3,13 @@
 import hmac
 import ipaddress
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
@@ -22,10 +23,12 @@ from blockfed.transport.tls import (
     CREDENTIAL_FILE_NAME,
     build_subject,
     get_wildcard_name,
+    read_certificates,
 )
 
 AUTHORITY_DIRECTORY_NAME = "authority"
 CA_KEY_FILE_NAME = "ca-key.pem"
+SUCCESSOR_FILE_NAME = "generation-{}.pem"
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 AUTHORITY_VALIDITY = timedelta(days=20 * 365)
 CERTIFICATE_VALIDITY = timedelta(days=2 * 365)
@@ -64,23 +67,71 @@ def write_credentials(
     write_certificate(directory, key, certificate_pem)
 
 
+def encode_certificates(certificates: Iterable[x509.Certificate]) -> bytes:
+    return b"".join(item.public_bytes(serialization.Encoding.PEM) for item in certificates)
+
+
+def is_issued_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (InvalidSignature, TypeError, ValueError):
+        return False
+    return True
+
+
 class CertificateAuthority:
-    """The `ca.pem` and `ca-key.pem` in `directory`."""
+    """Signs as the first certificate of the `ca.pem` in `directory`.
+
+    The initial key is `ca-key.pem`. Each later one has a `generation-N.pem`, with its certificate
+    and its links: each generation's key, signed by its predecessor. Every issued certificate is
+    followed by the links, so a peer that trusts only an earlier generation accepts it.
+    """
 
     def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.reload_files()
+
+    @property
+    def generation(self) -> int:
+        return len(self._links)
+
+    def reload_files(self) -> None:
+        key_path, links = self.directory / CA_KEY_FILE_NAME, list[x509.Certificate]()
         try:
-            self.certificate_pem = (directory / CA_FILE_NAME).read_bytes()
-            self._certificate = x509.load_pem_x509_certificate(self.certificate_pem)
-            key_pem = (directory / CA_KEY_FILE_NAME).read_bytes()
-            key = serialization.load_pem_private_key(key_pem, password=None)
+            certificate_pem = (self.directory / CA_FILE_NAME).read_bytes()
+            certificate = x509.load_pem_x509_certificate(certificate_pem)
+            if path := self.index_successors().get(encode_certificates([certificate]).decode()):
+                key_path, links = path, read_certificates(path)[1:]
+            key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
         except (OSError, TypeError, ValueError) as error:
-            message = f"cannot load the certificate authority in {directory}: {error}"
+            message = f"cannot load the certificate authority in {self.directory}: {error}"
             raise ConfigurationError(message) from error
-        is_match = key.public_key() == self._certificate.public_key()
+        is_match = key.public_key() == certificate.public_key()
         if not (is_match and isinstance(key, ec.EllipticCurvePrivateKey)):
-            message = f"{directory / CA_KEY_FILE_NAME} is not the EC key of {CA_FILE_NAME}"
-            raise ConfigurationError(message)
-        self._key = key
+            raise ConfigurationError(f"{key_path} is not the EC key of {CA_FILE_NAME}")
+        self.certificate_pem, self._certificate = certificate_pem, certificate
+        self._key, self._links = key, links
+
+    def index_successors(self) -> dict[str, Path]:
+        """Return the file of each generation after the initial one, by its PEM certificate."""
+        paths = self.directory.glob(SUCCESSOR_FILE_NAME.format("*"))
+        return {encode_certificates(read_certificates(path)[:1]).decode(): path for path in paths}
+
+    def prepare_successor(self) -> Path:
+        """Return the next generation's file, which is created once. It does not sign yet."""
+        path = self.directory / SUCCESSOR_FILE_NAME.format(self.generation + 1)
+        if not path.exists():
+            # With one subject, a link is self-issued, which a path length of 0 permits (RFC 5280).
+            key, subject = generate_private_key(), self._certificate.subject
+            builder = _start_certificate(
+                subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True
+            )
+            certificates = (
+                self._finish_certificate(builder, signer) for signer in (key, self._key)
+            )
+            chain_pem = encode_certificates([*certificates, *self._links])
+            write_file_durably(path, encode_private_key(key) + chain_pem)
+        return path
 
     @classmethod
     def create(cls, directory: Path, name: str) -> Self:
@@ -101,12 +152,17 @@ class CertificateAuthority:
         return cls(directory)
 
     def copy_to(self, directory: Path) -> None:
-        write_file_durably(create_directory(directory) / CA_FILE_NAME, self.certificate_pem)
-        write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(self._key))
+        create_directory(directory)
+        key_paths = self.directory / CA_KEY_FILE_NAME, *self.index_successors().values()
+        for path in (*key_paths, self.directory / CA_FILE_NAME):
+            write_file_durably(directory / path.name, path.read_bytes())
 
     def derive_secret(self, purpose: str) -> bytes:
-        """Return a secret for `purpose` that every holder of the authority's key derives alike."""
-        key = self._key.private_numbers().private_value.to_bytes(self._key.key_size // 8 + 1)
+        """Return a secret for `purpose` that is the same for every holder and generation."""
+        key_pem = (self.directory / CA_KEY_FILE_NAME).read_bytes()
+        initial_key = serialization.load_pem_private_key(key_pem, password=None)
+        assert isinstance(initial_key, ec.EllipticCurvePrivateKey)
+        key = initial_key.private_numbers().private_value.to_bytes(initial_key.key_size // 8 + 1)
         return hmac.digest(key, purpose.encode(), "sha256")
 
     def sign_public_key(
@@ -145,22 +201,26 @@ class CertificateAuthority:
         validity: timedelta | None = None,
     ) -> bytes:
         validity = validity or CERTIFICATE_VALIDITY
-        # With the authority's start, a certificate from a clock that jumped ahead stays valid.
-        start = min(self._certificate.not_valid_before_utc, _get_backdated_time())
         builder = _start_certificate(subject, public_key, validity, is_authority=False)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if server_names:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             builder = builder.add_extension(x509.SubjectAlternativeName(server_names), False)
-        key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
-        certificate = (
+        builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        return encode_certificates([self._finish_certificate(builder, self._key), *self._links])
+
+    def _finish_certificate(
+        self, builder: x509.CertificateBuilder, key: ec.EllipticCurvePrivateKey
+    ) -> x509.Certificate:
+        # With the authority's start, a certificate from a clock that jumped ahead stays valid.
+        start = min(self._certificate.not_valid_before_utc, _get_backdated_time())
+        key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
+        return (
             builder.issuer_name(self._certificate.subject)
             .not_valid_before(start)
             .add_extension(key_id, critical=False)
-            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .sign(self._key, hashes.SHA256())
+            .sign(key, hashes.SHA256())
         )
-        return certificate.public_bytes(serialization.Encoding.PEM)
 
 
 def _build_common_name(name: str) -> x509.Name:

@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from blockfed.errors import BlockfedError
+from blockfed.protocol.announcements import REPORT_RENEWAL, Authorities, SelfRenewal
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE, SigningRequest
 from blockfed.security.authority import (
@@ -23,6 +24,7 @@ from blockfed.security.authority import (
     generate_private_key,
     write_certificate,
 )
+from blockfed.security.trust import read_generation, store_authorities
 from blockfed.storage.files import write_file_durably
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import CREDENTIAL_FILE_NAME, RENEWAL_KEY_FILE_NAME, Credentials
@@ -30,6 +32,7 @@ from blockfed.transport.tls import CREDENTIAL_FILE_NAME, RENEWAL_KEY_FILE_NAME, 
 RENEWAL_MARGIN = CERTIFICATE_VALIDITY / 2
 CHECK_INTERVAL_SECONDS = 3600
 RESUME_INTERVAL_SECONDS = 10  # of an incomplete renewal, whose old key may be refused already
+REPORT_TIMEOUT_SECONDS = 30
 LOCK_POLL_SECONDS = 0.05
 LOCK_FILE_NAME = "renewal.lock"
 
@@ -72,15 +75,37 @@ async def request_certificate(leader: LeaderClient, directory: Path) -> None:
         key_path.unlink()
 
 
-def _prepare_key(path: Path, old_certificate: x509.Certificate) -> ec.EllipticCurvePrivateKey:
-    """Return the key of an incomplete renewal, or else save a new one to `path`."""
+async def report_renewal(leader: LeaderClient, directory: Path) -> None:
+    """Add the certificate in `directory`, which its holder has signed itself, to the audit log."""
+    certificate = read_certificate(directory)
+    report = SelfRenewal(
+        subject=certificate.subject.rfc4514_string(),
+        serial_number=f"{certificate.serial_number:x}",
+        valid_until=certificate.not_valid_after_utc.isoformat(),
+    )
+    try:
+        async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
+            await leader.call(REPORT_RENEWAL, report)
+    except (RequestError, TimeoutError) as error:
+        logger.warning("the audit log lacks the renewal %s: %r", report, error)
+
+
+def _find_pending_key(
+    path: Path, old_certificate: x509.Certificate
+) -> ec.EllipticCurvePrivateKey | None:
+    """Return the key of an incomplete renewal."""
     with suppress(FileNotFoundError):
         key = load_pem_private_key(path.read_bytes(), password=None)
         is_in_use = key.public_key() == old_certificate.public_key()  # its renewal is complete
         if isinstance(key, ec.EllipticCurvePrivateKey) and not is_in_use:
             return key
-    key = generate_private_key()
-    write_file_durably(path, encode_private_key(key))
+    return None
+
+
+def _prepare_key(path: Path, old_certificate: x509.Certificate) -> ec.EllipticCurvePrivateKey:
+    if (key := _find_pending_key(path, old_certificate)) is None:
+        key = generate_private_key()
+        write_file_durably(path, encode_private_key(key))
     return key
 
 
@@ -106,12 +131,14 @@ class Renewer:
         directory: Path,
         write_credential: Callable[[], Awaitable[None]],
         credentials: Credentials | None = None,
+        on_renewal: Callable[[Path], Awaitable[None]] | None = None,
     ) -> None:
         """`credentials`, if given, follows the file."""
         self.lock = asyncio.Lock()  # held during a renewal
         self._directory = directory
         self._write_credential = write_credential
         self._credentials = credentials
+        self._on_renewal = on_renewal
 
     async def run(self) -> NoReturn:
         while True:
@@ -123,15 +150,31 @@ class Renewer:
         try:
             async with self.lock:
                 self._reload_credentials()
-                if (seconds := get_seconds_to_renewal(self._directory)) <= 0:
-                    await self._write_credential()
-                    logger.info("renewed the certificate in %s", self._directory)
+                seconds = get_seconds_to_renewal(self._directory)
+                key_path = self._directory / RENEWAL_KEY_FILE_NAME
+                if seconds <= 0 or _find_pending_key(key_path, read_certificate(self._directory)):
+                    await self._renew_credential()
                 self._reload_credentials()
         except (BlockfedError, OSError, ValueError) as error:
             logger.warning("cannot renew the certificate in %s: %s", self._directory, error)
             is_incomplete = (self._directory / RENEWAL_KEY_FILE_NAME).exists()
             return RESUME_INTERVAL_SECONDS if is_incomplete else CHECK_INTERVAL_SECONDS
         return seconds if seconds > 0 else CHECK_INTERVAL_SECONDS
+
+    async def adopt_authorities(self, authorities: Authorities) -> None:
+        """Trust `authorities`, and replace a certificate of an earlier generation."""
+        async with self.lock:
+            await asyncio.to_thread(store_authorities, self._directory, authorities)
+            if read_generation(self._directory) < authorities.generation:
+                await self._renew_credential()
+            self._reload_credentials()
+
+    async def _renew_credential(self) -> None:
+        await self._write_credential()
+        logger.info("renewed the certificate in %s", self._directory)
+        self._reload_credentials()
+        if self._on_renewal:
+            await self._on_renewal(self._directory)
 
     def _reload_credentials(self) -> None:
         if self._credentials:

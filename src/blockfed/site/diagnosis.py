@@ -19,7 +19,6 @@ from blockfed.protocol import membership
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RoundRequirements
 from blockfed.protocol.rpc import Address, Empty, Frame
-from blockfed.security.renewal import read_certificate
 from blockfed.site.directory_check import check_site_directory
 from blockfed.site.masking import UpdateMask, fetch_masking_parameters
 from blockfed.site.policy import PolicyError, read_policy
@@ -32,7 +31,7 @@ from blockfed.site.tls_diagnostics import (
 from blockfed.transport.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.sockets import TcpStatistics
-from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
+from blockfed.transport.tls import CREDENTIAL_FILE_NAME
 
 REQUEST_TIMEOUT_SECONDS = 15
 MAX_CLOCK_OFFSET_SECONDS = 3600  # certificates tolerate a day
@@ -63,7 +62,6 @@ class Diagnosis:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._network, self._connection = open_network(directory)
-        self._authority = read_certificate(directory, CA_FILE_NAME)
         self._findings: list[Finding] = []
         self._clock_offset_seconds = 0.0  # how far this machine is ahead of the replicas
         # Only this network ignores dates, so that it can read the time despite a wrong clock.
@@ -125,6 +123,10 @@ class Diagnosis:
         for error in (reply for reply in replies if isinstance(reply, RequestError)):
             if error.code is ErrorCode.FORBIDDEN:
                 raise CheckError(error.detail, INVITATION_REMEDY)
+            if "alert unknown ca" in error.detail:
+                raise CheckError(
+                    "the authority that signed this site is retired", INVITATION_REMEDY
+                )
             if "certificate expired" in error.detail:  # the server's TLS alert
                 problem = f"this site's certificate expired on {expiry_date}"
                 raise CheckError(problem, INVITATION_REMEDY)
@@ -158,7 +160,7 @@ class Diagnosis:
             try:
                 async with semaphore:
                     certificate = await fetch_certificate(address, self._connection.gateway, proxy)
-                check_identity(certificate, self._authority, address.node)
+                await check_identity(certificate, self._network, address)
                 check_validity(certificate, now)
             except CheckError as error:
                 errors[address] = error

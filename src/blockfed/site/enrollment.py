@@ -12,7 +12,7 @@ from blockfed.client.connection import CONNECTION_FILE_NAME, open_network
 from blockfed.client.token import Invitation
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.protocol.membership import JOIN, SigningRequest
-from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.rpc import Role
 from blockfed.security.authority import (
     encode_private_key,
     encode_public_key,
@@ -40,23 +40,24 @@ async def enroll_site(invitation: Invitation, directory: Path, timeout: float | 
         replace_file(token_directory / CA_FILE_NAME, invitation.ca_pem.encode())
         replace_file(token_directory / CREDENTIAL_FILE_NAME, invitation.credential_pem.encode())
         write_record(token_directory / CONNECTION_FILE_NAME, invitation.connection)
-        invitee = Credentials(token_directory).peer
-        if not _is_enrolled(directory, invitation, invitee):
+        token = Credentials(token_directory)
+        if not _is_enrolled(directory, token):
             key = _prepare_key(directory / PENDING_KEY_FILE_NAME)
             certificate_pem = await _request_certificate(token_directory, key, timeout)
             write_record(directory / CONNECTION_FILE_NAME, invitation.connection)
             write_credentials(directory, invitation.ca_pem.encode(), key, certificate_pem)
     write_default_policy(directory)
     (directory / PENDING_KEY_FILE_NAME).unlink(missing_ok=True)
-    return invitee.name
+    return token.peer.name
 
 
-def _is_enrolled(directory: Path, invitation: Invitation, invitee: Peer) -> bool:
+def _is_enrolled(directory: Path, token: Credentials) -> bool:
     """Return whether this invitation produced `directory`. Raises if it is not this site's."""
     if not (directory / CREDENTIAL_FILE_NAME).exists():
         return False
-    owner = Credentials(directory).peer
-    is_same_federation = (directory / CA_FILE_NAME).read_bytes() == invitation.ca_pem.encode()
+    credentials = Credentials(directory)
+    owner, invitee = credentials.peer, token.peer
+    is_same_federation = credentials.root_key_ids == token.root_key_ids
     if not (is_same_federation and (owner.role, owner.name) == (Role.SITE, invitee.name)):
         origin = "" if is_same_federation else " in another federation"
         raise ConfigurationError(

@@ -7,9 +7,11 @@ from datetime import datetime
 from urllib.parse import SplitResult
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
+from blockfed.security.authority import is_issued_by
+from blockfed.transport.client import HttpNetwork
 from blockfed.transport.connector import ProxyError, open_connection, select_proxy
 from blockfed.transport.tls import (
     SERVER_DOMAIN,
@@ -60,11 +62,17 @@ async def fetch_certificate(
         ) from None
 
 
-def check_identity(certificate: x509.Certificate, authority: x509.Certificate, node: str) -> None:
-    try:
-        certificate.verify_directly_issued_by(authority)
-    except (InvalidSignature, TypeError, ValueError):
-        raise _explain_foreign_certificate(certificate) from None
+async def check_identity(
+    certificate: x509.Certificate, network: HttpNetwork, address: Address
+) -> None:
+    node, authorities = address.node, network.credentials.authorities
+    if certificate.issuer != authorities[0].subject:
+        raise _explain_foreign_certificate(certificate)
+    if not any(is_issued_by(certificate, authority) for authority in authorities):
+        try:  # only a handshake provides the links from a later generation of the authority
+            await network.fetch_server_certificate(address, CONNECT_TIMEOUT_SECONDS)
+        except RequestError:
+            raise _explain_foreign_certificate(certificate) from None
     try:
         check_server_certificate(certificate, node)
     except ValueError:

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, nullcontext, suppress
 from typing import NamedTuple, Self
 
 import h11
+from cryptography import x509
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE
@@ -75,6 +76,14 @@ class HttpNetwork:
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
+
+    async def fetch_server_certificate(self, address: Address, timeout: float) -> x509.Certificate:
+        """Return the verified certificate that `address` presents to a new connection."""
+        stream = await self._open_stream(address, timeout)
+        try:
+            return stream.get_peer_certificate()
+        finally:
+            stream.close()
 
     async def close(self) -> None:
         """Close every connection. Requests in progress fail."""

@@ -14,7 +14,7 @@ from blockfed.model.layout import Chunk
 from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.rpc import Address, Network, replace_addresses
 from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest, Routing
 from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
 from blockfed.transport.work_queue import Batch
@@ -56,6 +56,9 @@ class ChunkDownloader:
         self.stream_count = stream_count
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
         self.unresponsive_replicas: set[Address] = set()  # not answering other calls; tried last
+
+    def move_replicas(self, addresses: Sequence[Address]) -> None:
+        self._replicas = replace_addresses(self._replicas, addresses)
 
     async def download_chunks(
         self,
@@ -136,8 +139,7 @@ class ChunkDownloader:
                 await download.read_revisions(address, revisions, self._network)
             except RequestError as error:
                 last_error = error
-                self._replicas.remove(address)
-                self._replicas.append(address)
+                self._replicas.sort(key=address.__eq__)
             else:
                 if not (reply_count := reply_count - 1):
                     return None

@@ -5,14 +5,15 @@ import contextlib
 import math
 import random
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import RELAY, RelayRequest
-from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role
+from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
 from blockfed.protocol.sites import POLL_SECONDS, SiteProfile, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
+from blockfed.transport.client import HttpNetwork
 from blockfed.transport.framing import decode_message
 from blockfed.transport.leader_watch import LeaderWatch
 from blockfed.transport.outage import OutageLog
@@ -44,6 +45,7 @@ class LeaderClient:
         self.replicas = tuple(replicas)
         self.poll_seconds: float = POLL_SECONDS  # as last recommended by the leader
         self.attestation: Attestation | None = None  # of the highest version that a site has seen
+        self.on_announcement: Callable[[str], None] = lambda _: None  # gets its digest
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
         self._outage_log = OutageLog()
@@ -71,14 +73,22 @@ class LeaderClient:
         self._watch.load_factor = self.load_factor
         factor = CALL_TIMEOUT_FACTOR * min(self.load_factor, MAX_TIMEOUT_LOAD_FACTOR)
         timeout = timeout or self.poll_seconds * factor
-        if RELAYED_ROLES.isdisjoint(endpoint.roles):
+        if not self._may_relay(endpoint):
             return await self._call_replicas(endpoint, request, timeout)
         while True:
             async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
                 reply = await self._call_replicas(endpoint, request, timeout)
                 if isinstance(reply, SiteProfile | VersionOffer):
                     self._watch.is_supported = reply.feature_level >= 2
+                if isinstance(reply, VersionOffer):
+                    self.on_announcement(reply.announcement_digest)
                 return reply
+
+    def move_replicas(self, addresses: Sequence[Address]) -> None:
+        """Use `addresses` for the replicas of the same names, also in the running calls."""
+        self.replicas = tuple(replace_addresses(self.replicas, addresses))
+        self._candidates = deque(replace_addresses(self._candidates, addresses))
+        self._watch.move_replicas(addresses)
 
     def describe_errors(self) -> str | None:
         """Return each replica's last error, if the last call has not succeeded yet."""
@@ -119,7 +129,7 @@ class LeaderClient:
             is_relayed = (
                 error.code is ErrorCode.NOT_LEADER
                 and self._is_relayed(error.node)
-                and not RELAYED_ROLES.isdisjoint(endpoint.roles)
+                and self._may_relay(endpoint)
             )
             if not is_relayed:
                 raise
@@ -158,6 +168,12 @@ class LeaderClient:
             return False
         self._candidates.rotate(-names.index(name))
         return True
+
+    def _may_relay(self, endpoint: Call[Request, Reply]) -> bool:
+        """A replica refuses to relay for a node, which would take that for the leader's refusal."""
+        network = self.network
+        roles = [network.credentials.peer.role] if isinstance(network, HttpNetwork) else None
+        return not RELAYED_ROLES.isdisjoint(roles or endpoint.roles)
 
     def _is_relayed(self, name: str | None) -> bool:
         return get_monotonic_time() < self._relayed_until.get(name or "", -math.inf)

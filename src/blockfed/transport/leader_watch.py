@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.relay import WATCH_LEADER, WATCH_POLL_SECONDS, LeaderName
-from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.rpc import Address, Network, replace_addresses
 from blockfed.transport.client import HttpNetwork
 
 START_DELAY_SECONDS = 0.5  # most calls that do not poll have ended by then
@@ -58,6 +58,9 @@ class LeaderWatch:
             # A cancellation closes the connection. With thousands of sites, the poll expires.
             if self._task and not (self._scopes or self._task.done() or self.load_factor > 1):
                 self._idle_timer = loop.call_later(IDLE_TIMEOUT_SECONDS, self._task.cancel)
+
+    def move_replicas(self, addresses: Sequence[Address]) -> None:
+        self._replicas = replace_addresses(self._replicas, addresses)
 
     def deprioritize_replica(self, name: str) -> None:
         self._replicas.sort(key=lambda address: address.node == name)

@@ -11,6 +11,8 @@ import time
 from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
+from cryptography import x509
+
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.transport.coalescing import ReadCoalescer
 from blockfed.transport.cpu_budget import CpuBudget
@@ -163,6 +165,9 @@ class TlsStream:
     def allow_blocking(self, seconds: float) -> None:
         """Let each native read or write block the event loop for `seconds`, without the GIL."""
         self._session.wait_seconds = seconds
+
+    def get_peer_certificate(self) -> x509.Certificate:
+        return self._session.get_peer_certificate()
 
     def read_statistics(self) -> TcpStatistics | None:
         return read_tcp_statistics(self._socket)

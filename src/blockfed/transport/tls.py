@@ -106,22 +106,30 @@ class Credentials:
 
     def _load_files(self) -> None:
         path = self.directory / CREDENTIAL_FILE_NAME
-        certificate = _load_pem_file(path, "certificate", x509.load_pem_x509_certificate)
+        certificate, *links = read_certificates(path)
         key = _load_pem_file(path, "private key", partial(load_pem_private_key, password=None))
         ca_path = self.directory / CA_FILE_NAME
-        _load_pem_file(ca_path, "certificate", x509.load_pem_x509_certificate)
+        authorities = read_certificates(ca_path)
         if key.public_key() != certificate.public_key():
             raise ConfigurationError(f"the private key in {path} does not match its certificate")
         try:
             self.peer = parse_subject(certificate.subject)
         except ValueError as error:
             raise ConfigurationError(f"{path} is not a blockfed credential: {error}") from error
-        self.context = _create_context(ca_path, certificate, key)
-        self.certificate = certificate  # last: `reload_if_changed` compares it without the lock
+        self.context = _create_context(ca_path, certificate, links, key)
+        # The first authority's key identifies the federation, whatever the number of rotations.
+        self.root_key_ids = [
+            extension.value
+            for extension in (certificate, *links)[-1].extensions
+            if isinstance(extension.value, x509.AuthorityKeyIdentifier)
+        ]
+        self.authorities = authorities  # last: `reload_if_changed` compares both without the lock
+        self.certificate = certificate
 
     def reload_if_changed(self) -> None:
-        path = self.directory / CREDENTIAL_FILE_NAME
-        if _load_pem_file(path, "certificate", x509.load_pem_x509_certificate) != self.certificate:
+        certificate = read_certificates(self.directory / CREDENTIAL_FILE_NAME)[0]
+        authorities = read_certificates(self.directory / CA_FILE_NAME)
+        if (certificate, authorities) != (self.certificate, self.authorities):
             self.reload_files()
 
     def is_being_replaced(self, context: SSL.Context) -> bool:
@@ -151,6 +159,10 @@ class Credentials:
         return context
 
 
+def read_certificates(path: Path) -> list[x509.Certificate]:
+    return _load_pem_file(path, "certificate", x509.load_pem_x509_certificates)
+
+
 def _load_pem_file(path: Path, description: str, parse: Callable[[bytes], Parsed]) -> Parsed:
     try:
         return parse(path.read_bytes())
@@ -160,7 +172,9 @@ def _load_pem_file(path: Path, description: str, parse: Callable[[bytes], Parsed
         raise ConfigurationError(f"{path} contains no valid PEM {description}") from error
 
 
-def _create_context(ca_path: Path, certificate: x509.Certificate, key: Any) -> SSL.Context:
+def _create_context(
+    ca_path: Path, certificate: x509.Certificate, links: list[x509.Certificate], key: Any
+) -> SSL.Context:
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_min_proto_version(SSL.TLS1_3_VERSION)
     context.set_tls13_ciphersuites(CIPHER_SUITES)
@@ -170,5 +184,7 @@ def _create_context(ca_path: Path, certificate: x509.Certificate, key: Any) -> S
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     context.load_verify_locations(ca_path)
     context.use_certificate(certificate)
+    for link in links:
+        context.add_extra_chain_cert(link)
     context.use_privatekey(key)
     return context

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, replace_addresses
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster.data_directory import move_data_directory
 from blockfed.server.cluster.initialize import write_worker_directory
@@ -108,4 +108,4 @@ def _move_member(member: MemberSpec, address: Address) -> MemberSpec:
 
 
 def _replace_address(addresses: tuple[Address, ...], address: Address) -> tuple[Address, ...]:
-    return tuple(address if old.node == address.node else old for old in addresses)
+    return tuple(replace_addresses(addresses, [address]))

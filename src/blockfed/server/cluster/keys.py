@@ -1,12 +1,16 @@
 """The keys in a node's directory. Only replicas hold signing keys."""
 
 import asyncio
-from collections.abc import Sequence
+import logging
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import NoReturn
 
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
-from blockfed.errors import ConfigurationError
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.protocol.announcements import Announcement
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
@@ -20,6 +24,10 @@ from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.storage.records import write_record
 from blockfed.transport.tls import Credentials
+
+ANNOUNCEMENT_POLL_SECONDS = 3
+
+logger = logging.getLogger(__name__)
 
 
 def create_authorities(directory: Path, name: str, members: Sequence[MemberSpec]) -> None:
@@ -51,17 +59,45 @@ def issue_node_credentials(
             _issue_etcd_credentials(config, node_directory)
 
 
-def build_replica_renewers(config: ReplicaConfig, credentials: Credentials) -> list[Renewer]:
+def build_replica_renewers(
+    config: ReplicaConfig,
+    credentials: Credentials,
+    on_renewal: Callable[[Path], Awaitable[None]] | None = None,
+) -> list[Renewer]:
     """A replica signs for itself, so it also recovers from certificates that have expired."""
     directory = credentials.directory
-    authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
-    issue = partial(asyncio.to_thread, authority.issue_credentials, credentials.peer, directory)
-    renewers = [Renewer(directory, issue, credentials)]
+
+    def issue_credentials() -> None:
+        authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
+        authority.issue_credentials(credentials.peer, directory)
+
+    issue = partial(asyncio.to_thread, issue_credentials)
+    renewers = [Renewer(directory, issue, credentials, on_renewal)]
     if not config.external_etcd_endpoints:
         # etcd reads its certificate and key again for each handshake.
         issue = partial(asyncio.to_thread, _issue_etcd_credentials, config, directory)
-        renewers.append(Renewer(directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME, issue))
+        etcd_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
+        renewers.append(Renewer(etcd_directory, issue, on_renewal=on_renewal))
     return renewers
+
+
+async def follow_authorities(
+    renewer: Renewer, fetch_announcement: Callable[[], Awaitable[Announcement]]
+) -> NoReturn:
+    """Keep a node's trust and certificate at the announced generation."""
+    adopted = None
+    while True:
+        await asyncio.sleep(ANNOUNCEMENT_POLL_SECONDS)
+        try:
+            authorities = (await fetch_announcement()).authorities
+        except RequestError:  # the leader has an earlier release
+            continue
+        if authorities and authorities != adopted:
+            try:
+                await renewer.adopt_authorities(authorities)
+                adopted = authorities
+            except (BlockfedError, OSError) as error:
+                logger.warning("cannot adopt the announced certificate authority: %s", error)
 
 
 def _issue_etcd_credentials(config: ReplicaConfig, node_directory: Path) -> None:

@@ -5,12 +5,15 @@ import logging
 import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 
 from blockfed.concurrency import run_until_first
+from blockfed.protocol.announcements import Announcement
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
+from blockfed.security.renewal import report_renewal
 from blockfed.server.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
-from blockfed.server.cluster.keys import build_replica_renewers
+from blockfed.server.cluster.keys import build_replica_renewers, follow_authorities
 from blockfed.server.cluster.shutdown import wait_for_shutdown
 from blockfed.server.dashboard.service import add_dashboard
 from blockfed.server.deployment import nodes
@@ -56,7 +59,6 @@ async def _serve_replica(
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
     credentials = Credentials(directory)
     etcd_credentials_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
-    renewers = build_replica_renewers(config, credentials)
     async with AsyncExitStack() as stack:
         network = await stack.enter_async_context(HttpNetwork(credentials))
         supervisor = etcd_binary and MemberSupervisor(
@@ -92,6 +94,11 @@ async def _serve_replica(
         )
         add_enrollment_routes(replica.router, replica.coordinator, authority)
         leader = LeaderClient(network, config.replicas)
+        renewers = build_replica_renewers(config, credentials, partial(report_renewal, leader))
+
+        async def get_announcement() -> Announcement:
+            return replica.state.announcement if replica.state else Announcement()
+
         revocations = RevocationSynchronizer(directory, credentials.peer, replica, leader)
         monitor_replica(replica, credentials)
         add_dashboard(replica, config.replicas, network)
@@ -104,7 +111,10 @@ async def _serve_replica(
         logger.info("serving as %s", config.address)
         services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]
         await run_until_first(
-            *services, revocations.run(), *(renewer.run() for renewer in renewers)
+            *services,
+            revocations.run(),
+            follow_authorities(renewers[0], get_announcement),
+            *(renewer.run() for renewer in renewers),
         )
 
 

@@ -14,9 +14,12 @@ import psutil
 from blockfed.codec.kernels import IS_NATIVE
 from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
+from blockfed.protocol.announcements import GET_ANNOUNCEMENT
+from blockfed.protocol.rpc import Empty
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.server.cluster.data_directory import WORKER_LOCK_FILE_NAME, hold_lock
+from blockfed.server.cluster.keys import follow_authorities
 from blockfed.server.cluster.process import NodeProcess, supervise_processes
 from blockfed.server.cluster.shutdown import wait_for_shutdown
 from blockfed.server.deployment import nodes
@@ -146,5 +149,9 @@ async def _serve_worker(
             if not IS_NATIVE:
                 logger.warning("folding with NumPy, which is slower; reinstall with a C compiler")
             await run_until_first(
-                drain_at_shutdown(), worker.run(), worker.disk.run_probes(), renewer.run()
+                drain_at_shutdown(),
+                worker.run(),
+                worker.disk.run_probes(),
+                renewer.run(),
+                follow_authorities(renewer, lambda: leader.call(GET_ANNOUNCEMENT, Empty())),
             )

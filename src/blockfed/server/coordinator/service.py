@@ -232,7 +232,11 @@ async def _get_attested_version(
     offer = await api.versions.get_version(context, peer, request)
     state = context.state_store.state
     attestation = context.witnesses.issue_attestation(state)
-    return offer.replace(attestation=attestation, feature_level=state.feature_level)
+    return offer.replace(
+        attestation=attestation,
+        feature_level=state.feature_level,
+        announcement_digest=state.announcement.digest,
+    )
 
 
 def _admit_release(context: LeaderContext, peer: Peer) -> None:

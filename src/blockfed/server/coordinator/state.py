@@ -2,6 +2,8 @@
 
 from typing import Annotated, Literal, Self
 
+from pydantic import Field
+
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.config import Settings
@@ -9,6 +11,7 @@ from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
@@ -79,6 +82,7 @@ class ClusterState(_StateHeader):
     revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
     # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
     key_replacements: dict[str, tuple[str, int]] = {}
+    announcement: Annotated[Announcement, Field(exclude_if=lambda a: not a.digest)] = Announcement()
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count

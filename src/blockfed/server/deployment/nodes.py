@@ -4,6 +4,9 @@ import ipaddress
 from pathlib import Path
 from typing import Literal
 
+from blockfed.client.connection import (
+    MASK_CREDENTIALS_DIRECTORY_NAME as MASK_CREDENTIALS_DIRECTORY_NAME,
+)
 from blockfed.client.connection import NODES_DIRECTORY_NAME as NODES_DIRECTORY_NAME
 from blockfed.client.connection import REPLICA_FILE_NAME as REPLICA_FILE_NAME
 from blockfed.model.record import Count, PositiveCount, PositiveNumber, Record
@@ -19,7 +22,6 @@ ETCD_CREDENTIALS_DIRECTORY_NAME = "etcd-credentials"
 DATA_DIRECTORY_NAME = "data"
 
 MASK_SERVICE_DIRECTORY_NAME = "mask-service"  # in a federation's directory only for a trial
-MASK_CREDENTIALS_DIRECTORY_NAME = "mask-credentials"  # issued by the federation's authority
 MASK_NODE_FILE_NAME = "mask-node.json"
 MASK_KEY_FILE_NAME = "mask-key.pem"
 MASK_PORT_COUNT = 4  # the public and the internal port, and etcd's peer and client ports

@@ -4,12 +4,13 @@ import time
 from collections.abc import AsyncIterator
 from functools import partial
 
-from blockfed.protocol import membership
+from blockfed.protocol import announcements, membership
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import MAX_PROBE_FRAME_COUNT, PROBE_FRAME_BYTES, NodeTime
 from blockfed.protocol.rpc import Empty, Frame, FrameReader, Peer, Router
 from blockfed.security.authority import CertificateAuthority
+from blockfed.server.coordinator.api import announcements as handlers
 from blockfed.server.coordinator.api.certificates import join_site, renew_certificate
 from blockfed.server.coordinator.service import Coordinator
 
@@ -24,10 +25,21 @@ def add_enrollment_routes(
     coordinator.add_route(
         router, membership.RENEW_CERTIFICATE, partial(renew_certificate, authority)
     )
+    coordinator.add_route(router, announcements.GET_ANNOUNCEMENT, handlers.get_announcement)
+    coordinator.add_route(router, announcements.SET_ANNOUNCEMENT, handlers.set_announcement)
+    coordinator.add_route(router, announcements.REPORT_ADOPTION, handlers.record_adoption)
+    coordinator.add_route(router, announcements.REPORT_RENEWAL, handlers.record_renewal)
+    router.add_call(announcements.LIST_AUTHORITY_KEYS, partial(_list_keys, authority))
     limiter = RateLimiter("link probes", PROBE_BURST, PROBES_PER_SECOND)
     router.add_call(membership.GET_TIME, _get_time)
     router.add_upload(membership.PROBE_UPLOAD, partial(_discard_frames, limiter))
     router.add_download(membership.PROBE_DOWNLOAD, partial(_generate_frames, limiter))
+
+
+async def _list_keys(
+    authority: CertificateAuthority, _peer: Peer, _request: Empty
+) -> announcements.KeyList:
+    return announcements.KeyList(certificate_pems=tuple(authority.index_successors()))
 
 
 async def _get_time(_peer: Peer, _request: Empty) -> NodeTime:

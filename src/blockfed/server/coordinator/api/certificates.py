@@ -33,6 +33,7 @@ async def join_site(
 ) -> Certificate:
     """Redeem the caller's invitation. A request with the same public key is a retry."""
     public_key = _parse_public_key(request)
+    _update_authority(authority, context)
     key_digest = compute_digest(request.public_key_pem.encode())
 
     def enroll_site() -> list[SiteRecord]:
@@ -67,6 +68,7 @@ async def renew_certificate(
     if peer.role is Role.SITE:
         await context.get_enrolled_site(peer)
     await context.confirm_leadership()
+    _update_authority(authority, context)
     action = build_action(
         peer, RENEWAL_COMMAND, key_id=peer.key_id, new_key_id=new_key_id, expires_at=peer.expires_at
     )
@@ -75,6 +77,13 @@ async def renew_certificate(
     )
     context.pool.request_reconcile()
     return Certificate(pem=authority.sign_public_key(peer, public_key).decode())
+
+
+def _update_authority(authority: CertificateAuthority, context: LeaderContext) -> None:
+    authority.reload_files()
+    if authority.generation < (generation := context.state_store.state.announcement.generation):
+        detail = f"the leader does not sign with generation {generation} of the authority yet"
+        raise RequestError(ErrorCode.UNAVAILABLE, detail)
 
 
 def _replace_key(state: ClusterState, peer: Peer, new_key_id: str) -> ClusterState:
@@ -86,7 +95,8 @@ def _replace_key(state: ClusterState, peer: Peer, new_key_id: str) -> ClusterSta
     if new_key_id == peer.key_id or new_key_id in replacements:
         raise RequestError(ErrorCode.BAD_REQUEST, "public_key_pem is not a new key")
     is_early = peer.expires_at - now > (RENEWAL_MARGIN + CLOCK_SKEW_ALLOWANCE).total_seconds()
-    if is_early and _count_predecessors(state, peer.key_id) >= MAX_EARLY_RENEWALS:
+    max_count = MAX_EARLY_RENEWALS + state.announcement.generation  # each rotation needs one
+    if is_early and _count_predecessors(state, peer.key_id) >= max_count:
         detail = f"the certificate of {peer.name!r} is not due for renewal; check the clock"
         raise RequestError(ErrorCode.FORBIDDEN, detail)
     state = state.add_key_replacement(peer.key_id, new_key_id, peer.expires_at, now)

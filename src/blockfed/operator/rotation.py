@@ -1,0 +1,156 @@
+"""Replaces the certificate authority, and tells the sites the replicas' addresses."""
+
+from dataclasses import dataclass
+
+from blockfed.client.connection import (
+    CONNECTION_FILE_NAME,
+    MASK_CREDENTIALS_DIRECTORY_NAME,
+    NODES_DIRECTORY_NAME,
+    Connection,
+)
+from blockfed.errors import BlockfedError
+from blockfed.model.schema import format_names
+from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.session import OperatorSession
+from blockfed.protocol.announcements import (
+    GET_ANNOUNCEMENT,
+    LIST_AUTHORITY_KEYS,
+    SET_ANNOUNCEMENT,
+    Announcement,
+    Authorities,
+    ReplicaAddresses,
+)
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.rpc import Address, Empty
+from blockfed.security.authority import (
+    AUTHORITY_DIRECTORY_NAME,
+    CertificateAuthority,
+    encode_certificates,
+    is_issued_by,
+)
+from blockfed.security.trust import read_generation, read_trusted_pems
+from blockfed.storage.files import write_file_durably
+from blockfed.storage.records import read_record
+from blockfed.transport.tls import CA_FILE_NAME, Credentials, read_certificates
+
+
+@dataclass(frozen=True)
+class AuthorityStatus:
+    generation: int  # the number of rotations
+    is_rotating: bool  # the previous generation is still trusted
+    outdated_nodes: dict[str, str]  # by address: why it is not known to have a current certificate
+    outdated_sites: list[str]  # their certificates or tokens are of an earlier generation
+
+
+def get_authority_status(operator: OperatorSession, timeout: float | None) -> AuthorityStatus:
+    authority = _load_current_authority(operator, timeout)
+    certificate, *previous = read_certificates(authority.directory / CA_FILE_NAME)
+    workers = (worker.address for worker in operator.get_status(timeout).workers)
+    nodes = {}
+    for address in (*operator.connection.replicas, *workers, *_list_mask_nodes(operator)):
+        try:
+            if not is_issued_by(operator.fetch_server_certificate(address), certificate):
+                nodes[str(address)] = "its certificate is of an earlier generation"
+        except RequestError as error:
+            nodes[str(address)] = error.detail
+    sites = _list_admitted_sites(operator, timeout)
+    names = [site.name for site in sites if site.authority_generation < authority.generation]
+    return AuthorityStatus(authority.generation, bool(previous), nodes, names)
+
+
+def rotate_authority(operator: OperatorSession, timeout: float | None) -> int:
+    """Start a rotation, unless one is in progress, or a restore has lost its announcement."""
+    authority = _load_current_authority(operator, timeout)
+    generation, pems = authority.generation, read_trusted_pems(authority.directory)
+    if (
+        len(pems) == 1
+        and operator.call(GET_ANNOUNCEMENT, Empty(), timeout).generation == generation
+    ):
+        generation, pems = generation + 1, (_distribute_key(operator, authority, timeout), *pems)
+    _announce_authorities(operator, generation, pems, timeout)
+    authority.reload_files()
+    for address in _list_mask_nodes(operator):
+        directory = operator.directory / MASK_CREDENTIALS_DIRECTORY_NAME / address.node
+        if read_generation(directory) < generation:
+            authority.issue_credentials(Credentials(directory).peer, directory)
+        write_file_durably(directory / CA_FILE_NAME, pems[0].encode())  # saves a second hand-over
+    return generation
+
+
+def retire_authority(operator: OperatorSession, timeout: float | None) -> None:
+    status = get_authority_status(operator, timeout)
+    if status.generation == 0:
+        raise BlockfedError("there is no previous authority; run `blockfed authority rotate` first")
+    if status.is_rotating and (names := [*status.outdated_nodes, *status.outdated_sites]):
+        raise BlockfedError(
+            f"{format_names(names)} would be locked out, so nothing changed; "
+            "`blockfed authority status` has the remedies"
+        )
+    pems = read_trusted_pems(operator.directory)[:1]
+    _announce_authorities(operator, status.generation, pems, timeout)
+
+
+def announce_replicas(operator: OperatorSession, timeout: float | None) -> list[str]:
+    operator.reload_connection()
+    operator.check_feature_level("announcing addresses", timeout)
+    replicas = ReplicaAddresses(addresses=operator.connection.replicas)
+    operator.call(SET_ANNOUNCEMENT, Announcement(replicas=replicas), timeout)
+    return list_uninformed_sites(operator, timeout)
+
+
+def list_uninformed_sites(operator: OperatorSession, timeout: float | None) -> list[str]:
+    """Return the sites that have not confirmed the announced addresses of the replicas."""
+    replicas = operator.call(GET_ANNOUNCEMENT, Empty(), timeout).replicas
+    sites = _list_admitted_sites(operator, timeout)
+    return [site.name for site in sites if replicas and site.replicas_digest != replicas.digest]
+
+
+def _load_current_authority(
+    operator: OperatorSession, timeout: float | None
+) -> CertificateAuthority:
+    operator.reload_connection()
+    operator.check_feature_level("rotating the authority", timeout)
+    operator.refresh_directory(timeout)
+    return CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
+
+
+def _distribute_key(
+    operator: OperatorSession, authority: CertificateAuthority, timeout: float | None
+) -> str:
+    """Return the next generation's certificate, if every replica has its key.
+
+    The key is never sent over a connection that the old key authenticates.
+    """
+    path = authority.prepare_successor()
+    for directory in operator.directory.glob(f"{NODES_DIRECTORY_NAME}/*/{path.parent.name}"):
+        write_file_durably(directory / path.name, path.read_bytes())
+    pem, names = encode_certificates(read_certificates(path)[:1]).decode(), []
+    for address in operator.connection.replicas:
+        keys = operator.call_replica(address, LIST_AUTHORITY_KEYS, Empty(), timeout)
+        if pem not in keys.certificate_pems:
+            names.append(address.node)
+    if names:
+        raise BlockfedError(
+            f"{format_names(names)} cannot sign with the new key yet; copy {path} into "
+            f"{AUTHORITY_DIRECTORY_NAME}/ on each, with mode 0600, and repeat this command"
+        )
+    return pem
+
+
+def _announce_authorities(
+    operator: OperatorSession, generation: int, pems: tuple[str, ...], timeout: float | None
+) -> None:
+    authorities = Authorities(generation=generation, certificate_pems=pems)
+    operator.call(SET_ANNOUNCEMENT, Announcement(authorities=authorities), timeout)
+    operator.refresh_directory(timeout)
+
+
+def _list_admitted_sites(operator: OperatorSession, timeout: float | None) -> list[SiteRecord]:
+    sites = operator.get_registry(timeout).sites
+    return [s for s in sites if s.state is not SiteState.REVOKED and not is_invitation_expired(s)]
+
+
+def _list_mask_nodes(operator: OperatorSession) -> tuple[Address, ...]:
+    path = operator.directory / MASK_CREDENTIALS_DIRECTORY_NAME / CONNECTION_FILE_NAME
+    return read_record(path, Connection).replicas if path.exists() else ()

@@ -1,0 +1,62 @@
+"""The handlers that announce authorities and addresses, and record who has adopted them."""
+
+from blockfed.protocol.announcements import Adoption, Announcement, SelfRenewal
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.state import ClusterState
+
+
+async def get_announcement(context: LeaderContext, peer: Peer, _: Empty) -> Announcement:
+    if peer.role is not Role.WORKER:  # a worker polls, so it needs no write for a current reply
+        await context.confirm_leadership()
+    return context.state_store.state.announcement
+
+
+async def set_announcement(context: LeaderContext, peer: Peer, request: Announcement) -> Empty:
+    def change_announcement(state: ClusterState) -> ClusterState:
+        state.check_feature_level("an announcement")
+        old, new = state.announcement.authorities, request.authorities
+        if old and new and new.generation <= old.generation:
+            allowed_pems = old.certificate_pems, old.certificate_pems[:1]  # a retry, a retirement
+            if new.certificate_pems not in allowed_pems:
+                detail = "the authority in this operator's directory is outdated"
+                raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        replicas = request.replicas or state.announcement.replicas
+        return state.replace(announcement=Announcement(authorities=new or old, replicas=replicas))
+
+    if authorities := request.authorities:
+        command = "authority rotate" if authorities.certificate_pems[1:] else "authority retire"
+        action = build_action(peer, command, generation=authorities.generation)
+    else:
+        action = build_action(peer, "node announce", replicas=request.replicas)
+    await context.confirm_leadership()
+    await context.state_store.change_state(change_announcement, action)
+    return Empty()
+
+
+async def record_adoption(context: LeaderContext, peer: Peer, request: Adoption) -> Empty:
+    """Record only announced values, so that a site cannot fill the audit log."""
+    await context.get_enrolled_site(peer)
+    announcement, changes = context.state_store.state.announcement, dict[str, object]()
+    if request.authority_generation == announcement.generation:
+        changes["authority_generation"] = request.authority_generation
+    if announcement.replicas and request.replicas_digest == announcement.replicas.digest:
+        changes["replicas_digest"] = request.replicas_digest
+
+    def change_site() -> list[SiteRecord]:
+        site = context.state_store.sites.get(peer.name)
+        return (
+            [site.replace(**changes)] if site and site.credential_id == peer.credential_id else []
+        )
+
+    await context.state_store.save_sites(change_site, build_action(peer, "site refresh", **changes))
+    return Empty()
+
+
+async def record_renewal(context: LeaderContext, peer: Peer, request: SelfRenewal) -> Empty:
+    action = build_action(peer, "certificate self-renew", **request.model_dump())
+    await context.state_store.log_request(action)
+    return Empty()
