@@ -87,5 +87,20 @@ def train_continuously(directory):
             site.finish_step(example_count=BATCH_SIZE)
 
 
+def train_in_pytorch_rounds(directory):
+    """Print the number of each version that counts this site."""
+    import torch
+
+    from blockfed.torch import join_federation
+
+    model = build_text_model()
+    optimizer = torch.optim.SGD(model[1:].parameters(), lr=0.1)
+    for training_round in join_federation(model, directory):
+        optimizer.zero_grad()
+        (model(torch.arange(256)) - torch.randn(256, 100)).square().mean().backward()
+        optimizer.step()
+        print(training_round.submit({"shared": 50_000}).wait().version_number, flush=True)
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]](*sys.argv[2:])

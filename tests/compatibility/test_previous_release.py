@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from blockfed import Operator
+from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 from blockfed.server.cluster.process import NodeProcess
@@ -120,6 +121,10 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         if name == status.leader:
             with pytest.raises(RequestError, match="needs feature level 2"):
                 operator.change_settings({"encodings.download": "int4"}, TIMEOUT)
+            with pytest.raises(RequestError, match="needs feature level 2"):
+                operator.change_settings({"blocks.shared.learning_rate": 2}, TIMEOUT)
+            with pytest.raises(ConfigurationError, match="needs feature level 2"):
+                operator.extend_model(*inputs, TIMEOUT)
     wait_until(lambda: operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSION, TIMEOUT)
     wait_for_rounds(5)
     if settings:  # the old sites keep sending int8
@@ -157,3 +162,38 @@ def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, 
     assert losses == pytest.approx(other_losses)
     assert all(loss > next_loss for loss, next_loss in pairwise(losses))
     assert cluster.operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}
+
+
+def test_old_sites_keep_training_in_both_loops_across_an_extension(
+    tmp_path, previous_source, resources
+):
+    tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
+    # The ratio of the two sites' step counts depends on the machine's speed.
+    limits = "min_table_examples = 0, max_norm_ratio = 1e9, max_count_ratio = 1e9"
+    config = CONFIG.replace("close_when_complete = true", limits)
+    config = (
+        config.replace('"*"', '"?.*"').replace("3600", "1")
+        + 'model = { lookup_tables = ["0.weight"] }\n'
+    )
+    cluster = LocalCluster(*write_init_inputs(tmp_path, config, tensors), tmp_path, 1, 2)
+    operator = resources.enter_context(cluster).operator
+    operator.pause_rounds(TIMEOUT)
+    functions = {"a": programs.train_continuously, "b": programs.train_in_pytorch_rounds}
+    directories = {cluster.enroll_site(name): function for name, function in functions.items()}
+    sites = [Program(resources, path, previous_source, f, path) for path, f in directories.items()]
+
+    def are_both_accepted():
+        for site in sites:
+            site.read_lines()  # fails if the process has ended
+        return operator.get_status(TIMEOUT).update_counts.get("accepted") == 2
+
+    wait_until(are_both_accepted, TIMEOUT)
+    config = config.replace("blocks = [", 'blocks = [{ name = "head", tensors = ["head"] }, ')
+    inputs = write_init_inputs(tmp_path, config, {"head": np.ones(100_000, np.float32)})
+    operator.extend_model(*inputs, TIMEOUT)
+
+    for revision in (1, 2, 3):
+        wait_until(are_both_accepted, TIMEOUT)
+        blocks = operator.get_record(cluster.close_round(TIMEOUT)).manifest.blocks
+        assert {name: b.revision for name, b in blocks.items()} == {"shared": revision, "head": 0}
+    assert operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}

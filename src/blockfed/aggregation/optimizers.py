@@ -13,6 +13,9 @@ from blockfed.model.dtypes import MAX_VALUES
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
 
+# The lengths differ, which identifies the state that a replaced optimizer has left.
+STATE_LENGTHS = {"nesterov": 1, "adam": 2}
+
 
 class ChunkStep(NamedTuple):
     values: Values
@@ -32,7 +35,8 @@ def advance_chunk(
 ) -> ChunkStep | None:
     """Return the chunk's next state, or None if it would not be finite in the chunk's dtype.
 
-    An empty `optimizer_state` is the initial one. No argument is modified.
+    An empty `optimizer_state`, or another optimizer's, is the initial one.
+    No argument is modified.
     """
     state: Sequence[Values] = ()
     if chunk.kind is TensorKind.BUFFER:
@@ -56,6 +60,8 @@ def advance_chunk(
 def _compute_direction(
     config: BlockConfig, delta: Values, state: Sequence[Values]
 ) -> tuple[NDArray[Any], Sequence[NDArray[Any]]]:
+    if len(state) != STATE_LENGTHS[config.optimizer]:
+        state = ()
     if config.optimizer == "nesterov":
         velocity = config.momentum * state[0] + delta if state else delta
         return delta + config.momentum * velocity, (velocity,)

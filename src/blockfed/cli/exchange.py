@@ -143,10 +143,11 @@ def _select_blocks(
     block_counts = compute_block_counts(schema, example_counts)
     explicit_blocks = list_explicit_blocks(schema, example_counts)
     classifier = BlockClassifier(schema, version.tensors.__getitem__, tensors.__getitem__)
+    absent_blocks = schema.list_absent_blocks(version.tensors.keys() & set(tensors))
     changes = {
         block: classifier.classify_block(block, block in explicit_blocks)
         for block, example_count in block_counts.items()
-        if example_count > 0
+        if example_count > 0 and block not in absent_blocks
     }
     declared_counts = {
         block: block_counts[block]

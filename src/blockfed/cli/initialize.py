@@ -22,9 +22,10 @@ from blockfed.model.config import Settings, list_modalities
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.model.thresholds import compute_thresholds, find_token_sources
 from blockfed.protocol.rpc import Address
-from blockfed.server.cluster.initialize import initialize_federation, read_config
+from blockfed.server.cluster.initialize import initialize_federation
 from blockfed.server.deployment import nodes
 from blockfed.server.metadata.peers import MemberSpec
+from blockfed.storage.model_inputs import read_config
 
 LOCAL_REPLICAS = [f"127.0.0.1:{REPLICA_PORT + 10 * index}" for index in range(3)]
 

@@ -38,7 +38,8 @@ def set_config(
         list[str],
         typer.Argument(
             metavar="KEY=VALUE...",
-            help="Such as rounds.min_contributors=5, frozen.BLOCK=true or "
+            help="Such as rounds.min_contributors=5, frozen.BLOCK=true, "
+            "blocks.BLOCK.learning_rate=0.5, blocks.BLOCK.optimizer=nesterov or "
             "encodings.upload=lossless,int8. The value `default` restores the default.",
         ),
     ],
@@ -46,7 +47,7 @@ def set_config(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Change K, S, thresholds, the round's duration, retention or encodings, or freeze a block."""
+    """Change K, S, thresholds, duration, retention, encodings or optimizers, or freeze a block."""
     values = dict(map(_parse_assignment, assignments))
     with Operator(directory) as operator:
         _print_settings(operator.change_settings(values, timeout), as_json)
@@ -56,7 +57,8 @@ def _parse_assignment(text: str) -> tuple[str, Any]:
     key, _, value_text = (part.strip() for part in text.partition("="))
     if value_text == "default":
         return key, None
-    if key.startswith("encodings."):  # a shell removes the quotes of TOML's strings
+    if key.startswith("encodings.") or re.fullmatch(r"blocks\..+\.(optimizer|adam_betas)", key):
+        # A shell removes the quotes of TOML's strings.
         names = re.findall(r"[^\s,'\"\[\]]+", value_text.lower())
         return key, names[0] if len(names) == 1 else names
     value = None
@@ -82,6 +84,9 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
         print(f"min_examples.{block} = {count}")
     for block in settings.frozen_blocks:
         print(f"frozen.{block} = true")
+    for block, optimizer in settings.optimizers.items():
+        for name, value in optimizer.model_dump(mode="json").items():
+            print(f"blocks.{block}.{name} = {value}")
     if settings.encodings:
         print(f"encodings.upload = {','.join(settings.encodings.upload)}")
         print(f"encodings.download = {settings.encodings.download}")

@@ -101,6 +101,8 @@ def show_version(
         )
         return
     console.print(f"Version {number}, created {summary['created_at']}, digest {record.digest}")
+    if summary["new_blocks"]:
+        console.print(f"It appends the blocks {', '.join(summary['new_blocks'])}.")
     if record.manifest.rollback_of is not None:
         console.print(f"It restores version {record.manifest.rollback_of}.")
     print_table(
@@ -250,6 +252,9 @@ def _summarize_version(record: VersionRecord) -> dict[str, Any]:
         "digest": record.digest,
         "created_at": format_time(manifest.created_at),
         "rollback_of": manifest.rollback_of,
+        "new_blocks": [b.name for b in manifest.new_extension.blocks]
+        if manifest.new_extension
+        else [],
         "update_count": len(ledger.updates),
         "held_blocks": [name for name, health in ledger.blocks.items() if health.hold_reason],
         "metrics": ledger.metrics,

@@ -7,12 +7,14 @@ MAX_CONTRIBUTION_COUNT = 300_000
 # Each site's last replaced key takes 96 bytes of the cluster's state, which is one etcd value.
 MAX_SITE_COUNT = 10_000
 MAX_REPLACED_KEY_COUNT = 12_000  # a site has two for a day after its renewal
+MAX_CHUNK_COUNT = 200_000  # one etcd value, of at most 1.5 MiB, names every chunk's owner
 # In one ledger, as JSON:
 MAX_METRIC_BYTES = 16 << 20
 MAX_EVALUATION_BYTES = 32 << 20
 # In one manifest, which every site downloads, each step takes 0.2 kB. A chunk may always have one.
 MAX_STEP_COUNT = 20_000
 MAX_STEPS_PER_CHUNK = 8
+MAX_EXTENSION_BYTES = 2 << 20  # of all extensions, as JSON; a tensor takes about 0.15 kB
 MAX_RECORD_BYTES = 512 << 20  # all of the above, and a manifest with the most chunks
 
 

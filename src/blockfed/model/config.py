@@ -3,7 +3,7 @@
 import math
 import tomllib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal, Self
 
 from pydantic import (
@@ -41,6 +41,7 @@ def _validate_precision(encoding: Encoding) -> Encoding:
 
 
 Fraction = Annotated[float, Field(ge=0, lt=1)]
+OptimizerName = Literal["none", "nesterov", "adam"]
 EpochLimit = Annotated[Annotated[float, Field(gt=0)] | None, OMIT_IF_NONE]
 # A federation sets only the precision. Each sender decides whether to compress float32.
 Precision = Annotated[Encoding, AfterValidator(_validate_precision)]
@@ -72,6 +73,16 @@ class ModalityConfig(Record):
     max_local_epochs: EpochLimit = None  # None: training.max_local_epochs
     min_contributors: PositiveCount | None = None
     has_tokens: Annotated[bool | None, OMIT_IF_NONE] = None  # None: whether it has a token table
+
+
+class OptimizerSettings(Record):
+    """The keys of a block that `config set` has replaced. None: as in the block's configuration."""
+
+    learning_rate: Annotated[PositiveNumber | None, OMIT_IF_NONE] = None
+    optimizer: Annotated[OptimizerName | None, OMIT_IF_NONE] = None
+    momentum: Annotated[Fraction | None, OMIT_IF_NONE] = None
+    adam_betas: Annotated[tuple[Fraction, Fraction] | None, OMIT_IF_NONE] = None
+    adam_epsilon: Annotated[PositiveNumber | None, OMIT_IF_NONE] = None
 
 
 class RetentionConfig(Record):
@@ -128,6 +139,7 @@ class Settings(Record):
     retention: RetentionConfig = RetentionConfig()
     min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
     frozen: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}  # by block
+    optimizers: Annotated[dict[Name, OptimizerSettings], OMIT_IF_EMPTY] = {}  # by block
     encodings: Annotated[EncodingSettings | None, OMIT_IF_NONE] = None  # None: the schema's
 
     @property
@@ -136,6 +148,21 @@ class Settings(Record):
 
     def get_encodings(self, schema_encodings: EncodingConfig) -> EncodingSettings:
         return self.encodings or EncodingSettings(**dict(schema_encodings))
+
+    def apply_optimizer_settings(self, block: "BlockConfig") -> "BlockConfig":
+        """Return `block` with the optimizer that is in force."""
+        return block.replace(**self.optimizers.get(block.name, OptimizerSettings()).model_dump())
+
+    def remove_unknown_names(self, blocks: Sequence["BlockConfig"]) -> Self:
+        """Return the settings without those of the blocks and modalities of a lost extension."""
+        names, modalities = {block.name for block in blocks}, list_modalities(blocks)
+        return self.replace(
+            modalities={k: v for k, v in self.modalities.items() if k in modalities},
+            **{
+                field: {k: v for k, v in getattr(self, field).items() if k in names}
+                for field in ("min_examples", "frozen", "optimizers")
+            },
+        )
 
     def get_min_contributors(self, block: "BlockConfig") -> int:
         """Return K for `block`: the largest K of its modalities."""
@@ -157,7 +184,7 @@ class BlockConfig(Record):
     labels: Annotated[tuple[Name, ...], OMIT_IF_EMPTY] = ()  # sites count them, like modalities
     private: bool = False
     learning_rate: PositiveNumber = 1
-    optimizer: Literal["none", "nesterov", "adam"] = "none"
+    optimizer: OptimizerName = "none"
     momentum: Fraction = 0.5
     adam_betas: tuple[Fraction, Fraction] = (0.9, 0.99)
     adam_epsilon: PositiveNumber = 1e-3
@@ -235,6 +262,8 @@ class FederationConfig(Settings):
         shared_names = {block.name for block in self.blocks if not block.private}
         if unknown_names := sorted(self.frozen.keys() - shared_names):
             raise ValueError(f"frozen has {unknown_names}, which are not shared blocks")
+        if self.optimizers:
+            raise ValueError("optimizers: unknown key; set a block's optimizer in [[blocks]]")
         if all(block.private for block in self.blocks):
             raise ValueError("every block is private; at least one must be shared")
         return self

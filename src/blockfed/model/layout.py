@@ -101,7 +101,7 @@ class Layout:
     """The chunks of a schema. Every node and site derives the same layout from it."""
 
     def __init__(self, schema: Schema, extensions: tuple[SchemaExtension, ...] = ()) -> None:
-        self._initial_schema = schema
+        self.initial_schema = schema
         self._last_variant: Layout | None = None
         self.extensions = extensions
         self.schema = schema = functools.reduce(Schema.append_extension, extensions, schema)
@@ -127,7 +127,7 @@ class Layout:
             return self
         variant = self._last_variant
         if variant is None or variant.extensions != extensions:
-            self._last_variant = variant = Layout(self._initial_schema, extensions)
+            self._last_variant = variant = Layout(self.initial_schema, extensions)
         return variant
 
     def get_trainable_chunks(

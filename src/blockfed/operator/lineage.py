@@ -45,11 +45,12 @@ def walk_lineage(
         blocks = pending_blocks.pop(number := max(pending_blocks))
         yield (record := read_record(number)), blocks
         if (source := record.manifest.rollback_of) is not None:
-            # A rollback keeps the blocks that were appended after its source.
-            restored_blocks = blocks.intersection(read_record(source).manifest.blocks)
-            if restored_blocks:
-                pending_blocks[source] |= restored_blocks
-            blocks = blocks - restored_blocks
+            # A block that was appended after the source returns to its initial values.
+            extensions = record.manifest.extensions
+            first_numbers = {b.name: e.version_number for e in extensions for b in e.blocks}
+            for block in blocks:
+                pending_blocks[max(source, first_numbers.get(block, 0))].add(block)
+            continue
         if extension := record.manifest.new_extension:
             blocks = blocks - {block.name for block in extension.blocks}
         if blocks and number > 0:
@@ -59,24 +60,21 @@ def walk_lineage(
 def list_influence_ranges(records: Iterable[VersionRecord], site_name: str) -> list[InfluenceRange]:
     """Return the ranges of `records`, which are consecutive from version 0."""
     empty = frozenset[str]()
-    state = empty, empty, empty  # all blocks, the direct ones, and those with any influence
-    states: list[tuple[frozenset[str], frozenset[str], frozenset[str]]] = []  # by version
+    state = empty, empty  # the blocks with direct influence, and those with any
+    states: list[tuple[frozenset[str], frozenset[str]]] = []  # by version
     for record in records:
-        direct, influenced = set(state[1]), set(state[2])
-        if (source := record.manifest.rollback_of) is not None:
-            restored_blocks, restored_direct, restored_influenced = states[source]
-            direct = (direct - restored_blocks) | restored_direct
-            influenced = (influenced - restored_blocks) | restored_influenced
+        source = record.manifest.rollback_of
+        direct, influenced = map(set, state if source is None else states[source])
         for block, update in list_counted_updates(record.ledger):
             if update.site == site_name:
                 direct.add(block)
-            if update.site == site_name or states[update.base_version][2]:
+            if update.site == site_name or states[update.base_version][1]:
                 influenced.add(block)
-        new_state = frozenset(record.manifest.blocks), frozenset(direct), frozenset(influenced)
+        new_state = frozenset(direct), frozenset(influenced)
         state = state if new_state == state else new_state  # equal states share their memory
         states.append(state)
     ranges = []
-    for blocks, group in itertools.groupby(range(len(states)), lambda n: states[n][1:]):
+    for blocks, group in itertools.groupby(range(len(states)), states.__getitem__):
         numbers, indirect = list(group), sorted(blocks[1] - blocks[0])
         ranges.append(
             InfluenceRange(numbers[0], numbers[-1], tuple(sorted(blocks[0])), tuple(indirect))

@@ -23,6 +23,7 @@ from blockfed.model.record import describe_validation_error
 from blockfed.operator import audit, invitation, lineage, recovery, revocation, rotation
 from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
 from blockfed.operator.evaluations import EvaluationTable
+from blockfed.operator.extension import extend_model
 from blockfed.operator.model_card import ModelCard, build_model_card
 from blockfed.operator.roster import RosterEntry, build_entry
 from blockfed.operator.session import OperatorSession
@@ -173,6 +174,13 @@ class Operator(OperatorSession):
             return await self._poll_progress(operators.ROLL_BACK, request)
 
         return self.run_coroutine(request_rollback(), timeout)
+
+    def extend_model(
+        self, config_path: str | Path, model_path: str | Path, timeout: float | None = None
+    ) -> int:
+        """Append the configuration's new blocks, and return the number of the version that does."""
+        coroutine = extend_model(self._leader, Path(config_path), Path(model_path))
+        return self.run_coroutine(coroutine, timeout)
 
     def export_version(
         self,

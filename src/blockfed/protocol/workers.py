@@ -5,6 +5,7 @@ from typing import Annotated, TypeVar
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
+from blockfed.model.config import OptimizerSettings
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import OMIT_IF_EMPTY, PositiveNumber, Record
 from blockfed.model.schema import SchemaExtension, TensorKind
@@ -164,6 +165,7 @@ class Finalize(ShardCommand):
     # Of the parameters. None, at feature level 1: the schema's, in the manifest of protocol 1.
     step_encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None
     unmasking: Annotated[Unmasking | None, OMIT_IF_EMPTY] = None
+    optimizers: Annotated[dict[str, OptimizerSettings], OMIT_IF_EMPTY] = {}  # as in `Settings`
 
 
 class FinalizeReply(Record):

@@ -49,10 +49,13 @@ def list_explicit_blocks(schema: Schema, counts: Mapping[str, int]) -> set[str]:
 
 
 def validate_counts(schema: Schema, argument: str, counts: Mapping[str, int]) -> dict[str, int]:
-    """A federation without modalities accepts any key as the name of its examples."""
+    """A federation that started without modalities accepts any key as the name of its examples."""
     modalities, labels = list_modalities(schema.blocks), _list_labels(schema)
     block_names = {block.name for block in schema.blocks}
-    if modalities and (unknown_keys := counts.keys() - {*modalities, *labels, *block_names}):
+    has_modalities = any(
+        b.modalities for b in schema.blocks if b.name not in schema.appended_blocks
+    )
+    if has_modalities and (unknown_keys := counts.keys() - {*modalities, *labels, *block_names}):
         raise ExampleCountError(
             f"{argument} has the unknown keys {format_names(unknown_keys)}; the modalities and "
             f"labels are {format_names(labels.union(modalities))} and the blocks are "

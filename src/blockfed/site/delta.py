@@ -175,7 +175,10 @@ class DeltaEncoder:
     def _check_block(self, name: str) -> bool:
         if name in self._base.block_revisions:
             return True
-        if name in self._layout.blocks:
+        if self._layout.schema.appended_blocks.get(name, 0) > self._base.number:
+            detail = f"base version {self._base.number} has no block {name!r}"
+            self._add_fault(RefusalReason.SCHEMA_MISMATCH, detail)
+        elif name in self._layout.blocks:
             detail = f"block {name!r} needs a modality that this site lacks"
             self._add_fault(RefusalReason.BLOCK_NOT_PERMITTED, detail)
         elif any(block.name == name for block in self._layout.schema.blocks):

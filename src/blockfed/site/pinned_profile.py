@@ -10,7 +10,7 @@ from pathlib import Path
 from blockfed.client.fetch import Profile
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest, Record
-from blockfed.model.schema import Schema, format_names
+from blockfed.model.schema import Schema, SchemaExtension, format_names
 from blockfed.site.policy import PolicyError
 from blockfed.storage.records import read_record, write_record
 
@@ -19,6 +19,7 @@ PROFILE_FILE_NAME = "profile.json"
 
 class _StoredProfile(Record):
     pinned_schema: Schema
+    extensions: tuple[SchemaExtension, ...] = ()
     schema_digest: Digest
     modalities: tuple[str, ...]
     feature_level: int
@@ -27,7 +28,7 @@ class _StoredProfile(Record):
     is_masked: bool
 
 
-_COPIED_FIELDS = _StoredProfile.model_fields.keys() - {"pinned_schema"}
+_COPIED_FIELDS = _StoredProfile.model_fields.keys() - {"pinned_schema", "extensions"}
 
 
 def read_pinned_profile(site_directory: Path) -> Profile | None:
@@ -35,24 +36,27 @@ def read_pinned_profile(site_directory: Path) -> Profile | None:
         return None
     stored = read_record(path, _StoredProfile)
     fields = {name: getattr(stored, name) for name in _COPIED_FIELDS}
-    return Profile(Layout(stored.pinned_schema), **fields)
+    return Profile(Layout(stored.pinned_schema, stored.extensions), **fields)
 
 
 def pin_profile(site_directory: Path, profile: Profile) -> None:
     """Store `profile`, or raise `PolicyError` if its schema changes a pinned block."""
-    path, schema = site_directory / PROFILE_FILE_NAME, profile.layout.schema
+    path, layout = site_directory / PROFILE_FILE_NAME, profile.layout
     fields = {name: getattr(profile, name) for name in _COPIED_FIELDS}
-    received = _StoredProfile(pinned_schema=schema, **fields)
+    received = _StoredProfile(
+        pinned_schema=layout.initial_schema, extensions=layout.extensions, **fields
+    )
     stored = read_record(path, _StoredProfile) if path.exists() else None
     if stored == received:
         return
     if stored:
-        pinned_blocks, blocks = _describe_blocks(stored.pinned_schema), _describe_blocks(schema)
+        pinned, schema = Layout(stored.pinned_schema, stored.extensions).schema, layout.schema
+        pinned_blocks, blocks = _describe_blocks(pinned), _describe_blocks(schema)
         # Another process may have pinned an extension that this one has not received yet.
         is_older = blocks.keys() < pinned_blocks.keys()
         names = blocks if is_older else pinned_blocks
         changed_blocks = {name for name in names if blocks.get(name) != pinned_blocks[name]}
-        removed_tables = stored.pinned_schema.lookup_tables.keys() - schema.lookup_tables.keys()
+        removed_tables = pinned.lookup_tables.keys() - schema.lookup_tables.keys()
         changed_blocks.update(schema.tensors[n].block for n in removed_tables & set(schema.tensors))
         if changed_blocks:
             raise PolicyError(

@@ -14,7 +14,6 @@ from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.rpc import Address
 from blockfed.server.cluster.initialize import (
     initialize_federation,
-    read_config,
     write_worker_directory,
 )
 from blockfed.server.cluster.process import NodeProcess
@@ -23,6 +22,7 @@ from blockfed.server.deployment import nodes
 from blockfed.server.metadata.binary import find_etcd_binary
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.site.policy import write_default_policy
+from blockfed.storage.model_inputs import read_config
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.masks import LocalOperator
 from blockfed.testing.ports import HOST, PortReservations

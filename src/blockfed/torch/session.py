@@ -82,6 +82,13 @@ class SiteSession:
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding = ModelBinding(model, schema, modalities)
+        if names := [
+            block.name
+            for block in schema.blocks
+            if block.name in self.binding.absent_blocks and set(block.modalities) <= set(modalities)
+        ]:
+            message = "the module lacks the appended blocks %s, so this site does not train them"
+            logger.warning(message, format_names(names))
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
         self.revert_check = RevertCheck(client.directory)

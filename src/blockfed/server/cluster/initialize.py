@@ -6,22 +6,19 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
-
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import (
     DEFAULT_PLANNED_SITE_COUNT,
+    MAX_CHUNK_COUNT,
     MAX_CONTRIBUTION_COUNT,
     MAX_SITE_COUNT,
     find_capacity_fault,
 )
-from blockfed.model.config import FederationConfig, parse_config
-from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
-from blockfed.model.layout import Chunk, Layout, get_storage_dtype
+from blockfed.model.layout import Chunk, Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.record import compute_digest
-from blockfed.model.schema import TensorKind, build_schema
+from blockfed.model.schema import build_schema
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
@@ -39,17 +36,10 @@ from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.record_store import RecordStore
 from blockfed.storage.checkpoint import Checkpoint
 from blockfed.storage.files import create_directory
+from blockfed.storage.model_inputs import read_config, read_initial_chunk
 from blockfed.storage.records import write_record
 
 PARALLEL_WRITES = 16
-MAX_CHUNK_COUNT = 200_000  # one etcd value, of at most 1.5 MiB, names every chunk's owner
-
-
-def read_config(path: Path) -> FederationConfig:
-    try:
-        return parse_config(path.read_text("utf-8-sig"))
-    except (OSError, UnicodeDecodeError, ConfigurationError) as error:
-        raise ConfigurationError(f"{path}: {error}") from None
 
 
 def initialize_federation(
@@ -157,7 +147,7 @@ def _store_initial_version(
     chunk_store = ChunkStore(data_directory / "chunks")
 
     def store_chunk(chunk: Chunk) -> StoredChunk:
-        payload = _read_chunk(model, chunk)
+        payload = read_initial_chunk(model, chunk)
         digest = compute_digest(payload)
         chunk_store.write_chunk(digest, payload)
         return StoredChunk(digest=digest)
@@ -177,23 +167,3 @@ def _store_initial_version(
     record = VersionRecord.build(None, schema_digest, entries, Ledger(), time.time())
     RecordStore(data_directory).write_candidate(record)
     return record
-
-
-def _read_chunk(model: Checkpoint, chunk: Chunk) -> memoryview:
-    payload = np.empty(chunk.size, np.uint8)
-    values = payload.view(get_storage_dtype(chunk.kind, chunk.dtype))
-    for piece in chunk.slices:
-        stored = values[piece.chunk_range]
-        stored[:] = model[piece.name].reshape(-1)[piece.start : piece.stop]
-        if chunk.kind is not TensorKind.CONSTANT and not np.isfinite(stored).all():
-            raise ConfigurationError(
-                f"tensor {piece.name!r} has a NaN or an infinity; if it is a mask or another "
-                "fixed value, list it in model.constants; if it is a quantization observer's "
-                "range, call the module on one batch before writing the model"
-            )
-        if chunk.kind is TensorKind.BUFFER and np.abs(stored).max() > MAX_INITIAL_BUFFER_VALUE:
-            raise ConfigurationError(
-                f"buffer {piece.name!r} has a magnitude above {MAX_INITIAL_BUFFER_VALUE:g}, so its "
-                "weighted sum could overflow; if it is a mask, list it in model.constants"
-            )
-    return payload.data

@@ -14,7 +14,7 @@ from blockfed.model.evaluation import Evaluations, Summaries
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
-from blockfed.protocol.control import SettingsChange, Snapshot
+from blockfed.protocol.control import Snapshot
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.grants import generate_grant_key
@@ -23,10 +23,11 @@ from blockfed.server.cluster.backup_directory import (
     VersionDirectory,
     read_earlier_backups,
 )
-from blockfed.server.coordinator.api.control import apply_change
 from blockfed.server.coordinator.audit import build_action, list_new_actions
 from blockfed.server.coordinator.restore import build_successor
+from blockfed.server.coordinator.settings import apply_change
 from blockfed.server.coordinator.state import (
+    EXTEND_COMMAND,
     RENEWAL_COMMAND,
     SECONDS_PER_DAY,
     SITE_PREFIX,
@@ -99,8 +100,10 @@ def restore_backup(
             record = build_successor(record, latest.number, ())
             draft.records.commit_record(record)
         draft.records.sync_records()
+        blocks = federation.layout.select_extensions(record.manifest.extensions).schema.blocks
         state = state.replace(
             latest=record.id,
+            settings=state.settings.remove_unknown_names(blocks),
             grant_key=generate_grant_key(),
             min_base_version=record.manifest.number,
             voided_sites=(),
@@ -172,10 +175,8 @@ def _repeat_action(
         return state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
     if action.command in ("version name", "version unname"):
         return state.set_version_name(**arguments)
-    if action.command == "config set":
-        return apply_change(
-            layout, state, SettingsChange.model_construct(values=arguments["values"])
-        )
+    if action.command in ("config set", EXTEND_COMMAND):
+        return apply_change(layout, state, arguments["values"])
     if action.command == "node revoke":
         credential_ids.add(arguments["credential_id"])
     elif action.command == "version pin":

@@ -1,9 +1,10 @@
-"""Turns the open round, or a rollback, into the next committed version."""
+"""Turns the open round, a rollback or an extension into the next committed version."""
 
 import logging
 import time
 from collections.abc import Callable
 
+from blockfed.model.layout import Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
@@ -14,6 +15,7 @@ from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.envelopes import compute_scales
 from blockfed.server.coordinator.seal import SealedRound
+from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.coordinator.votes import collect_votes
 
 LARGE_LEDGER_BYTES = 16 << 20
@@ -43,6 +45,7 @@ async def finalize_round(
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
             owned_chunks={index: old_chunks[index] for index in placement.shards[worker_index]},
+            optimizers=sealed.settings.optimizers,
             heads=sealed.round.heads,
             total_weights=dict(sealed.buffer_weights),
             parameter_weights=dict(sealed.parameter_weights),
@@ -51,24 +54,53 @@ async def finalize_round(
         ),
         bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )
-    return await _build_record(context, *sealed.build_version(replies))
+    return await _build_record(context, *sealed.build_version(replies), context.layout)
+
+
+def list_rollback_sources(context: LeaderContext, number: int) -> list[int]:
+    """Return `number` and the version of each later extension, or raise if one is not retained."""
+    state = context.state_store.state
+    state.check_retained(number)
+    numbers = [e.version_number for e in context.layout.extensions if e.version_number > number]
+    if missing := sorted(set(numbers).difference(state.retained_versions)):
+        detail = (
+            f"version {missing[-1]}, which has the initial values of appended blocks, is no longer "
+            "retained; roll back to a later version"
+        )
+        raise RequestError(ErrorCode.NOT_FOUND, detail)
+    return [number, *numbers]
 
 
 async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
-    """Return a candidate with the content of version `number`. Revisions never repeat."""
+    """Return a candidate with the content of version `number`. Revisions never repeat.
+
+    A block that was appended later returns to its initial values.
+    """
     parent = context.state_store.round.parent
     # A commit since the operator's request may have ended the version's retention.
-    restored_entries = (await context.state_store.read_retained_version(number)).manifest.blocks
+    restored_entries: dict[str, BlockEntry] = {}
+    for source in reversed(list_rollback_sources(context, number)):
+        restored_entries |= (await context.state_store.history.read_version(source)).manifest.blocks
     entries = dict(parent.manifest.blocks)
     for name, restored in restored_entries.items():
         if restored.chunks != entries[name].chunks:
             entries[name] = restored.replace(revision=entries[name].revision + 1)
+    return await build_version_without_updates(context, entries, context.layout, number)
+
+
+async def build_version_without_updates(
+    context: LeaderContext,
+    entries: dict[str, BlockEntry],
+    layout: Layout,
+    rollback_of: int | None = None,
+) -> VersionRecord:
+    parent = context.state_store.round.parent
     ledger = Ledger(
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
         latest_samples=parent.ledger.latest_samples,
     )
-    return await _build_record(context, entries, ledger, rollback_of=number)
+    return await _build_record(context, entries, ledger, layout, rollback_of)
 
 
 async def store_candidate(
@@ -82,14 +114,18 @@ async def store_candidate(
     request = VoteRequest(
         stamp=context.issue_stamp(),
         record=record,
-        routing=context.routing,
+        # The operator has sent an extension's chunks to a replica.
+        routing=None if record.manifest.new_extension else context.routing,
         is_early=is_early and context.state_store.state.feature_level >= 2,
     )
     return await collect_votes(context.network, context.replicas, request)
 
 
 async def commit_candidate(
-    context: LeaderContext, record: VersionRecord, is_still_valid: Callable[[], bool] = lambda: True
+    context: LeaderContext,
+    record: VersionRecord,
+    is_still_valid: Callable[[], bool] = lambda: True,
+    change_state: Callable[[ClusterState], ClusterState] = lambda state: state,
 ) -> None:
     """Have a majority store `record`, then publish it unless `is_still_valid` abandons it.
 
@@ -98,7 +134,7 @@ async def commit_candidate(
     """
     context.set_activity("a majority of the replicas to store the new version")
     votes = await store_candidate(context, record)
-    if not await context.state_store.commit_version(record, votes, is_still_valid):
+    if not await context.state_store.commit_version(record, votes, is_still_valid, change_state):
         if is_still_valid():
             raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
         logger.info("round %d reopens for an operator's command", record.manifest.number)
@@ -114,6 +150,7 @@ async def _build_record(
     context: LeaderContext,
     entries: dict[str, BlockEntry],
     ledger: Ledger,
+    layout: Layout,
     rollback_of: int | None = None,
 ) -> VersionRecord:
     parent, schema_digest = context.state_store.state.latest, context.federation.schema_digest
@@ -122,7 +159,6 @@ async def _build_record(
     )
     ledger = ledger.replace(evaluations=evaluations)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
-    extensions = context.layout.extensions
     return VersionRecord.build(
-        parent, schema_digest, entries, ledger, time.time(), rollback_of, extensions
+        parent, schema_digest, entries, ledger, time.time(), rollback_of, layout.extensions
     )

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from blockfed.concurrency import Signal, get_monotonic_time
 from blockfed.model.layout import Layout
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
@@ -95,6 +96,7 @@ class LeaderContext:
         self.assignment: Assignment | None = None
         self.open_batch_id: SequenceId | None = None
         self.rollback_number: int | None = None  # a rollback that an operator requested
+        self.extension_request: tuple[Peer, ExtendRequest] | None = None  # likewise
         self.last_error: RequestError | None = None  # of a step in the open round
         self.activity = "the workers' reports to a new leader"  # what the driver waits for
         self.is_recovering = True  # still collecting the grants of earlier leaders
@@ -186,6 +188,10 @@ class LeaderContext:
 
     def set_rollback_number(self, number: int | None) -> None:
         self.rollback_number = number
+        self.driver_signal.notify()
+
+    def set_extension_request(self, request: tuple[Peer, ExtendRequest] | None) -> None:
+        self.extension_request = request
         self.driver_signal.notify()
 
     @contextmanager

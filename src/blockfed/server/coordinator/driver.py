@@ -7,6 +7,8 @@ from typing import NoReturn
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.extension import ExtendRequest
+from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import GrantClaims
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.admission import find_expired_uploads
@@ -20,6 +22,7 @@ from blockfed.server.coordinator.commit import (
 from blockfed.server.coordinator.compaction import run_compactions
 from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
 from blockfed.server.coordinator.early_vote import EarlyVoter
+from blockfed.server.coordinator.extension import commit_extension
 from blockfed.server.coordinator.masked_round import (
     find_envelope_faults,
     record_seal,
@@ -102,6 +105,9 @@ class Driver:
         assignment = await self._ensure_assignment()
         if assignment is None:
             await self._wait_for_workers()
+            return
+        if context.extension_request:
+            await self._extend_model(*context.extension_request)
             return
         await refuse_early_outliers(context)
 
@@ -243,6 +249,15 @@ class Driver:
             context.set_assignment(None)
         self._is_assignment_valid = True
         return new
+
+    async def _extend_model(self, actor: Peer, request: ExtendRequest) -> None:
+        await self._early_voter.cancel_vote()
+        self._is_assignment_valid = False  # stays so if the extension is not committed
+        try:
+            await commit_extension(self._context, actor, request)
+        finally:
+            self._context.set_extension_request(None)  # after a failure, the operator asks again
+        self._is_assignment_valid, self._early_voter = True, EarlyVoter(self._context)
 
     async def _wait_for_workers(self) -> None:
         context = self._context

@@ -212,6 +212,9 @@ class OpenRound:
     ) -> Refusal | None:
         base, latest = declaration.base.number, self.number - 1
         max_staleness = state.settings.rounds.max_staleness
+        # A version that only extends the model must not expire the updates in flight.
+        age = latest - base - sum(e.version_number > base for e in self.layout.extensions)
+        first_numbers = self.layout.schema.appended_blocks
         last_counted_base = self.parent.ledger.last_counted_bases.get(site.name, -1)
         if base > latest or declaration.base.digest != base_digest:
             reason = RefusalReason.UNKNOWN_BASE_VERSION
@@ -219,12 +222,15 @@ class OpenRound:
         elif base < state.min_base_version:
             reason = RefusalReason.BASE_ROLLED_BACK
             detail = f"base version {base} precedes the rollback at {state.min_base_version}"
-        elif latest - base > max_staleness:
+        elif age > max_staleness:
             reason = RefusalReason.STALE_BASE_VERSION
-            detail = f"base version {base} is {latest - base} rounds old, and {max_staleness=}"
+            detail = f"base version {base} is {age} rounds old, and {max_staleness=}"
         elif base <= last_counted_base:
             reason = RefusalReason.DUPLICATE_UPDATE
             detail = f"this site was already counted with base version {last_counted_base}"
+        elif names := [b for b in declaration.example_counts if first_numbers.get(b, 0) > base]:
+            reason = RefusalReason.SCHEMA_MISMATCH
+            detail = f"base version {base} has no block {format_names(names)}"
         else:
             return None
         return build_refusal(reason, f"{detail}; train on a newer version")

@@ -10,6 +10,7 @@ from blockfed.concurrency import Signal, run_until_first
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.budget import MERGE_CHARGES
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
@@ -84,6 +85,8 @@ class Coordinator:
         self.add_route(router, operators.GET_RECORD, api.versions.get_record)
         self.add_route(router, operators.CLOSE_ROUND, api.commits.close_round)
         self.add_route(router, operators.ROLL_BACK, api.commits.roll_back)
+        self.add_route(router, CHECK_EXTENSION, api.commits.check_extension)
+        self.add_route(router, EXTEND_MODEL, api.commits.extend_model)
         self.add_route(router, control.SET_PAUSED, api.control.set_paused)
         self.add_route(router, control.SET_PINNED, api.control.set_pinned)
         self.add_route(router, control.SET_VERSION_NAME, api.names.set_name)

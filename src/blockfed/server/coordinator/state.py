@@ -32,6 +32,7 @@ INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current pr
 
 SECONDS_PER_DAY = 86_400
 RENEWAL_COMMAND = "certificate renew"  # in the audit log
+EXTEND_COMMAND = "model extend"
 
 
 class BatchRecord(Record):
@@ -181,11 +182,13 @@ class ClusterState(_StateHeader):
         daily_versions = {int(now // SECONDS_PER_DAY): version.number} | self.daily_versions
         kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
         is_rollback = manifest.rollback_of is not None
+        new_pins = [version.number] if manifest.new_extension else []  # for a rollback across it
         return self.replace(
             latest=version,
             deadline=now - overdue_seconds + rounds.duration_seconds,
             min_base_version=version.number if is_rollback else self.min_base_version,
             voided_sites=(),
+            pinned_versions=(*self.pinned_versions, *new_pins),
             oldest_recent_version=max(
                 self.oldest_recent_version, version.number - recent_count + 1
             ),

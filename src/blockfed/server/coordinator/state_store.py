@@ -4,7 +4,7 @@ import asyncio
 import functools
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -214,9 +214,7 @@ class StateStore:
             {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
         )
         voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
-        free_bytes = MAX_VOIDED_STATE_BYTES - len(self.state.replace(voided_sites=()).encode())
-        stored_count = max(free_bytes, 0) // VOIDED_SITE_BYTES
-        state = self.state.replace(voided_sites=tuple(sorted(voided_sites)[:stored_count]))
+        state = _set_voided_sites(self.state, voided_sites)
         first_part, *other_parts = _split_refusals(records) or [[]]
         await self._leadership.write_transaction(
             Transaction(
@@ -236,8 +234,9 @@ class StateStore:
         record: VersionRecord,
         votes: Mapping[str, str],
         is_still_valid: Callable[[], bool] = lambda: True,
+        change_state: Callable[[ClusterState], ClusterState] = lambda state: state,
     ) -> bool:
-        """Publish `record` and open the next round.
+        """Publish `record`, together with `change_state`, and open the next round.
 
         Returns False if `is_still_valid` abandons it, or if a voter has restarted since its vote.
         """
@@ -245,7 +244,9 @@ class StateStore:
             return False
         await self._prune_refusals()
         state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
-        state = state.apply_commit(record.id, record.manifest, time.time())
+        state = change_state(state.apply_commit(record.id, record.manifest, time.time()))
+        if record.manifest.new_extension:  # the next round waits for this one's updates
+            state = _set_voided_sites(state, {*self.state.voided_sites, *self.round.updates})
         transaction = Transaction(
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
@@ -360,6 +361,12 @@ class StateStore:
             RefusalRecord(site=site, update_id=update_id, round_number=number, refusal=refusal)
             for (site, update_id), refusal in refusals.items()
         ]
+
+
+def _set_voided_sites(state: ClusterState, sites: Iterable[str]) -> ClusterState:
+    free_bytes = MAX_VOIDED_STATE_BYTES - len(state.replace(voided_sites=()).encode())
+    stored_count = max(free_bytes, 0) // VOIDED_SITE_BYTES
+    return state.replace(voided_sites=tuple(sorted(sites)[:stored_count]))
 
 
 def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:

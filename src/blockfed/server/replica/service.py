@@ -32,6 +32,7 @@ from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.extension_api import add_extension_routes
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
 from blockfed.server.replica.record_store import RecordStore
@@ -116,6 +117,7 @@ class Replica:
         add_chunk_route(router, self._read_chunks)
         self.coordinator.add_routes(router)
         add_relay_routes(router, network, replicas, self.coordinator.election)
+        add_extension_routes(router, self._chunks, self._version_store)
         add_recovery_routes(router, witnesses, self.coordinator)
         add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)
 

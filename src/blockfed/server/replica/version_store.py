@@ -10,7 +10,7 @@ import logging
 from collections.abc import AsyncIterator, Collection, Mapping
 from dataclasses import dataclass
 
-from blockfed.concurrency import run_all
+from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest
@@ -30,6 +30,7 @@ MAX_PARALLEL_READS = 4
 SMALL_CHUNK_BYTES = 64 << 10
 SMALL_CHUNKS_PER_WRITE = 128
 MAX_PARALLEL_SMALL_WRITES = 3  # more threads only contend for the GIL
+RESERVATION_SECONDS = 6 * 3600  # for an operator to upload new blocks and commit them
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,7 @@ class _VersionContent:
     """The digests of one version."""
 
     def __init__(self, layout: Layout, record: VersionRecord) -> None:
+        layout = layout.select_extensions(record.manifest.extensions)
         self.chunk_digests = record.chunk_digests
         self.lossy_steps: dict[Digest, int] = {}  # the index of each one's chunk
         self.exact_steps: dict[Digest, tuple[StoredStep, Digest]] = {}  # with its result's digest
@@ -80,7 +82,13 @@ class VersionStore:
         self._downloader = downloader
         self._candidates: dict[int, _VersionContent] = {}  # pinned until their number commits
         self._retained: dict[int, _VersionContent] = {}  # by version number
+        self._reservations: dict[Digest, float] = {}  # when each expires
         self._collection_lock = asyncio.Lock()
+
+    async def reserve_chunks(self, digests: Collection[Digest]) -> None:
+        """Keep `digests` for a limited time, although no version has them yet."""
+        async with self._collection_lock:
+            self._reservations |= dict.fromkeys(digests, get_monotonic_time() + RESERVATION_SECONDS)
 
     async def store_candidate(
         self, record: VersionRecord, routing: Routing | None, *, is_early: bool = False
@@ -156,7 +164,9 @@ class VersionStore:
     async def _collect_garbage(self, latest_number: int) -> None:
         async with self._collection_lock:
             self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
-            kept_digests: set[Digest] = set()
+            now = get_monotonic_time()
+            self._reservations = {d: end for d, end in self._reservations.items() if end > now}
+            kept_digests = set(self._reservations)
             for content in (*self._retained.values(), *self._candidates.values()):
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
             await asyncio.to_thread(self._chunks.remove_except, kept_digests)
@@ -188,8 +198,9 @@ class VersionStore:
         )
         missing_digests = set(digests) - bases.digests
         revisions, has_many_chunks = [], len(missing_digests) > SMALL_CHUNKS_PER_WRITE
-        for index, stored in record.manifest.index_chunks(self._layout).items():
-            chunk = self._layout.chunks[index]
+        layout = self._layout.select_extensions(record.manifest.extensions)
+        for index, stored in record.manifest.index_chunks(layout).items():
+            chunk = layout.chunks[index]
             source, steps = (
                 routing.get_address(index) if routing else None,
                 stored.list_steps(chunk),

@@ -93,9 +93,9 @@ class Finalizer:
         weighted_sum: Values,
         payloads: Mapping[Digest, memoryview],
     ) -> _Result | None:
-        old, _, total_weight, step_encoding = _list_inputs(command, chunk)
+        old, _, total_weight, step_encoding, optimizer = _list_inputs(command, chunk)
         step = advance_chunk(
-            self._layout.blocks[chunk.block].config,
+            self._layout.blocks[chunk.block].config.replace(**optimizer),
             chunk,
             view_values(payloads[old.digest]),
             [view_values(payloads[digest]) for digest in old.optimizer_digests],
@@ -115,11 +115,12 @@ def _select_weights(command: Finalize, chunk: Chunk) -> Mapping[str, float]:
 
 def _list_inputs(
     command: Finalize, chunk: Chunk
-) -> tuple[StoredChunk, SequenceId, float, Encoding | None]:
+) -> tuple[StoredChunk, SequenceId, float, Encoding | None, dict[str, object]]:
     """Return everything in `command` that the chunk's result depends on."""
     total_weight = _select_weights(command, chunk)[chunk.block]
     old = command.owned_chunks[chunk.index]
-    return old, command.heads[chunk.block], total_weight, command.step_encoding
+    optimizer = settings.model_dump() if (settings := command.optimizers.get(chunk.block)) else {}
+    return old, command.heads[chunk.block], total_weight, command.step_encoding, optimizer
 
 
 def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_count: int) -> _Result:

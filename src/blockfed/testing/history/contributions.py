@@ -41,7 +41,7 @@ def decode_contributions(probe: Probe, history: History) -> Contributions:
             contributions.advanced_blocks[number] = set()
         elif history.has_patterns(number - 1) and history.has_patterns(number):
             old, new = history.get_digests(number - 1), history.get_digests(number)
-            blocks = [block for block in probe.block_names if old[block] != new[block]]
+            blocks = [block for block in old if old[block] != new[block]]
             contributions.advanced_blocks[number] = set(blocks)
             for block in blocks:
                 contributions.violations += _decode_block(
@@ -185,7 +185,8 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
         rounds_by_site[key.site].append((number, base, key))
         for block in update.example_counts:
             updates_by_block[number, block][key.site] = update
-        if (staleness := number - 1 - base) > history.rules.max_staleness:
+        extension_count = sum(base < extension < number for extension in history.extensions)
+        if (staleness := number - 1 - base) - extension_count > history.rules.max_staleness:
             yield Violation("P4", f"version {number} counts {key} with staleness {staleness}")
         if any(base < rollback <= number for rollback in history.rollbacks):
             yield Violation("P2", f"version {number} counts {key}, whose base {base} was undone")

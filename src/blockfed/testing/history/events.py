@@ -159,6 +159,14 @@ class Rollback(BaseEvent):
     number: int | None = None  # the new version; None if the request's result is unknown
 
 
+class Extension(BaseEvent):
+    """Version `number` appended `blocks` to the model."""
+
+    kind: Literal["extension"] = "extension"
+    number: int
+    blocks: frozenset[str]
+
+
 class Isolation(BaseEvent):
     """For the whole interval, none of `replicas` could communicate with a majority."""
 
@@ -213,6 +221,7 @@ Event = Annotated[
     | Threshold
     | SealedLoss
     | Rollback
+    | Extension
     | Isolation
     | DiskAudit
     | Scan

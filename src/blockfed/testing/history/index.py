@@ -8,6 +8,7 @@ from blockfed.testing.history.events import (
     BaseEvent,
     BlockObservation,
     Event,
+    Extension,
     Fetch,
     LatestRead,
     Outcome,
@@ -85,6 +86,7 @@ class History:
                 known = self.versions[fetch.number].get(name)
                 if known is None or (known.patterns is None and observation.patterns):
                     self.versions[fetch.number][name] = observation
+        self.extensions = {event.number: event.blocks for event in self.get_events(Extension)}
         self.rollbacks = self._find_rollbacks()
         self._thresholds = self.get_events(Threshold)
 
@@ -95,13 +97,20 @@ class History:
         thresholds = (t for t in reversed(self._thresholds) if t.block == block)
         return next((t.min_examples for t in thresholds if t.number <= number), 0)
 
+    def get_block_names(self, number: int) -> list[str]:
+        """Return the blocks that version `number` must have."""
+        later_names = {name for n, names in self.extensions.items() if n > number for name in names}
+        return [name for name in self.rules.block_names if name not in later_names]
+
     def get_digests(self, number: int) -> dict[str, str]:
         blocks = self.versions.get(number, {})
         return {name: blocks[name].digest for name in self.rules.block_names if name in blocks}
 
     def has_patterns(self, number: int) -> bool:
         blocks = self.versions.get(number, {})
-        return all(name in blocks and blocks[name].patterns for name in self.rules.block_names)
+        return all(
+            name in blocks and blocks[name].patterns for name in self.get_block_names(number)
+        )
 
     def _find_rollbacks(self) -> dict[int, int]:
         """Return each rollback's target by version. Content identifies an unacknowledged one."""
@@ -119,4 +128,4 @@ class History:
 def _get_acknowledged_number(event: Event) -> int | None:
     if isinstance(event, Outcome):
         return event.version_number
-    return event.number if isinstance(event, Fetch | LatestRead | Rollback) else None
+    return event.number if isinstance(event, Fetch | LatestRead | Rollback | Extension) else None

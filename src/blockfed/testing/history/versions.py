@@ -22,7 +22,12 @@ def check_fetches(history: History) -> Iterator[Violation]:
         subject = f"version {fetch.number} as fetched by {fetch.actor}"
         permitted_blocks = history.rules.get_permitted_blocks(fetch.actor)
         expected_blocks = permitted_blocks if fetch.site_blocks_only else history.rules.block_names
-        if missing_blocks := sorted(set(expected_blocks) - fetch.blocks.keys()):
+        existing_blocks = set(history.get_block_names(fetch.number))
+        if names := sorted(fetch.blocks.keys() & set(history.rules.block_names) - existing_blocks):
+            yield Violation("P2", f"{subject} has {names}, which a later version appended")
+        if missing_blocks := sorted(
+            existing_blocks.intersection(expected_blocks) - fetch.blocks.keys()
+        ):
             yield Violation("P2", f"{subject} lacks {missing_blocks}")
         for name, block in fetch.blocks.items():
             other = history.versions[fetch.number][name]
@@ -48,7 +53,9 @@ def check_revisions(history: History, contributions: Contributions) -> Iterator[
                 if target_digests.get(block, digest) != digest:
                     yield Violation("P2", f"rollback version {number} does not restore {block}")
             continue
-        for block in history.rules.block_names:
+        if number in history.extensions and advanced_blocks:
+            yield Violation("P2", f"extension version {number} changes {sorted(advanced_blocks)}")
+        for block in history.get_block_names(number - 1):
             old, new = (history.versions[n][block].revision for n in (number - 1, number))
             if new != old + (block in advanced_blocks):
                 change = "changed" if block in advanced_blocks else "did not change"

@@ -1,10 +1,13 @@
-"""The handlers that request a commit: an early close of the round, or a rollback."""
+"""The handlers that request a commit: an early close, a rollback or a model extension."""
 
+from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.operators import Progress, RollbackRequest, VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import POLL_SECONDS
 from blockfed.server.coordinator.audit import build_action
+from blockfed.server.coordinator.commit import list_rollback_sources
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.extension import find_committed_extension, validate_extension
 
 
 async def close_round(context: LeaderContext, peer: Peer, request: VersionNumber) -> Progress:
@@ -30,12 +33,28 @@ async def roll_back(context: LeaderContext, peer: Peer, request: RollbackRequest
             return Progress(number=number)
     state.check_retained(request.number)  # a newer state may already contain this rollback
     if context.state_store.state.latest == state.latest:
+        list_rollback_sources(context, request.number)
         action = build_action(peer, "version rollback", number=request.number)
         await context.state_store.log_request(action)
     if context.state_store.state.latest == state.latest and context.rollback_number is None:
         context.set_rollback_number(request.number)
     await _wait_for_version(context, state.latest.number + 1)
     return Progress(number=None)
+
+
+async def check_extension(context: LeaderContext, _: Peer, request: ExtendRequest) -> Progress:
+    await context.confirm_leadership()
+    if (number := find_committed_extension(context, request)) is None:
+        validate_extension(context, request)
+    return Progress(number=number)
+
+
+async def extend_model(context: LeaderContext, peer: Peer, request: ExtendRequest) -> Progress:
+    if (await check_extension(context, peer, request)).number is None:
+        if context.extension_request is None:
+            context.set_extension_request((peer, request))
+        await _wait_for_version(context, context.state_store.round.number)
+    return Progress(number=find_committed_extension(context, request))
 
 
 async def _wait_for_version(context: LeaderContext, number: int) -> bool:

@@ -1,13 +1,7 @@
 """The handlers for pauses, pins, settings, the audit log and snapshots."""
 
-from typing import Any
-
-from pydantic import ValidationError
-
 from blockfed.concurrency import run_to_completion
 from blockfed.model.config import Settings, list_modalities
-from blockfed.model.layout import Layout
-from blockfed.model.record import describe_validation_error
 from blockfed.protocol.control import (
     PauseRequest,
     PinRequest,
@@ -20,12 +14,12 @@ from blockfed.protocol.rpc import Empty, Peer
 from blockfed.server.coordinator import state as keys
 from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.encodings import replace_encodings, validate_encodings
+from blockfed.server.coordinator.encodings import validate_encodings
+from blockfed.server.coordinator.settings import apply_change, validate_optimizers
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 
-SECTIONS_BY_BLOCK = ("min_examples", "frozen")
 TRANSIENT_KEY_PREFIXES = (
     LEADER_KEY,
     keys.PLACEMENT_KEY,
@@ -67,7 +61,7 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
     known_modalities = list_modalities(context.layout.schema.blocks)
 
     def replace_settings(state: ClusterState) -> ClusterState:
-        old, state = state.settings, apply_change(context.layout, state, request)
+        old, state = state.settings, apply_change(context.layout, state, request.values)
         new = state.settings
         if new.encodings != old.encodings:
             workers = (member.info for member in context.pool.list_responsive_members())
@@ -80,6 +74,10 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
             - context.layout.blocks.keys()
         ):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
+        names = [
+            name for name, table in new.optimizers.items() if table != old.optimizers.get(name)
+        ]
+        validate_optimizers(context.layout, state, names)
         level_2_values = [
             new.rounds.min_mixed_examples,
             *(m.has_tokens for m in new.modalities.values()),
@@ -106,48 +104,6 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
     await context.confirm_leadership()
     await run_to_completion(apply_settings())  # the caller may disconnect between its two steps
     return context.state_store.state.settings.replace(encodings=context.state_store.encodings)
-
-
-def apply_change(layout: Layout, state: ClusterState, change: SettingsChange) -> ClusterState:
-    """Return `state` with the new settings. Only a key in `[retention]` shortens retention."""
-    peak_staleness = 0
-    if "retention.recent_versions" not in change.values:
-        # Release 0.1.0 did not store the peak.
-        age = state.latest.number - state.oldest_recent_version
-        peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
-    else:
-        state = state.replace(has_recent_evaluations=False)  # the next commit recomputes it
-    encodings = state.settings.get_encodings(layout.schema.encodings)
-    settings = _build_settings(state.settings.replace(encodings=encodings), change)
-    state = replace_encodings(layout, state, settings.encodings or encodings)
-    settings = settings.replace(encodings=state.settings.encodings)
-    return state.replace(settings=settings, peak_staleness=peak_staleness)
-
-
-def _build_settings(settings: Settings, change: SettingsChange) -> Settings:
-    document: dict[str, Any] = {"frozen": {}, "training": {}} | settings.model_dump()
-    for key, value in change.values.items():
-        # Only the name of a modality or a block can contain a dot.
-        section, _, remainder = key.partition(".")
-        modality, _, name = remainder.rpartition(".")
-        if section in SECTIONS_BY_BLOCK:
-            modality, name = "", remainder
-        if section not in document or not name or bool(modality) != (section == "modalities"):
-            detail = (
-                f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
-                "training.KEY, encodings.KEY, frozen.BLOCK, min_examples.BLOCK "
-                "or modalities.NAME.KEY"
-            )
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
-        table = document[section].setdefault(modality, {}) if modality else document[section]
-        if value is None and (name in table or section in SECTIONS_BY_BLOCK):
-            table.pop(name, None)
-        else:
-            table[name] = value
-    try:
-        return Settings.model_validate(document)
-    except ValidationError as error:
-        raise RequestError(ErrorCode.BAD_REQUEST, describe_validation_error(error)) from None
 
 
 async def get_recent_actions(context: LeaderContext, _peer: Peer, _request: Empty) -> RecentActions:

@@ -1,0 +1,92 @@
+"""The operator's side of `model extend`."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
+
+from blockfed.client.fetch import fetch_profile
+from blockfed.errors import ConfigurationError
+from blockfed.model.extension import build_extension, select_new_settings
+from blockfed.model.layout import Chunk
+from blockfed.model.record import Digest, compute_digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.extension import (
+    CHECK_EXTENSION,
+    EXTEND_MODEL,
+    RESERVE_CHUNKS,
+    STORE_CHUNKS,
+    ChunkDigests,
+    ExtendRequest,
+)
+from blockfed.protocol.operators import GET_STATUS
+from blockfed.protocol.rpc import Address, Empty, Frame, Network
+from blockfed.storage.checkpoint import Checkpoint
+from blockfed.storage.model_inputs import read_config, read_initial_chunk
+from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
+
+
+async def extend_model(leader: LeaderClient, config_path: Path, model_path: Path) -> int:
+    """Return the number of the version that appends the new blocks, once it is committed."""
+    config, model = read_config(config_path), await asyncio.to_thread(Checkpoint, model_path)
+    layout, status = (await fetch_profile(leader)).layout, await leader.call(GET_STATUS, Empty())
+    if status.feature_level < 2:
+        raise ConfigurationError("model extend needs feature level 2; upgrade every server")
+    extension = build_extension(
+        layout.schema, status.settings, config, model.headers, model.metadata
+    )
+    chunks = layout.select_extensions((*layout.extensions, extension)).chunks[len(layout.chunks) :]
+    digests = await asyncio.to_thread(
+        lambda: tuple(compute_digest(read_initial_chunk(model, chunk)) for chunk in chunks)
+    )
+    request = ExtendRequest(
+        index=len(layout.extensions),
+        extension=extension,
+        chunk_digests=digests,
+        settings=select_new_settings(layout.schema, config),
+    )
+    number, backoff = (await leader.call(CHECK_EXTENSION, request)).number, Backoff()
+    while number is None:  # the replica that has the chunks may fail before the commit
+        if await _store_on_any_replica(leader, model, dict(zip(digests, chunks, strict=True))):
+            number = (await leader.call(EXTEND_MODEL, request)).number
+        else:
+            await backoff.sleep()
+    return number
+
+
+async def _store_on_any_replica(
+    leader: LeaderClient, model: Checkpoint, chunks: Mapping[Digest, Chunk]
+) -> bool:
+    for address in dict.fromkeys([leader.presumed_leader, *leader.replicas]):
+        try:
+            await _store_chunks(leader.network, address, model, chunks)
+        except RequestError as error:
+            if error.is_permanent:
+                raise
+            level = logging.WARNING if error.code is ErrorCode.STORAGE_FULL else logging.INFO
+            logger.log(level, "cannot send the new blocks to %s: %s", address, error)
+        else:
+            return True
+    return False
+
+
+async def _store_chunks(
+    network: Network, address: Address, model: Checkpoint, chunks: Mapping[Digest, Chunk]
+) -> None:
+    request = ChunkDigests(digests=tuple(chunks))
+    missing = await network.call(address, RESERVE_CHUNKS, request, TRANSFER_TIMEOUT_SECONDS)
+
+    async def read_frames() -> AsyncIterator[Frame]:
+        for index, digest in enumerate(missing.digests):
+            payload = await asyncio.to_thread(read_initial_chunk, model, chunks[digest])
+            if compute_digest(payload) != digest:
+                raise ConfigurationError("the model file has changed since this command started")
+            yield Frame(index, payload)
+
+    if missing.digests:
+        await network.upload(
+            address, STORE_CHUNKS, Empty(), read_frames(), TRANSFER_TIMEOUT_SECONDS
+        )

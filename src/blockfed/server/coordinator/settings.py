@@ -1,0 +1,92 @@
+"""Applies the keys of `config set` to the cluster's state. Pure."""
+
+from collections.abc import Collection, Mapping
+from typing import Any
+
+from pydantic import JsonValue, ValidationError
+
+from blockfed.model.config import BlockConfig, OptimizerSettings, Settings
+from blockfed.model.layout import Layout
+from blockfed.model.record import describe_validation_error
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.server.coordinator.encodings import replace_encodings
+from blockfed.server.coordinator.state import ClusterState
+
+SECTIONS_BY_BLOCK = ("min_examples", "frozen")
+# By section whose keys are SECTION.NAME.KEY: its field of `Settings`.
+NAMED_SECTIONS = {"modalities": "modalities", "blocks": "optimizers"}
+
+
+def apply_change(
+    layout: Layout, state: ClusterState, values: Mapping[str, JsonValue]
+) -> ClusterState:
+    """Return `state` with the new settings. Only a key in `[retention]` shortens retention."""
+    peak_staleness = 0
+    if "retention.recent_versions" not in values:
+        # Release 0.1.0 did not store the peak.
+        age = state.latest.number - state.oldest_recent_version
+        peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
+    else:
+        state = state.replace(has_recent_evaluations=False)  # the next commit recomputes it
+    encodings = state.settings.get_encodings(layout.schema.encodings)
+    settings = _build_settings(state.settings.replace(encodings=encodings), values)
+    state = replace_encodings(layout, state, settings.encodings or encodings)
+    settings = settings.replace(encodings=state.settings.encodings)
+    return state.replace(settings=settings, peak_staleness=peak_staleness)
+
+
+def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Settings:
+    document: dict[str, Any] = {
+        "frozen": {},
+        "training": {},
+        "optimizers": {},
+    } | settings.model_dump()
+    for key, value in values.items():
+        # Only the name of a modality or a block can contain a dot.
+        section, _, remainder = key.partition(".")
+        table_name, _, name = remainder.rpartition(".")
+        if section in SECTIONS_BY_BLOCK:
+            table_name, name = "", remainder
+        is_known = section in NAMED_SECTIONS or (section in document and section != "optimizers")
+        if not is_known or not name or bool(table_name) != (section in NAMED_SECTIONS):
+            detail = (
+                f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
+                "training.KEY, encodings.KEY, frozen.BLOCK, min_examples.BLOCK, "
+                "blocks.NAME.KEY or modalities.NAME.KEY"
+            )
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        table = document[NAMED_SECTIONS.get(section, section)]
+        table = table.setdefault(table_name, {}) if table_name else table
+        if value is None and (name in table or section in SECTIONS_BY_BLOCK):
+            table.pop(name, None)
+        else:
+            table[name] = value
+    try:
+        new = Settings.model_validate(document)
+    except ValidationError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, describe_validation_error(error)) from None
+    optimizers = {name: table for name, table in new.optimizers.items() if table.model_dump()}
+    return new.replace(optimizers=optimizers)
+
+
+def validate_optimizers(layout: Layout, state: ClusterState, block_names: Collection[str]) -> None:
+    """Raise unless the optimizer settings of `block_names` in `state` are usable."""
+    for name in block_names:
+        if state.feature_level < 2:
+            detail = "blocks.NAME.KEY needs feature level 2; upgrade every server"
+        elif name not in layout.blocks:
+            detail = f"the model has no shared block {name!r}"
+        elif _needs_learning_rate(layout.blocks[name].config, state.settings.optimizers[name]):
+            detail = (
+                f"a change to or from the optimizer 'adam' needs blocks.{name}.learning_rate: "
+                "adam moves each element by about that rate, such as 0.01, and the others by "
+                "that multiple of the mean delta, such as 1"
+            )
+        else:
+            continue
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+def _needs_learning_rate(block: BlockConfig, settings: OptimizerSettings) -> bool:
+    optimizers = [block.optimizer, settings.optimizer or block.optimizer]
+    return optimizers.count("adam") == 1 and settings.learning_rate is None
