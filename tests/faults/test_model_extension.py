@@ -200,7 +200,6 @@ def test_federation_gains_a_sixth_modality_under_load_and_leader_loss(tmp_path, 
         assert [update.base_version for update in updates] == [EXTENSION_NUMBER - 1] * SITE_COUNT
         assert not any(verify_history(cluster.operator, TIMEOUT_SECONDS).faults.values())
 
-    print(losses)
     assert losses[-1][NEW_MODALITY] < losses[EXTENSION_NUMBER][NEW_MODALITY] / 5
     for name in OLD_MODALITIES:
         assert (
