@@ -21,7 +21,6 @@ from flwr.common.secure_aggregation.quantization import quantize
 from flwr.common.secure_aggregation.secaggplus_utils import pseudo_rand_gen
 
 from blockfed.client.version_cache import Version
-from blockfed.codec.kernels import compute_squared_norm
 from blockfed.model.config import parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
@@ -65,7 +64,6 @@ def encode_update(create_encoder, declaration):
 def mask_update(create_mask, layout, tensors, declaration):
     mask = create_mask()
     for chunk, values in zip(layout.chunks, tensors, strict=True):
-        compute_squared_norm(values)
         mask.mask_chunk(chunk, values, EXAMPLE_COUNTS[chunk.block])
     mask.attach_envelope(layout, declaration)
 

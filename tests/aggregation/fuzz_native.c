@@ -50,7 +50,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     check_quantization(INT8, values, value_count);
     add_value_quotients(sums, size % 2 ? values : NULL, values, 3, 0.7f, value_count, &largest);
     for (Py_ssize_t i = 0; i < value_count; i++) CHECK(isnan(largest) || fabsf(sums[i]) <= largest);
-    largest = add_rounded_values((Bits32 *)sums, values, 1000, value_count);
+    add_rounded_values((Bits32 *)sums, values, 1000, value_count, &largest);
     for (Py_ssize_t i = 0; i < value_count; i++) CHECK(isnan(largest) || fabsf(values[i]) <= largest);
     free(sums), free(values);
     return 0;

@@ -27,7 +27,7 @@ def select_backend(request, monkeypatch):
 def mask_updates(deltas, weights, max_value=1):
     scale = compute_scale(max_value, sum(weights))
     payloads = [
-        mask_values(delta, seed, CHUNK_INDEX, weight=weight, scale=scale, max_value=max_value)
+        mask_values(delta, seed, CHUNK_INDEX, weight=weight, scale=scale, max_value=max_value)[0]
         for delta, weight, seed in zip(deltas, weights, SEEDS, strict=False)
     ]
     return payloads, scale
@@ -63,7 +63,9 @@ def test_every_subset_and_order_equals_the_integer_reference(value_count):
 def test_products_round_to_even():
     values = np.array([0.5, 1.5, -2.5, -0.0, 2**23 - 0.5, 2**23 + 1, -(2**30)] * 9, np.float32)
     output = np.zeros(len(values), np.uint32)
-    assert kernels.add_rounded_products(output, values, 1) == 2**30
+    assert kernels.add_rounded_products(output, values, 1) == pytest.approx(
+        (np.square(values, dtype=float).sum(), 2**30)
+    )
     assert output.view(np.int32).tolist() == [0, 2, -2, 0, 2**23, 2**23 + 1, -(2**30)] * 9
 
 

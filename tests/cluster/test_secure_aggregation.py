@@ -112,6 +112,7 @@ def test_wrong_mask_holds_only_its_block_and_raises_an_alert(masked):
 @pytest.mark.parametrize("value", [-3.9, 100])
 def test_negative_or_excessive_mean_of_a_variance_holds_the_block(masked, value):
     def mask_other_values(values, seed, chunk_index, *, max_value, **options):
+        values = values.copy()  # the site checks the original
         if max_value != MAX_DELTA:
             values[:] = value
         return mask_values(values, seed, chunk_index, max_value=100, **options)

@@ -214,11 +214,22 @@ MULTIVERSIONED static void quantize_values(Encoding encoding, char *payload, con
     else QUANTIZE(INT4)
 }
 
-/* The statistics of `add_quotients`, for each position in a group. */
+/* Statistics for each position in a group. */
 typedef struct {
     float squares[GROUP_SIZE];
     int32_t largest_bits[GROUP_SIZE];
 } Lanes;
+
+INLINE double combine_lanes(const Lanes *lanes, float *largest) {
+    double sum = 0;
+    int32_t largest_bits = 0;
+    for (int i = 0; i < GROUP_SIZE; i++) {
+        sum += lanes->squares[i];
+        largest_bits = Py_MAX(largest_bits, lanes->largest_bits[i]);
+    }
+    *largest = convert_bits((uint32_t)largest_bits);
+    return sum;
+}
 
 INLINE void add_group_quotients(Float32 *restrict output, const Float32 *restrict base,
                                 const Float32 *restrict values, float divisor, float factor,
@@ -241,23 +252,15 @@ MULTIVERSIONED static double add_value_quotients(Float32 *output, const Float32 
                                        divisor, factor, &lanes, has_base, size))
     if (base) ADD(open_floats(base, start), 1)
     else ADD(NULL, 0)
-    double sum = 0;
-    int32_t largest_bits = 0;
-    for (int i = 0; i < GROUP_SIZE; i++) {
-        sum += lanes.squares[i];
-        largest_bits = Py_MAX(largest_bits, lanes.largest_bits[i]);
-    }
-    *largest = convert_bits((uint32_t)largest_bits);
-    return sum;
+    return combine_lanes(&lanes, largest);
 }
 
-MULTIVERSIONED static float add_rounded_values(Bits32 *output, const Float32 *values, float factor,
-                                               Py_ssize_t value_count) {
+INLINE void add_rounded_group(Bits32 *restrict output, const Float32 *restrict values, float factor,
+                              Lanes *restrict lanes, int size) {
     const int32_t max_bits = get_magnitude_bits(0x1p30f), integer_bits = get_magnitude_bits(0x1p23f);
-    int32_t largest_bits = 0;
-    for (Py_ssize_t i = 0; i < value_count; i++) {
-        int32_t value_bits = get_magnitude_bits(values[i]);
-        largest_bits = Py_MAX(largest_bits, value_bits);
+    for (int i = 0; i < size; i++) {
+        lanes->squares[i] += values[i] * values[i];
+        lanes->largest_bits[i] = Py_MAX(lanes->largest_bits[i], get_magnitude_bits(values[i]));
         float product = values[i] * factor;
         int32_t bits = get_magnitude_bits(product);
         bits &= -(bits <= max_bits);
@@ -266,7 +269,14 @@ MULTIVERSIONED static float add_rounded_values(Bits32 *output, const Float32 *va
         int32_t units = (int32_t)(convert_bits((uint32_t)bits) + offset - offset);
         output[i] += (uint32_t)(signbit(product) ? -units : units);
     }
-    return convert_bits((uint32_t)largest_bits);
+}
+
+MULTIVERSIONED static double add_rounded_values(Bits32 *output, const Float32 *values, float factor,
+                                                Py_ssize_t value_count, float *largest) {
+    Lanes lanes = {0};
+    FOR_EACH_GROUP(value_count, add_rounded_group(output + start, open_floats(values, start), factor,
+                                                  &lanes, size))
+    return combine_lanes(&lanes, largest);
 }
 
 #ifndef OMIT_PYTHON_INTERFACE /* the fuzz target includes this file */
@@ -380,18 +390,19 @@ static PyObject *add_quotients(PyObject *module, PyObject *arguments) {
 static PyObject *add_rounded_products(PyObject *module, PyObject *arguments) {
     Py_buffer output, values;
     float factor, largest = 0;
+    double sum = 0;
     if (!PyArg_ParseTuple(arguments, "w*y*f", &output, &values, &factor)) return NULL;
     Py_ssize_t value_count = output.len / 4;
     int is_valid =
         check_size(&output, FLOAT32, value_count) && check_size(&values, FLOAT32, value_count);
     if (is_valid) {
         Py_BEGIN_ALLOW_THREADS
-        largest = add_rounded_values(output.buf, values.buf, factor, value_count);
+        sum = add_rounded_values(output.buf, values.buf, factor, value_count, &largest);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&values);
     PyBuffer_Release(&output);
-    return is_valid ? PyFloat_FromDouble(largest) : NULL;
+    return is_valid ? Py_BuildValue("dd", sum, (double)largest) : NULL;
 }
 
 static PyMethodDef methods[] = {

@@ -256,9 +256,15 @@ def add_quotients(
     return AppliedStep(output, None, squared_norm, largest)
 
 
-def add_rounded_products(output: NDArray[np.uint32], values: Values, factor: float) -> float:
-    """Add the integers nearest to `values * factor`. Returns the largest magnitude in `values`."""
-    return _backend.add_rounded_products(output, values, factor)
+def add_rounded_products(
+    output: NDArray[np.uint32], values: Values, factor: float
+) -> tuple[float, float]:
+    """Add the integers nearest to `values * factor`.
+
+    Returns the squared norm of `values` and their largest magnitude, which is NaN if any value is.
+    """
+    squared_norm, largest = _backend.add_rounded_products(output, values, factor)
+    return compute_squared_norm(values) if math.isinf(squared_norm) else squared_norm, largest
 
 
 def fold_payloads(

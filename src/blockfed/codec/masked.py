@@ -46,16 +46,17 @@ def mask_values(
     weight: float,
     scale: float,
     max_value: float,
-) -> Payload:
-    """Return the payload of `values`, or raise ValueRangeError if one exceeds `max_value`.
+) -> tuple[Payload, float]:
+    """Return the payload and the squared norm of `values`.
 
+    Raises ValueRangeError unless every magnitude is at most `max_value`.
     Two payloads of one `seed` and `chunk_index` reveal the difference of their values.
     """
     output = _generate_mask(seed, chunk_index, len(values))
-    largest = add_rounded_products(output, values, weight / scale)
+    squared_norm, largest = add_rounded_products(output, values, weight / scale)
     if not largest <= np.float32(max_value):
         raise ValueRangeError(f"chunk {chunk_index} has the magnitude {largest}; {max_value=}")
-    return Payload(Encoding.MASKED, len(values), output.data.cast("B"))
+    return Payload(Encoding.MASKED, len(values), output.data.cast("B")), squared_norm
 
 
 def add_masks(total: RingValues, seeds: Iterable[bytes], chunk_index: int) -> None:

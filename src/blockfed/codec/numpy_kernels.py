@@ -65,14 +65,16 @@ def add_quotients(
 
 
 @np.errstate(all="ignore")
-def add_rounded_products(output: NDArray[np.uint32], values: Values, factor: float) -> float:
+def add_rounded_products(
+    output: NDArray[np.uint32], values: Values, factor: float
+) -> tuple[float, float]:
     """Add each integer nearest to `values * factor`, unless its magnitude exceeds 2 ** 30.
 
-    Returns the largest magnitude in `values`, which is NaN if any value is.
+    Returns the sum of the squares of `values`, which may overflow, and their largest magnitude.
     """
     products = np.rint(values * np.float32(factor))
     output += np.where(np.abs(products) <= 2**30, products, 0).astype(np.int32).view(np.uint32)
-    return float(np.abs(values).max())
+    return float(np.dot(values, values)), float(np.abs(values).max())
 
 
 def _decode_payload(payload: memoryview, value_count: int, encoding: Encoding) -> Values:

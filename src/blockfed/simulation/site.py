@@ -82,7 +82,7 @@ class MaskedUpdate(GeneratedUpdate):
 
     async def read_payload(self, chunk: Chunk) -> Payload:
         delta = self._table.get_delta(self._site_index, self.declaration.base.number, chunk)
-        return self._mask.mask_chunk(chunk, delta, self.declaration.example_counts[chunk.block])
+        return self._mask.mask_chunk(chunk, delta, self.declaration.example_counts[chunk.block])[0]
 
 
 class _InjectedCrashError(Exception):

@@ -9,11 +9,13 @@ from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from blockfed.aggregation.value_range import describe_range_fault
 from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.client.fetch import Profile
 from blockfed.client.version_cache import Version
-from blockfed.codec.kernels import Values, compute_payload_squared_norm, view_values
+from blockfed.codec.kernels import Values, view_values
 from blockfed.codec.masked import SEED_BYTES, ValueRangeError, compute_scale, mask_values
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding, Payload
@@ -79,8 +81,8 @@ class UpdateMask:
         weight = min(example_count * self._parameters.weight_multiplier, self._weight_limit)
         return compute_weight_factor(weight, self.staleness)
 
-    def mask_chunk(self, chunk: Chunk, values: Values, example_count: int) -> Payload:
-        """Return the payload of `values`, or raise ValueRangeError."""
+    def mask_chunk(self, chunk: Chunk, values: Values, example_count: int) -> tuple[Payload, float]:
+        """Return the payload and the squared norm of `values`, or raise ValueRangeError."""
         return mask_values(
             values,
             self._seed,
@@ -143,17 +145,18 @@ class MaskingEncoder(DeltaEncoder):
 
         def mask_payload(chunk: Chunk, payload: Payload, checksum: int) -> None:
             assert chunk.index not in self._squared_norms, "a mask must not be used twice"
-            squared_norm = self._squared_norms[chunk.index] = compute_payload_squared_norm(payload)
-            if self.faults or not math.isfinite(squared_norm):  # the base class reports these
+            if self.faults:
                 return
+            values, count = view_values(payload.content), self.example_counts[chunk.block]
+            try:
+                masked, squared_norm = self._mask.mask_chunk(chunk, values, count)
+            except ValueRangeError:
+                if np.isfinite(values).all():  # else the base class reports the fault
+                    range_faults[chunk.index] = self._describe_overflow(chunk, values)
+                return
+            self._squared_norms[chunk.index] = squared_norm
             if detail := describe_range_fault(chunk, payload.content, squared_norm):
                 range_faults[chunk.index] = detail
-                return
-            values = view_values(payload.content)
-            try:
-                masked = self._mask.mask_chunk(chunk, values, self.example_counts[chunk.block])
-            except ValueRangeError:
-                range_faults[chunk.index] = self._describe_overflow(chunk, values)
             else:
                 consume(chunk, masked, checksum)
 
