@@ -49,6 +49,10 @@ paths restore them. No rule may refuse such a resend, or its outcome would chang
 The mask service checks each envelope three times. The first check saves an upload. The last one finds a site that has left
 the roster while the round can still be voided; after the seal it would hold all of that site's blocks.
 
+At first, each site cost the service three requests of its own. Concurrent callers now share the next request, which unlike a
+cache cannot return an outdated capacity. `simulate tuvara --scale 0.0005 --secure-aggregation` has 400 sites and almost no bytes:
+in one pair of runs of three rounds on an overloaded machine, the servers' CPU time fell from 13.1-20.8 s a round to 10.4-12.3 s.
+
 The first version continued from the seal to the commit with the snapshot from before the seal, and held every block. The
 driver now ends its step after the write, so the first attempt and a new leader's take the same path.
 

@@ -8,7 +8,7 @@ from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.masks import Envelope, EnvelopeHeader, list_masked_sections
+from blockfed.protocol.masks import EnvelopeHeader, list_masked_sections
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Declaration, Refusal, build_refusal
 
@@ -21,19 +21,14 @@ def compute_scales(config: SecureAggregationConfig, capacity: float) -> dict[Ten
 
 
 def find_capacity_faults(
-    envelopes: Mapping[str, Envelope], current_capacity: float
+    capacities: Mapping[str, float], current_capacity: float
 ) -> dict[str, str]:
-    """Return, by site, the updates that cannot be added to the others, because scales differ.
-
-    An earlier capacity stays valid until an update has the roster's current one.
-    """
-    capacities = {site: envelope.header.weight_capacity for site, envelope in envelopes.items()}
-    expected = min(capacities.values(), key=lambda value: value != current_capacity, default=0)
+    """Return, by site, the faults of the updates whose scales differ from the current ones."""
     return {
         site: f"the update has weight_capacity {capacity:g}, but the mask service's roster has "
         f"changed it to {current_capacity:g}; submit the update again"
         for site, capacity in capacities.items()
-        if capacity != expected
+        if capacity != current_capacity
     }
 
 

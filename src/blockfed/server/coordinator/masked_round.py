@@ -4,17 +4,15 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import islice
 from typing import NoReturn
 
 from blockfed.model.ledger import HoldReason
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.masks import (
-    CHECK_ENVELOPES,
     PREPARE_MASKS,
-    SEAL_ROUND,
     Envelope,
-    Envelopes,
     PrepareMasks,
     SealRequest,
     SectionId,
@@ -26,9 +24,7 @@ from blockfed.server.coordinator.envelopes import find_capacity_faults
 from blockfed.server.coordinator.seal import SealedRound
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.voiding import reset_round
-from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient
-
-MIN_HEADER_BYTES_PER_SECOND = 200e3  # that a mask node verifies
+from blockfed.server.mask_client import MaskClient, compute_timeout
 
 logger = logging.getLogger(__name__)
 
@@ -40,17 +36,20 @@ async def find_envelope_faults(
     envelopes = {site: envelope for site, envelope in envelopes_by_site.items() if envelope}
     if context.masks is None or not envelopes:
         return {}
-    request = Envelopes(envelopes=tuple(envelopes.values()))
+    last_accepted = dict(islice(reversed(context.state_store.round.envelopes.items()), 1))
     try:
-        reply = await context.masks.call(CHECK_ENVELOPES, request, _get_timeout(request))
-        limits = await context.masks.fetch_limits()
+        faults = await context.masks.check_envelopes(envelopes)
+        capacities = {
+            site: envelope.header.weight_capacity
+            for site, envelope in (last_accepted | envelopes).items()
+            if site not in faults
+        }
+        # A round starts with the current capacity, and keeps it until an update has another one.
+        if not last_accepted or len(set(capacities.values())) > 1:
+            limits = await context.masks.fetch_limits()
+            faults |= find_capacity_faults(capacities, limits.weight_capacity)
     except RequestError as error:  # a site would take a permanent error for its own fault
         raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
-    faults = {site: fault for site, fault in zip(envelopes, reply.faults, strict=True) if fault}
-    candidates = context.state_store.round.envelopes | envelopes
-    faults |= find_capacity_faults(
-        {site: e for site, e in candidates.items() if site not in faults}, limits.weight_capacity
-    )
     return {
         site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault)
         for site, fault in faults.items()
@@ -121,14 +120,14 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
             value_counts=tuple(chunk.value_count for chunk in context.layout.chunks),
         )
         with contextlib.suppress(RequestError):
-            await context.network.call(node, PREPARE_MASKS, request, _get_timeout(request))
+            await context.network.call(node, PREPARE_MASKS, request, compute_timeout(request))
             sent_digests.update(envelopes)
 
 
 async def _send_seal(masks: MaskClient, request: SealRequest) -> Sequence[SectionId]:
     """Return the released sections: none if, as after a restore, the round has another seal."""
     try:
-        reply = await masks.call(SEAL_ROUND, request, _get_timeout(request))
+        reply = await masks.seal_round(request)
     except RequestError as error:
         if not error.is_permanent:
             raise
@@ -146,8 +145,3 @@ def _list_sections(sealed: SealedRound) -> tuple[SectionId, ...]:
     buffer_only_blocks = sealed.buffer_weights.keys() - sealed.parameter_weights.keys()
     chunks = sealed.round.layout.get_trainable_chunks(sealed.buffer_weights, buffer_only_blocks)
     return tuple(dict.fromkeys(SectionId(chunk.block, chunk.kind) for chunk in chunks))
-
-
-def _get_timeout(request: Envelopes) -> float:
-    header_bytes = sum(len(envelope.header_json) for envelope in request.envelopes)
-    return TIMEOUT_SECONDS + header_bytes / MIN_HEADER_BYTES_PER_SECOND
