@@ -16,9 +16,10 @@ def create_model():
     return nn.Sequential(nn.Linear(4, 8), nn.Tanh(), nn.Linear(8, 1))
 
 
-def require_privacy(directory, example_counts=EXAMPLE_COUNTS):
-    budget = {"epsilon": EPSILON, "delta": DELTA, "example_counts": example_counts}
-    (directory / "policy.toml").write_text(tomli_w.dumps({"differential_privacy": budget}))
+def require_privacy(directory):
+    budget = {"epsilon": EPSILON, "delta": DELTA, "example_counts": EXAMPLE_COUNTS}
+    with (directory / "policy.toml").open("a") as file:
+        file.write(tomli_w.dumps({"differential_privacy": budget}))
     BudgetLedger(directory).create_file()
     return directory
 

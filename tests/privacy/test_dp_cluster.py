@@ -18,9 +18,10 @@ from blockfed import Client
 from blockfed.cli import evaluation, exchange
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger
+from blockfed.site.egress_log import read_log
 from blockfed.site.policy import PolicyError
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_continuously, join_federation, write_initial_model
+from blockfed.torch import join_continuously, join_federation, preview_update, write_initial_model
 from blockfed.transport.leader import LeaderClient
 from tests.privacy.dp_support import (
     EXAMPLE_COUNTS,
@@ -66,15 +67,18 @@ for training_round in join_federation(model, directory):
 pytestmark = pytest.mark.filterwarnings("ignore:Full backward hook")
 
 
+def create_cluster(directory, config):
+    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
+    config_path.write_text(config)
+    write_initial_model(create_model(), model_path, config_path)
+    return LocalCluster(
+        config_path, model_path, directory / "cluster", replica_count=1, worker_count=1
+    )
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("federation")
-    config_path, model_path = directory / "federation.toml", directory / "model.safetensors"
-    config_path.write_text(CONFIG)
-    write_initial_model(create_model(), model_path, config_path)
-    with LocalCluster(
-        config_path, model_path, directory / "cluster", replica_count=1, worker_count=1
-    ) as cluster:
+    with create_cluster(tmp_path_factory.mktemp("federation"), CONFIG) as cluster:
         yield cluster
 
 
@@ -129,6 +133,45 @@ def test_loop_ends_at_the_budget(cluster, directory, wrap_model):
     assert [update.step_count for update in updates] == [9, 3]
     assert count_charged_steps(directory) == PLANNED_STEP_COUNT
     assert train_rounds(cluster, directory, 1) == []
+
+
+def test_masked_updates_are_counted_and_logged_with_their_epsilon(tmp_path):
+    config = CONFIG.replace("min_contributors = 1", "min_contributors = 3")
+    with create_cluster(
+        tmp_path, f"{config}secure_aggregation.enabled = true\nsecure_aggregation.max_delta = 8"
+    ) as cluster:
+        loops, weights = [], []
+        for directory in [cluster.enroll_site(name, ["xray"]) for name in "abc"]:
+            model = create_model()
+            trainer = create_trainer(model, require_privacy(directory))
+            loops.append(join_federation(model, directory, round_count=1))
+            training_round = next(loops[-1])
+            trainer.take_step()
+            training_round.submit(trainer.example_counts)
+            weights.append(model[0].weight.clone())
+        cluster.close_round()
+        assert [list(loop) for loop in loops] == [[]] * 3
+
+    assert_close(model[0].weight, sum(weights) / 3)
+    assert [line.record.epsilon for line in read_log(directory)] == [
+        trainer.compute_spent_epsilon()
+    ]
+
+
+def test_dry_run_is_charged_and_shows_the_epsilon(directory):
+    with Client(directory) as client:
+        client.fetch_version()
+    model = create_model()
+    trainer = create_trainer(model, directory)
+
+    def take_private_step():
+        trainer.take_step()
+
+    preview = preview_update(model, directory, take_private_step, EXAMPLE_COUNTS)
+
+    assert preview.spent_epsilon == trainer.compute_spent_epsilon() > 0
+    with pytest.raises(PolicyError, match="without the noise"):
+        preview_update(model, directory, lambda: take_plain_step(model, 0), EXAMPLE_COUNTS)
 
 
 def test_continuous_loop_ends_at_the_budget(cluster, directory):

@@ -1,8 +1,9 @@
 import json
 import math
-import multiprocessing
+import sys
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from subprocess import PIPE, Popen
 
 import pytest
 import torch
@@ -31,6 +32,20 @@ from tests.privacy.dp_support import (
 )
 
 EXPECTED_BATCH_SIZE = 10
+CHARGING_JOB = """
+import sys
+from pathlib import Path
+from blockfed.protocol.budget import Mechanism
+from blockfed.site.budget import BudgetLedger
+
+ledger, step_count = BudgetLedger(Path(sys.argv[1])), 1
+mechanism = Mechanism(noise_multiplier=float(sys.argv[2]), sample_rate=0.1)
+print(ledger.charge_step(mechanism), flush=True)
+sys.stdin.read()  # until both processes are ready
+while ledger.charge_step(mechanism):
+    step_count += 1
+print(step_count)
+"""
 
 pytestmark = pytest.mark.filterwarnings("ignore:Full backward hook")
 
@@ -157,17 +172,24 @@ def test_trainer_charges_before_each_step_and_stops_at_the_budget(
 
 
 def test_processes_with_different_mechanisms_cannot_overspend(directory):
-    mechanisms = [Mechanism(noise_multiplier=noise, sample_rate=0.1) for noise in (2, 2.5)]
-    with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as executor:
-        ledgers = [BudgetLedger(directory), BudgetLedger(directory)]
-        results = list(
-            executor.map(BudgetLedger.charge_step, ledgers * 80, mechanisms * 80, chunksize=80)
-        )
+    with ExitStack() as stack:
+        processes = [
+            stack.enter_context(
+                Popen(
+                    [sys.executable, "-c", CHARGING_JOB, directory, noise], stdin=PIPE, stdout=PIPE
+                )
+            )
+            for noise in ("1.3", "1.4")
+        ]
+        assert [process.stdout.readline() for process in processes] == [b"True\n"] * 2
+        for process in processes:
+            process.stdin.close()
+        step_counts = [int(process.stdout.read()) for process in processes]
 
     counts = count_steps(BudgetLedger(directory).read_file().charges)
-    assert counts.total() == sum(results) < len(results)
+    assert [counts[1.3, 0.1], counts[1.4, 0.1]] == step_counts
     assert compute_epsilon(counts, DELTA) <= EPSILON
-    assert compute_epsilon(counts + Counter({(2, 0.1): 1}), DELTA) > EPSILON
+    assert compute_epsilon(counts + Counter({(1.3, 0.1): 1}), DELTA) > EPSILON
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.sites import Declaration, select_refusal
+from blockfed.site.budget import BudgetLedger
 from blockfed.site.egress import EgressGuard, compute_payload_digest
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.masking import check_masking_mode
@@ -33,6 +34,7 @@ class UpdatePreview(Record):
     payload_bytes: int  # in the most exact encoding that the federation allows
     payload_digest: str | None  # None under secure aggregation, where each mask is new
     policy_digest: str
+    spent_epsilon: float | None = None  # under differential privacy, including these steps
 
     def __str__(self) -> str:
         declaration = self.declaration
@@ -53,6 +55,8 @@ class UpdatePreview(Record):
             f"Step count: {declaration.step_count or 'none'}",
             f"Metrics: {format_values(declaration.metrics)}",
         ]
+        if self.spent_epsilon is not None:
+            lines.append(f"Spent epsilon, including these steps: {self.spent_epsilon:.3f}")
         if self.payload_digest is None:
             lines.append("The values are masked. Each block's weight and norm are sent unmasked.")
         lines += (
@@ -74,8 +78,13 @@ class DryRun:
             raise self._create_cache_error("the federation's schema")
         check_masking_mode(self.directory, profile)
         self._profile = profile
+        self._ledger: BudgetLedger | None = None
         self.schema, self.modalities = profile.layout.schema, profile.modalities
         self.frozen_blocks = profile.frozen_blocks  # as of the last fetch
+
+    def attach_ledger(self, ledger: BudgetLedger) -> None:
+        """For `torch.preview_update`, which verifies that `ledger` covers its update."""
+        self._ledger = ledger
 
     def open_version(self, version: VersionId | None = None) -> Version:
         """Return `version`, by default the last fetched one, with the blocks that are cached."""
@@ -128,8 +137,10 @@ class DryRun:
         layout, sizes = profile.layout, record.sizes
         if profile.is_masked:  # the mask's weights and scale would need a server
             sizes = {index: layout.chunks[index].size for index in sizes}
+        guard, ledger = EgressGuard(self.directory), self._ledger
         return UpdatePreview(
-            policy_digest=EgressGuard(self.directory).check_update(record).digest,
+            policy_digest=guard.check_update(record, is_charged=ledger is not None).digest,
+            spent_epsilon=ledger.compute_spent_epsilon() if ledger else None,
             declaration=record.declaration,
             tensors=tuple(summarize_tensors(layout, base, tensors, sizes)),
             payload_bytes=sum(sizes.values()),

@@ -33,12 +33,18 @@ class EgressGuard:
             pin_profile(self._directory, profile)
             self._pinned_profile = profile
 
-    def check_update(self, record: OutboxRecord, is_resend: bool = False) -> PolicyFile:
-        """Return the policy that allows the update. A dry run calls only this."""
+    def check_update(
+        self, record: OutboxRecord, is_resend: bool = False, *, is_charged: bool = False
+    ) -> PolicyFile:
+        """Return the policy that allows the update. A dry run calls only this.
+
+        `is_charged` states that the privacy ledger covers an update that it does not list.
+        """
         policy_file = PolicyFile(self._directory, is_resend)
         policy_file.check_declaration(record.declaration)
         policy_file.check_lookup_tables(record.changed_tables)
-        self._read_epsilon(policy_file, record.declaration)
+        if not is_charged:
+            self._read_epsilon(policy_file, record.declaration)
         return policy_file
 
     def authorize_update(

@@ -1,12 +1,12 @@
 """What changes in both training loops under a policy with differential privacy."""
 
 from collections.abc import Collection, Mapping
+from pathlib import Path
 
 import torch
 from torch import nn
 
 from blockfed.model.schema import TensorKind
-from blockfed.site.client import Client
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError
 from blockfed.storage.files import create_directory
 from blockfed.torch.binding import ModelBinding
@@ -18,22 +18,21 @@ from blockfed.torch.evidence import ReferenceReader
 class PrivateSession:
     """Connects a loop to the module's `PrivateTrainer`, and admits only public counts."""
 
-    def __init__(self, model: nn.Module, client: Client, timeout: float | None) -> None:
+    def __init__(self, model: nn.Module, site_directory: Path) -> None:
         guard = find_guard(model)
         if not (
             guard
-            and guard.ledger.directory.samefile(client.directory)
+            and guard.ledger.directory.samefile(site_directory)
             and _list_tensor_ids(model) <= _list_tensor_ids(guard.model)
         ):
             raise PolicyError(
-                f"{client.directory / POLICY_FILE_NAME} requires differential privacy; before "
+                f"{site_directory / POLICY_FILE_NAME} requires differential privacy; before "
                 "joining, create a PrivateTrainer for this whole module and this site directory"
             )
         self.guard = guard
         # Private blocks and progress from a job without noise must not enter this one.
-        self.state_directory = create_directory(client.directory / "differential-privacy")
+        self.state_directory = create_directory(site_directory / "differential-privacy")
         self._budget = guard.ledger.read_budget()
-        client.attach_ledger(guard.ledger, timeout)
 
     def has_budget(self) -> bool:
         return self.guard.ledger.can_charge_step(self.guard.mechanism)

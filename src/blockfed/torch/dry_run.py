@@ -10,8 +10,10 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.site.dry_run import DryRun, UpdatePreview
+from blockfed.site.policy import read_policy
 from blockfed.torch.binding import ModelBinding, TrainedArrays
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.session import build_update
@@ -40,15 +42,23 @@ def preview_update(
             "run `blockfed fetch` without --site-blocks-only"
         )
     discover_optimizers()
-    PrivateStore(dry_run.directory, model).restore_tensors(binding.private_tensors)
+    privacy, state_directory = None, dry_run.directory
+    if read_policy(dry_run.directory).differential_privacy:
+        privacy = PrivateSession(model, dry_run.directory)
+        privacy.validate_example_counts(example_counts)
+        dry_run.attach_ledger(privacy.guard.ledger)
+        state_directory = privacy.state_directory
+    PrivateStore(state_directory, model).restore_tensors(binding.private_tensors)
     binding.load_version(base.tensors)
     with (
-        contextlib.closing(BlockSelector()) as selector,
+        contextlib.closing(NoisyValueSelector() if privacy else BlockSelector()) as selector,
         freeze_layers(model, find_frozen_layers(binding)),
     ):
         step_counter = StepCounter(model)
         selector.start_round(binding)
         metrics = train()
+        if privacy:
+            privacy.guard.verify_tensors()
         if not isinstance(metrics, Mapping | None):
             raise TypeError(f"train must return metrics by name or None, not {type(metrics)}")
         binding = ModelBinding(model, dry_run.schema, dry_run.modalities)  # `train` may move it

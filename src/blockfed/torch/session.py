@@ -74,8 +74,9 @@ class SiteSession:
         policy = read_policy(client.directory)  # an invalid file raises before any training
         self.privacy, state_directory = None, client.directory
         if policy.differential_privacy:
-            self.privacy, selector = PrivateSession(model, client, timeout), NoisyValueSelector()
-            state_directory = self.privacy.state_directory
+            self.privacy = PrivateSession(model, client.directory)
+            selector, state_directory = NoisyValueSelector(), self.privacy.state_directory
+            client.attach_ledger(self.privacy.guard.ledger, timeout)
         self.client = client
         self.timeout = timeout
         self.selector = selector
