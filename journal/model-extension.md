@@ -60,5 +60,9 @@ All 13 count in the next version. In one run, the new task's squared error fell 
 three others from 0.041, 0.102 and 0.011 to 0.0013 or less. That model is linear, and its new loss does not train the shared
 layer. It shows that the mechanism works, not how a real trunk tolerates a new encoder.
 
+One further run made 12 extensions under the fault workload, with 8 probe sites and 3 continuous ones. It killed the leader
+(6 times, once with its disk), a worker (3) or every node (3) between 20 and 250 ms after the command started. Each command
+returned within 12 s. The checker found no violation, apart from its report of blocks that the probe does not know.
+
 Secure aggregation is refused. The mask service holds its own copy of the layout, and must not accept a new one on the
 operator's word alone; that needs a hand-over by its organization, which is not built.

@@ -9,6 +9,8 @@ from safetensors.numpy import load_file, save_file
 
 from blockfed import Client
 from blockfed.operator.audit import list_actions, list_contributions, verify_history
+from blockfed.operator.lineage import trace_influence
+from blockfed.operator.model_card import build_model_card
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
@@ -115,6 +117,9 @@ def test_extension_survives_restarts_and_is_exported_audited_and_rolled_back(tmp
         assert "appends the blocks second" in run_command(cluster, "version", "show", 3)
         operator.roll_back(0, 60)
         assert export_values(cluster) == {"trunk": 0, "xray": 0, "ecg": 7, "head": 7, "second": 7}
+        card = build_model_card(operator, None, False, 60)
+        assert (card.blocks["head"].first_version, card.blocks["head"].update_count) == (1, 0)
+        assert trace_influence(operator, "a", 60).independent_version == 5
         operator.unpin_version(1)
         with pytest.raises(RequestError, match="version 1, which has the initial values"):
             operator.roll_back(0, 60)
