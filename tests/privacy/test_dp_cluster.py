@@ -206,6 +206,21 @@ def test_declaration_is_the_same_without_patients(cluster, directory, sent_reque
     assert declarations[0]["example_counts"] == {"encoder": 40}
 
 
+def test_jobs_with_equal_seeds_send_different_noise(cluster, directory):
+    deltas = []
+    for _ in range(2):
+        torch.manual_seed(0)
+        trainer = create_trainer(model := create_model(), directory, [])
+        for training_round in join_federation(model, directory, round_count=1):
+            base_weight = model[0].weight.clone()
+            trainer.take_step()
+            training_round.submit(trainer.example_counts)
+            cluster.close_round()
+        deltas.append(model[0].weight - base_weight)
+
+    assert (deltas[0] - deltas[1]).norm() > 1e-3 * deltas[0].norm() > 0
+
+
 @pytest.mark.parametrize("kill_point", ["charge", "upload"])
 def test_ledger_covers_the_steps_of_a_killed_job(cluster, directory, kill_point):
     command = [sys.executable, "-c", KILLED_JOB, directory, kill_point]

@@ -14,6 +14,7 @@ from blockfed import Client, ConfigurationError, PolicyError, UpdateRefusedError
 from blockfed.model.codec import Encoding
 from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.sites import SUBMIT_UPDATE, UploadPlan
+from blockfed.site.masking import fetch_masking_parameters
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation
 from blockfed.transport.leader import LeaderClient
@@ -216,6 +217,41 @@ def test_site_without_the_service_key_sends_nothing(sites, requests, policy, mes
         submit_delta(sites[0], fetch_version(sites[0]), 0.25)
 
     assert requests == list_outbox(sites[0]) == []
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"weight_multiplier": 1e-9},
+        {"weight_multiplier": 2.1},
+        {"weight_limit": 4.9},
+        {"latest_number": 10**6},
+    ],
+)
+def test_policy_bounds_the_weight_that_the_servers_choose(sites, requests, monkeypatch, changes):
+    base, path = fetch_version(sites[0]), sites[0] / "policy.toml"
+    path.write_text(f"max_weight_factor = 2\n{path.read_text()}")
+
+    async def fetch_changed_parameters(*arguments):
+        return (await fetch_masking_parameters(*arguments)).replace(**changes)
+
+    monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", fetch_changed_parameters)
+    with pytest.raises(PolicyError, match="for 10 examples; nothing was sent"):
+        submit_delta(sites[0], base, 0.25)
+    assert requests == list_outbox(sites[0]) == []
+
+    changes = {"weight_multiplier": 0.5}
+    submit_delta(sites[0], base, 0.25)
+    assert {section.weight for section in requests[0].declaration.envelope.sections} == {5}
+
+
+def test_deleted_policy_does_not_unpin_the_key(sites, requests):
+    (sites[0] / "policy.toml").unlink()
+
+    with pytest.raises(ConfigurationError, match="the file is missing"):
+        submit_delta(sites[0], fetch_version(sites[0]), 0.25)
+
+    assert requests == []
 
 
 def test_unregistered_site_sends_nothing(cluster, sites, requests):

@@ -151,3 +151,15 @@ def test_count_for_a_block_of_constants_changes_nothing(model, tmp_path):
 
         assert cluster.operator.get_status().blocks["hidden"].revision == 1
     assert torch.equal(model.lexicon.weight, initial_table)
+
+
+def test_tied_table_is_bit_identical_while_its_reader_advances(model, tmp_path):
+    model.hidden, model.head = nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, VOCABULARY_SIZE, False)
+    model.head.weight = model.lexicon.weight
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        set_threshold(cluster, 0)
+        sites = enroll_sites(cluster, allowed_table=None)
+
+        steps, _ = recover_tokens(cluster, model, sites, [2, 2, 2])
+
+    assert {name for name, step in steps.items() if step.any()} == {"hidden.weight", "hidden.bias"}

@@ -41,4 +41,5 @@ def set_up_masking(
     if pinned_key != service_key:
         other_lines = _PINNED_KEY_LINE.sub("", path.read_text("utf-8-sig"))
         write_file_durably(path, f'mask_service_key = "{service_key}"\n{other_lines}'.encode())
+        read_policy(site_directory)  # marks the policy as required
     return peer.name, signing_key

@@ -7,10 +7,10 @@ import os
 import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Annotated, Any, NoReturn
 
 import numpy as np
-from pydantic import StrictBool, ValidationError
+from pydantic import Field, StrictBool, ValidationError
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
@@ -19,6 +19,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.record import (
     Digest,
     PositiveCount,
+    PositiveNumber,
     Record,
     describe_validation_error,
 )
@@ -27,9 +28,11 @@ from blockfed.protocol.masks import Envelope
 from blockfed.protocol.sites import Declaration
 from blockfed.site.budget_accountant import PrivacyBudget
 from blockfed.site.rounding import round_base
-from blockfed.storage.files import write_file_durably
+from blockfed.storage.files import sync_directory, write_file_durably
 
 POLICY_FILE_NAME = "policy.toml"
+# Exists once the site has read a policy with limits of its own. The default then never applies.
+MARKER_FILE_NAME = "policy.required"
 
 # The documents repeat this text verbatim.
 EGRESS_STATEMENT = (
@@ -58,6 +61,10 @@ DEFAULT_POLICY = """\
 # Under secure aggregation: the fewest sites in a sum that includes this one. The default is 3.
 # `blockfed site mask-setup` adds the key of the mask service.
 # min_contributors = 5
+
+# Under secure aggregation: the largest factor by which the servers may raise or lower this site's
+# weight from its example count. Without the key, they choose any weight up to the site's limit.
+# max_weight_factor = 2
 
 # The lookup tables whose training this site sends, by exact tensor name. The rows that change
 # reveal the words or codes in the site's records to every member of the federation.
@@ -97,6 +104,9 @@ class SitePolicy(Record):
     fixed_upload_size: StrictBool = False
     mask_service_key: Digest | None = None  # if set, only masked updates are sent
     min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
+    # Stops the servers from weighting a masked sum so that one site remains. It is off because it
+    # also refuses intended multipliers; set it at every site. See journal/privacy-review.md.
+    max_weight_factor: Annotated[PositiveNumber, Field(ge=1)] | None = None
     differential_privacy: PrivacyBudget | None = None
 
     def round_counts(self, counts: Mapping[str, Any]) -> dict[str, Any]:
@@ -115,17 +125,29 @@ class PolicyFile:
     def __init__(self, site_directory: Path, is_resend: bool = False) -> None:
         self._is_resend = is_resend
         self.path = path = site_directory / POLICY_FILE_NAME
+        marker_path = site_directory / MARKER_FILE_NAME
+        remedy = f"restore it. The default applies only if neither it nor {marker_path} exists"
         try:
-            # A link to a missing file is an error, because the default allows more.
-            content = path.read_bytes() if os.path.lexists(path) else DEFAULT_POLICY.encode()
+            content = (
+                DEFAULT_POLICY.encode() if _needs_default(site_directory) else path.read_bytes()
+            )
             if not (text := content.decode("utf-8-sig")).strip():  # as after an interrupted save
-                raise ValueError("the file is empty; restore it, or delete it to get the default")
+                raise ValueError(f"the file is empty; {remedy}")
             self.policy = SitePolicy.model_validate(tomllib.loads(text))
+        except FileNotFoundError:
+            raise ConfigurationError(f"{path}: the file is missing; {remedy}") from None
         except ValidationError as error:
             raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"{path}: {error}") from None
         self.digest = hashlib.sha256(content).hexdigest()
+        has_limits = self.policy.replace(allowed_lookup_tables=()) != SitePolicy()
+        if has_limits and not marker_path.exists():
+            with contextlib.suppress(
+                OSError
+            ):  # a read-only directory cannot log, so it cannot send
+                marker_path.touch(0o600)
+                sync_directory(site_directory)
 
     def check_declaration(self, declaration: Declaration) -> None:
         if names := _find_forbidden(declaration.example_counts, self.policy.allowed_blocks):
@@ -136,6 +158,15 @@ class PolicyFile:
         self.check_metrics(declaration.metrics)
         self.check_counts(declaration.example_counts)
         self.check_counts(declaration.trained_counts)
+        if declaration.envelope and (factor := self.policy.max_weight_factor):
+            for section in declaration.envelope.header.sections:
+                count = declaration.example_counts[section.block]
+                if not count / factor <= section.weight <= count * factor:
+                    self.refuse_egress(
+                        f"the servers' multiplier, weight limit and staleness give block "
+                        f"{section.block!r} the weight {section.weight:g} for {count} examples",
+                        "Ask the operator for the cause, or raise max_weight_factor",
+                    )
 
     def check_envelope(self, envelope: Envelope | None) -> None:
         header = envelope and envelope.header
@@ -197,13 +228,12 @@ class PolicyFile:
 
 
 def write_default_policy(site_directory: Path) -> None:
-    """Create the policy file, unless it exists."""
-    if not os.path.lexists(path := site_directory / POLICY_FILE_NAME):
-        write_file_durably(path, DEFAULT_POLICY.encode())
+    """Create the policy file, unless it exists or the site has lost one with limits."""
+    if _needs_default(site_directory):
+        write_file_durably(site_directory / POLICY_FILE_NAME, DEFAULT_POLICY.encode())
 
 
 def read_policy(site_directory: Path) -> SitePolicy:
-    """Return the site's policy. A directory without the file has the default one."""
     return PolicyFile(site_directory).policy
 
 
@@ -229,6 +259,12 @@ def find_changed_tables(
         and tensor.block in base.block_revisions
         and _has_changed(layout, base, name, tensors)
     )
+
+
+def _needs_default(site_directory: Path) -> bool:
+    """A link to a missing file counts as a policy, because the default allows more."""
+    names = POLICY_FILE_NAME, MARKER_FILE_NAME
+    return not any(os.path.lexists(site_directory / name) for name in names)
 
 
 def _find_forbidden(names: Collection[str], allowed_names: Collection[str] | None) -> str:

@@ -12,7 +12,7 @@ from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableErr
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
 from blockfed.concurrency import cancel_tasks, run_all, run_until_first
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
@@ -37,7 +37,7 @@ from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.masking import fetch_masking_parameters
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
-from blockfed.site.policy import PolicyError, write_default_policy
+from blockfed.site.policy import PolicyError, read_policy, write_default_policy
 from blockfed.site.precision import PrecisionSelector, RateSample, list_precisions
 from blockfed.site.update_builder import UpdateBuilder
 from blockfed.site.upload import UpdateSender
@@ -86,6 +86,8 @@ class Site:
         self._egress = EgressGuard(directory)
         with contextlib.suppress(OSError):  # the default also applies without the file
             write_default_policy(directory)
+        with contextlib.suppress(ConfigurationError):  # it is raised before anything is sent
+            read_policy(directory)  # marks a policy with limits as required
         self._ledger: BudgetLedger | None = None
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None

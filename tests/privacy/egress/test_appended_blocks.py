@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client, DryRun, PolicyError
+from blockfed.site.policy import DEFAULT_POLICY
 from tests.privacy.egress.support import (
     CONFIG,
     TIMEOUT,
@@ -25,7 +26,7 @@ def test_running_site_sends_an_appended_block_only_if_allowed(cluster, site, tmp
         (site / "policy.toml").write_text('allowed_blocks = ["head"]')
         with pytest.raises(PolicyError, match="'adapter'"):
             submit_update(client, {"adapter": 9})
-        (site / "policy.toml").unlink()
+        (site / "policy.toml").write_text(DEFAULT_POLICY)
 
         base = (dry_run := DryRun(site)).open_version()
         preview = dry_run.preview_update(base, shift_tensors(base), {"adapter": 9})

@@ -247,3 +247,25 @@ def test_existing_directory_gets_the_default_policy_and_commands_apply_it(site):
     assert result.returncode == 2
     assert "min_example_count" in result.stderr
     assert read_records(site) == []
+
+
+@pytest.mark.parametrize(
+    "policy",
+    [
+        "min_example_count = 10",
+        "differential_privacy = { epsilon = 8, delta = 1e-5, example_counts = { head = 9 } }",
+    ],
+)
+def test_deleted_policy_with_limits_is_an_error(site, capture, policy):
+    (site / "policy.toml").write_text(policy)
+    with Client(site) as client:
+        (site / "policy.toml").unlink()
+        with pytest.raises(ConfigurationError, match="the file is missing"):
+            submit_update(client, {"head": 9})
+    with Client(site) as client, pytest.raises(ConfigurationError, match="the file is missing"):
+        client.report_evaluation(client.fetch_version(timeout=TIMEOUT), {"auc": 0.5}, 9)
+    assert capture == Capture()
+
+    (site / "policy.required").unlink()
+    with Client(site) as client:
+        assert submit_update(client, {"head": 9}).update_id in capture.payloads
