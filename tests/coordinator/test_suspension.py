@@ -11,7 +11,7 @@ from blockfed.server.coordinator.workers import WorkerPool
 from tests.virtual_time import run_in_virtual_time
 
 
-def create_pool(timeout):
+def create_pool(timeout, names="abc"):
     workers = [
         WorkerInfo(
             worker_id=name,
@@ -20,7 +20,7 @@ def create_pool(timeout):
             memory_bytes=1,
             disk_bytes=1,
         )
-        for name in ("a", "b", "c")
+        for name in names
     ]
     pool = WorkerPool(None, timeout, None, None, on_change=lambda: None)
     pool.register_workers(workers)
@@ -97,3 +97,34 @@ def test_loss_of_a_worker_that_has_replied_ends_the_commands_of_its_peers():
         return loop.time()
 
     assert run_in_virtual_time(lose_worker()) == pytest.approx(6)
+
+
+@pytest.mark.parametrize(
+    ("latencies", "interval_seconds", "is_suspended"),
+    [
+        pytest.param([10] * 4, 0, True, id="ten_times_slower"),
+        pytest.param([3] * 100, 0, False, id="three_times_slower"),
+        pytest.param([19, 1, 1, 1], 0, False, id="one_pause"),
+        pytest.param([10] * 10, 600, False, id="rare_pauses"),
+    ],
+)
+def test_straggler_is_suspended_and_not_the_worker_that_waits_for_it(
+    latencies, interval_seconds, is_suspended
+):
+    class Network:
+        async def call(self, address, endpoint, command, timeout):
+            await asyncio.sleep(self.latency if address.node in "ab" else 1)
+
+    async def send_commands():
+        pool, _ = create_pool(timeout=6, names="abcde")
+        pool._network = Network()
+        pool.members["b"].reconcile_seconds = 1
+        commands = [Command.model_construct(worker_id=name) for name in pool.members]
+        suspended_ids = set()
+        for pool._network.latency in latencies:
+            await asyncio.sleep(interval_seconds)
+            await pool.send_commands(None, commands, 60)
+            suspended_ids |= set("abcde") - {w.worker_id for w in pool.list_eligible_workers()}
+        return suspended_ids
+
+    assert run_in_virtual_time(send_commands()) == ({"b"} if is_suspended else set())

@@ -10,6 +10,7 @@ from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.workers import RECONCILE, AnyCommand, Reconcile, WorkerInfo, WorkerReport
+from blockfed.server.coordinator.stragglers import StragglerDetector
 
 RECONCILE_INTERVAL_SECONDS = 1
 RETRY_INTERVAL_SECONDS = 0.2
@@ -18,6 +19,8 @@ MIN_SUSPENSION_SECONDS = 5
 MIN_REPORTED_SUSPENSION_SECONDS = 60
 MAX_SUSPENSION_SECONDS = 600
 MIN_REPORTING_SITES = 2
+MIN_STRAGGLER_SUSPENSION_SECONDS = 150  # longer than the rest of a round's transfers
+LATENCY_SMOOTHING = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +32,7 @@ class Member:
     # The last time that it reported a chunk from or to a site. It starts at the registration,
     # because sites' first reports may concern the previous process at this address.
     active_at: float = field(default_factory=get_monotonic_time)
+    reconcile_seconds: float = 0  # a moving average, which no other worker affects
     link_failure_count: int = 0  # failed transfers to or from other workers
     reporting_sites: set[str] = field(default_factory=set)  # those that cannot reach it
     lost: asyncio.Event = field(default_factory=asyncio.Event)
@@ -55,6 +59,7 @@ class WorkerPool:
         self._generation = 0  # of the state that a reconcile carries
         self._generation_changed = Signal()
         self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
+        self._stragglers = StragglerDetector()
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
@@ -102,11 +107,19 @@ class WorkerPool:
 
         That includes one that has replied, because the others may still wait for it as a peer.
         """
+        started_at, latencies = get_monotonic_time(), {}
+
+        async def send_timed_command(command: AnyCommand) -> Reply:
+            reply = await self.send_command(endpoint, command, timeout)
+            latencies[command.worker_id] = get_monotonic_time() - started_at
+            return reply
+
         members = filter(None, (self.members.get(command.worker_id) for command in commands))
-        return await run_until_first(
-            run_all(self.send_command(endpoint, command, timeout) for command in commands),
-            *map(self._raise_when_lost, members),
+        replies = await run_until_first(
+            run_all(map(send_timed_command, commands)), *map(self._raise_when_lost, members)
         )
+        self._suspend_straggler(latencies)
+        return replies
 
     async def send_command(
         self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
@@ -141,7 +154,7 @@ class WorkerPool:
     async def _monitor_member(self, member: Member) -> None:
         answered_at = get_monotonic_time()
         while True:
-            generation = self._generation
+            generation, sent_at = self._generation, get_monotonic_time()
             command = self._build_reconcile(member.info)
             if member.info.credential_id in command.revoked_credentials:
                 self._remove_member(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
@@ -158,6 +171,9 @@ class WorkerPool:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
                 continue
             answered_at = get_monotonic_time()
+            member.reconcile_seconds += LATENCY_SMOOTHING * (
+                answered_at - sent_at - member.reconcile_seconds
+            )
             self._handle_report(member, report)
             if generation == self._generation:
                 await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
@@ -187,6 +203,13 @@ class WorkerPool:
             caller.link_failure_count += 1
             callee.link_failure_count += 1
             self._suspend_member(max(callee, caller, key=lambda end: end.link_failure_count), cause)
+
+    def _suspend_straggler(self, latencies: dict[str, float]) -> None:
+        worker_ids = self._stragglers.find_suspects(latencies, get_monotonic_time())
+        if suspects := list(filter(None, map(self.members.get, worker_ids))):
+            member = max(suspects, key=lambda suspect: suspect.reconcile_seconds)
+            cause = "it is much slower than the other workers"
+            self._suspend_member(member, cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
 
     def _suspend_member(
         self, member: Member, cause: str, min_seconds: float = MIN_SUSPENSION_SECONDS
