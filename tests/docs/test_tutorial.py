@@ -1,0 +1,70 @@
+"""Run the files and commands of docs/tutorial.md, except its installation step."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import pytest
+
+from blockfed.testing.ports import HOST, PortReservations
+
+PAGE = (Path(__file__).parents[2] / "docs" / "tutorial.md").read_text()
+
+
+def extract_code(language):
+    return "".join(re.findall(rf"^```{language}\n(.*?)^```", PAGE, re.DOTALL | re.MULTILINE))
+
+
+def write_page_files(directory):
+    for name, content in re.findall(r" as `([\w.]+)`:\n\n```\w+\n(.*?)```", PAGE, re.DOTALL):
+        (directory / name).write_text(content)
+
+
+def run_script(script, directory):
+    """Return the script's output. If it fails, kill its background processes too."""
+    search_path = sysconfig.get_path("scripts") + os.pathsep + os.environ["PATH"]
+    output_path = directory / "output.log"
+    with output_path.open("a") as output_file:
+        shell = subprocess.Popen(
+            ["bash", "-eu", "-c", script + "wait\n"],
+            cwd=directory,
+            env={**os.environ, "PATH": search_path},
+            stdout=output_file,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )
+        try:
+            assert shell.wait() == 0, output_path.read_text()
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGTERM)
+    return output_path.read_text()
+
+
+@pytest.fixture
+def address_options():
+    """The options of `blockfed init` that replace its default ports, which may be in use."""
+    with contextlib.closing(PortReservations()) as ports:
+        roles = ["replica", "replica", "replica", "worker"]
+        yield " ".join(f"--{role} {HOST}:{ports.reserve_ports(3)}" for role in roles)
+
+
+@pytest.mark.timeout(900)  # the first run downloads the pretrained models
+def test_tutorial_trains_both_modalities_and_exports_the_model(tmp_path, address_options):
+    write_page_files(tmp_path)
+    script = extract_code("sh").replace("blockfed init", f"blockfed init {address_options}")
+
+    output = run_script(script, tmp_path)
+
+    assert "Traceback" not in output, output
+    expected_lines = extract_code("text").splitlines()
+    assert len(expected_lines) == 3
+    assert all(line in output for line in expected_lines), output
+    for modality in ["image", "report"]:
+        accuracies = dict(re.findall(rf"(\w+)\.safetensors {modality}_accuracy (\S+)", output))
+        assert float(accuracies["initial"]) < 0.3
+        assert float(accuracies["trained"]) > 0.85
