@@ -32,3 +32,11 @@ Only the chosen designs were built. The others were rejected by reasoning.
   site would have kept a refused key for a year. A saved renewal key now makes the renewal due.
 - The limit of two early renewals would have refused a third rotation within two years. It grows with the generation.
 - `site join` compared `ca.pem` to recognize its own federation. It now compares the first authority's key ID.
+- A worker that could not reach the leader would ask a follower to relay its renewal. It would take the follower's
+  refusal for the leader's, and delete a key that the leader may have recorded. Only sites and operators relay now.
+
+## Result
+
+Six sites trained without pause on three replicas and two workers, through three rotations and retirements, with the
+leader killed during the second. In two runs, of 30 and 29 rounds, no site saw an error and the final values were right.
+The longest round took 4.6 s and 3.6 s, on a machine with other load.

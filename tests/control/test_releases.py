@@ -15,13 +15,15 @@ from blockfed.errors import ConfigurationError
 from blockfed.operator.roster import RosterEntry, parse_roster
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
 from blockfed.protocol.versioning import RELEASE
+from blockfed.server.cluster.backup import write_backup
 from tests.control.harness import (
+    CONFIG,
     TIMEOUT_SECONDS,
     create_cluster,
     run_command,
     submit_increment,
 )
-from tests.support import run_blockfed
+from tests.support import run_blockfed, write_init_inputs
 
 XRAY = "encoder.xray"
 METRIC_NAME = "<b>auc</b> | [x](y) `z` *w*"
@@ -207,3 +209,45 @@ def test_several_sites_are_revoked_together_or_not_at_all(cluster, tmp_path):
     assert [row.site for row in operator.list_contributions(cluster.close_round())] == names[:2]
     actions = [action for action in operator.list_actions() if action.command == "site revoke"]
     assert [action.arguments["names"] for action in actions] == [names[2:102], names[102:]]
+
+
+def test_names_revocations_and_lineage_span_an_extension_and_a_restore(cluster, tmp_path):
+    operator, replica = cluster.operator, cluster.replicas[0]
+    sites = [cluster.enroll_site(name) for name in "abc"]
+    operator.name_version(0, "initial")
+    write_backup(operator, tmp_path / "backup", TIMEOUT_SECONDS)
+    config = (
+        CONFIG.format(leader_timeout_seconds=3) + '[[blocks]]\nname = "head"\ntensors = ["head"]'
+    )
+    tensors = {name: np.zeros(8, np.float32) for name in ("trunk", "xray", "head")}
+    operator.extend_model(*write_init_inputs(tmp_path, config, tensors))
+    for site in sites[1:]:
+        submit_increment(site, {"trunk": 1, "head": 1})
+    operator.name_version(cluster.close_round(), "extended")
+    operator.revoke_sites(["b", "c"])
+    operator.rotate_authority()
+    assert operator.roll_back(0) == 3
+    operator.verify_history(TIMEOUT_SECONDS)  # waits until the replica stores version 3
+    for node in cluster.nodes:
+        node.kill()
+    survivor = replica.data_directory.rename(tmp_path / "survivor")
+    options = "--highest-version=3", f"--survivor={survivor}"
+    assert run_blockfed("restore", tmp_path / "backup", replica.directory, *options).returncode == 0
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+
+    assert operator.rotate_authority() == 1  # only the announcement was lost
+    assert operator.get_status().site_count == 1
+    with Client(sites[0]) as client:
+        assert set(client.fetch_named_version("initial").tensors) == {"trunk", "xray"}
+        np.testing.assert_array_equal(client.fetch_named_version("extended").tensors["head"], 1)
+        np.testing.assert_array_equal(client.fetch_version().tensors["head"], 0)  # the rollback
+    head, card = operator.build_model_card(2).blocks["head"], operator.build_model_card()
+    assert (head.first_version, head.site_count) == (1, 2)
+    assert [block.site_count for block in card.blocks.values()] == [0, 0, 0]
+    assert list(map(astuple, operator.trace_influence("b").ranges)) == [
+        (0, 1, (), ()),
+        (2, 2, ("head", "trunk"), ()),
+        (3, card.number, (), ()),
+    ]

@@ -27,7 +27,6 @@ from blockfed.protocol.membership import GET_TIME, RENEW_CERTIFICATE, Certificat
 from blockfed.protocol.rpc import Address, Empty, Peer, Role
 from blockfed.security import renewal
 from blockfed.security.trust import read_generation, read_trusted_pems, store_authorities
-from blockfed.server.cluster.expansion import reissue_node
 from blockfed.site.diagnosis import Diagnosis
 from blockfed.testing import LocalCluster
 from blockfed.testing.ports import PortReservations
@@ -168,7 +167,9 @@ def test_running_site_follows_every_replica_to_a_new_address(tmp_path):
         with Client(running) as client:
             for moved in cluster.replicas:
                 moved.kill()
-                reissue_node(cluster.federation_directory, moved.name, "127.0.0.2", None)
+                options = "--host=127.0.0.2", f"--timeout={TIMEOUT_SECONDS}"
+                output = run_command(cluster, "node", "reissue", moved.name, *options)
+                assert ("Warning: 'absent'" in output) == (moved is not cluster.replicas[0])
                 for node in cluster.nodes:
                     node.kill()
                     node.start()

@@ -1,6 +1,7 @@
 """Commands that change a federation's machines after `blockfed init`."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -16,7 +17,10 @@ from blockfed.cli.options import (
 )
 from blockfed.client.connection import GATEWAY_FILE_NAME, Gateway, read_site_connection
 from blockfed.errors import ConfigurationError
+from blockfed.model.schema import format_names
 from blockfed.operator.operator import Operator
+from blockfed.operator.rotation import list_uninformed_sites
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Role
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster import expansion
@@ -70,8 +74,15 @@ def reissue_node(
             "Once it runs, tell the sites with `blockfed node announce`. A site that misses the "
             "move of every replica needs the new connection.json."
         )
+        _print_uninformed_sites(directory, timeout)
     if address:
         _print_gateway_reminder(directory)
+
+
+def _print_uninformed_sites(directory: Path, timeout: float | None) -> None:
+    with suppress(TimeoutError, RequestError), Operator(directory) as operator:
+        if names := list_uninformed_sites(operator, timeout):
+            print(f"Warning: {format_names(names)} did not confirm the previous move.")
 
 
 def _revoke_previous_keys(
