@@ -1,10 +1,13 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo test lint
+.PHONY: demo docs test lint
 
 demo: .venv/installed
 	$(BIN)/blockfed demo
+
+docs: .venv/installed
+	$(BIN)/sphinx-build --fail-on-warning --fresh-env --conf-dir docs . build/docs
 
 test: lint
 	$(BIN)/pytest --numprocesses $$(( ($$(getconf _NPROCESSORS_ONLN) + 2) / 3 ))
