@@ -5,10 +5,12 @@ The source directory is the repository's root, so a relative link works both the
 
 import re
 import shutil
-from importlib.metadata import version as get_version
+import tomllib
+from pathlib import Path
 
 project = "blockfed"
-release = get_version(project)
+pyproject_path = Path(__file__).parents[1] / "pyproject.toml"
+release = tomllib.loads(pyproject_path.read_text())["project"]["version"]
 extensions = ["myst_parser", "sphinx.ext.autodoc", "sphinx.ext.viewcode"]
 root_doc = "README"
 include_patterns = ["*.md", "docs/*.md", "journal/*.md"]
@@ -22,6 +24,7 @@ autodoc_inherit_docstrings = False
 autoclass_content = "both"
 python_use_unqualified_type_names = True
 maximum_signature_line_length = 100
+toc_object_entries_show_parents = "hide"
 html_theme = "furo"
 html_show_copyright = False
 

@@ -48,3 +48,5 @@ Every run of `python -m benchmarks.long_history`, in seconds, at load averages o
 
 The spread within one length exceeds the differences between lengths. The slow runs are probably those in which the
 killed replica also led etcd. The earlier code was not run with 52,560 versions.
+
+In the fault runs of release 0.1.0, with 1,500-2,200 versions, an erased replica caught up within 34 s.

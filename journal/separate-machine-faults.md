@@ -112,3 +112,12 @@ Six further seeds found a third cause, in 2 of 84 faults of the leader, which ad
 election before the winner had the reply to its own transaction. The winner referred the site to the lost leader, for a
 timeout of 8 s. A request now waits for a running takeover. Nine seeds then gave 126 faults of each role: a worker added
 5.8-8.5 s, the leader 3.2-4.5 s and a follower at most 0.5 s.
+
+## Totals
+
+With release 0.1.0 on twelve virtual machines, 37 faults and 363 killed site processes showed no violation in 1,321 versions
+and 9,498 updates: 15 power losses that dropped unsynced writes (3 of a site machine, 2 of every machine at
+once), 8 partitions, 4 pauses, 3 full file systems, 3 slow links or disks, 3 old or empty disks, and a
+destroyed leader that an empty machine replaced. Three federations shared the machines: 40 MB on five replicas,
+320 MB, and one in int8. The longest wait for a version was 42 s, including the outages. A control whose
+replicas skip `fsync` failed the check at its first power loss.

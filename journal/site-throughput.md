@@ -273,3 +273,43 @@ draft that a power loss has corrupted fails its checksums, and no caller was eve
 With a thread of pure Python running, a 52 MB submit moved 0.027-0.036 GB/s and a fetch 0.041-0.060.
 Shortening the switch interval to 0.1 ms during transfers gives 0.05-0.15 and 0.10-0.16. The slower
 variant also synced before its upload. A background resend runs the same upload code.
+
+## Every interface in release 0.1.0
+
+The tables below are of release 0.1.0, which neither copied a fetched version into memory nor compressed anything.
+
+`python benchmarks/interfaces.py` times every interface on loopback, with 3 replicas and 4 workers. The tables
+give seconds at commit 33c3bb0, on an idle virtual machine with 32 vCPUs of an AMD EPYC (family 25). Each cell is the
+median and the range over three runs. Each run had three fetches and two submissions by `Client`.
+
+| Interface | `dominant`: 990 MiB, one large block | Peak MiB | `one-tensor`: 572 MiB | Peak MiB | `bfloat16`: 351 MiB, sent as float32 | Peak MiB |
+|---|---|---|---|---|---|---|
+| `Client`, fetch | 0.50 (0.45-3.36) | 99 | 0.34 (0.33-0.41) | 43 | 0.59 (0.51-1.46) | 458 |
+| `Client`, submit | 1.29 (1.12-6.19) | 1,089 | 0.82 (0.78-1.08) | 614 | 1.04 (0.89-1.17) | 458 |
+| Adapter, submit | 1.06 (1.05-1.23) | 1,097 | 0.74 (0.72-0.78) | 608 | 0.97 (0.84-1.00) | 438 |
+| Adapter, next round | 0.61 (0.54-0.93) | 1,101 | 0.40 (0.38-0.43) | 611 | 0.61 (0.57-0.66) | 442 |
+| `blockfed fetch` | 2.32 (2.21-2.39) | 1,085 | 2.00 (1.90-2.04) | 665 | 2.85 (2.62-2.87) | 464 |
+| `blockfed submit`, until the commit | 4.22 (4.11-4.30) | 1,110 | 3.27 (3.15-3.32) | 689 | 4.38 (4.20-5.10) | 833, with the trained file |
+| `blockfed version export` | 3.13 (3.06-3.69) | 1,094 | 2.42 (2.29-2.67) | 671 | 3.28 (3.06-3.47) | 470 |
+| `blockfed init` | 1.96 (1.74-2.11) | 1,126 | 1.69 (1.68-1.81) | 709 | 2.55 (2.50-3.70) | 495 |
+| `init` and cluster start | 7.04 (6.59-7.59) | | 5.16 (4.98-5.81) | | 5.31 (5.05-5.62) | |
+
+The slowest `dominant` times are the first three transfers of the first run on a new machine: 3.4, 6.2 and 2.7 s.
+No later one by `Client` exceeded 1.5 s.
+
+Memory is resident memory, for `Client` and the adapter beyond the user's own model. On disk a site
+needs space for two versions and one update. A command needs 1.1 s to start.
+
+Models of tiny tensors, for which no peak exceeds 205 MiB:
+
+| Interface | `small`: 1 MiB | `300-blocks` | `3000-blocks` | `3000-tensors` | `30000-tensors` |
+|---|---|---|---|---|---|
+| `Client`, fetch | 0.02 (0.01-0.05) | 0.06 (0.04-0.11) | 0.36 (0.29-0.58) | 0.03 (0.02-0.08) | 0.13 (0.12-0.46) |
+| `Client`, submit | 0.06 (0.04-0.10) | 0.12 (0.09-0.14) | 0.95 (0.78-1.09) | 0.07 (0.05-0.09) | 0.22 (0.17-0.27) |
+| Adapter, submit | 0.05 (0.05-0.06) | 0.12 (0.12-0.13) | 0.76 (0.68-0.85) | 0.13 (0.12-0.15) | 1.01 (0.94-1.33) |
+| Adapter, next round | 0.02 (0.02-0.02) | 0.08 (0.07-0.11) | 0.86 (0.84-0.87) | 0.15 (0.14-0.19) | 2.00 (1.95-2.05) |
+| `blockfed fetch` | 1.07 (1.06-1.09) | 1.15 (1.09-1.66) | 1.50 (1.47-1.53) | 1.16 (1.11-1.17) | 1.74 (1.69-1.74) |
+| `blockfed submit`, until the commit | 1.16 (1.08-1.18) | 1.85 (1.68-2.01) | 6.12 (5.98-6.39) | 1.27 (1.16-1.46) | 2.46 (2.40-2.99) |
+| `blockfed version export` | 1.12 (1.03-1.32) | 1.17 (1.15-1.23) | 1.53 (1.52-1.61) | 1.13 (1.04-1.16) | 1.73 (1.58-1.79) |
+| `blockfed init` | 1.17 (1.02-1.25) | 1.41 (1.37-1.62) | 4.95 (4.61-5.47) | 1.25 (1.22-1.26) | 2.24 (2.01-2.29) |
+| `init` and cluster start | 2.69 (1.98-2.82) | 3.67 (2.96-3.96) | 13.30 (12.42-13.39) | 2.61 (2.23-3.32) | 3.44 (3.19-3.89) |

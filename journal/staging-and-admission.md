@@ -36,3 +36,7 @@ tagged `baseline`.
 
 Using the worker's CPU share as the signal was rejected: on a machine that it shares, a starved
 worker looks idle.
+
+## Staging memory and throughput
+
+With an earlier transport, staging memory for 8 mean updates gave 54 MB/s per core, for 17 gave 81, and for 35 gave 87.

@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from safetensors.numpy import load_file, save_file
 
 from tests.support import run_blockfed
@@ -19,6 +20,13 @@ SERVER_MODULES = [
     "rattler",
     "yarl",
 ]
+MISSING_MODULES_WITH_TORCH = " ".join(set(SERVER_MODULES) - {"jinja2"})
+BUDGET_TABLE = """
+[differential_privacy]
+epsilon = 8
+delta = 1e-5
+example_counts = { rare = 1 }
+"""
 STARTUP_SOURCE = """
 import contextlib, os, pathlib, sys
 
@@ -77,22 +85,36 @@ def environment(tmp_path):
     return os.environ | {"PYTHONPATH": python_path, "MISSING_MODULES": " ".join(SERVER_MODULES)}
 
 
-def test_every_site_command_and_an_export_succeed(federation, environment, tmp_path):
-    (directory := tmp_path / "hospital").mkdir()
+@pytest.fixture
+def directory(tmp_path):
+    (tmp_path / "hospital").mkdir()
+    return tmp_path / "hospital"
+
+
+@pytest.fixture
+def run_command(federation, environment, directory):
     environment["BLOCKFED_DIRECTORY"] = str(federation.cluster.federation_directory)
 
     def run_command(command):
         result = run_blockfed(*command.split(), cwd=directory, env=environment, timeout=TIMEOUT)
         assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
 
+    return run_command
+
+
+def test_exchange_commands_and_an_export_succeed(run_command, directory):
     run_command("site invite st-anne --modalities rare")
     run_command("site join tokens/st-anne.token site")
     run_command("site check site")
+    run_command("site refresh site")
     run_command("fetch site --output base")
     run_command("report site base --metric auc=0.5 --count auc=8")
     tensors = load_file(directory / "base")
     save_file(tensors | {"common": tensors["common"] + 1}, directory / "trained")
+    run_command("submit site trained --base base --count rare=1 --dry-run")
     run_command("submit site trained --base base --count rare=1")
+    assert "Records: 2." in run_command("site log site")
     run_command("fetch site --output base")
     run_command("version export --output export")
 
@@ -101,8 +123,20 @@ def test_every_site_command_and_an_export_succeed(federation, environment, tmp_p
         assert (load_file(directory / name)["common"] == 1).all()
 
 
+def test_masking_and_budget_commands_succeed(federation, environment, run_command):
+    site_directory = federation.enroll_site()
+    service_key = X25519PrivateKey.generate().public_key().public_bytes_raw().hex()
+
+    assert "pins the key" in run_command(f"site mask-setup {site_directory} {service_key}")
+
+    with (site_directory / "policy.toml").open("a") as policy_file:
+        policy_file.write(BUDGET_TABLE)
+    environment["MISSING_MODULES"] = MISSING_MODULES_WITH_TORCH
+    assert "Spent epsilon 0.000 of 8" in run_command(f"site budget {site_directory} --create")
+
+
 def test_both_loops_commit_their_training(federation, environment):
-    environment["MISSING_MODULES"] = " ".join(set(SERVER_MODULES) - {"jinja2"})  # PyTorch needs it
+    environment["MISSING_MODULES"] = MISSING_MODULES_WITH_TORCH
     command = [sys.executable, "-c", LOOPS_SOURCE, federation.enroll_site()]
 
     subprocess.run(command, env=environment, timeout=2 * TIMEOUT, check=True)
