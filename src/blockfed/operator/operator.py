@@ -69,9 +69,11 @@ class Operator(OperatorSession):
     def list_contributions(
         self, number: int, timeout: float | None = None
     ) -> list[audit.Contribution]:
+        """Return each site's contribution to each block of version `number`."""
         return audit.list_contributions(self.get_record(number, timeout))
 
     def list_actions(self, timeout: float | None = None) -> list[Action]:
+        """Return the whole audit log, oldest first."""
         return audit.list_actions(self, timeout)
 
     def list_certificate_actions(self, timeout: float | None = None) -> list[Action]:
@@ -83,6 +85,7 @@ class Operator(OperatorSession):
         ]
 
     def verify_history(self, timeout: float | None = None) -> audit.Verification:
+        """Have every replica reread all records and retained chunks."""
         return audit.verify_history(self, timeout)
 
     def trace_influence(self, site_name: str, timeout: float | None = None) -> lineage.Influence:
@@ -108,6 +111,7 @@ class Operator(OperatorSession):
         self.call(SET_VERSION_NAME, request, timeout)
 
     def unname_version(self, name: str, timeout: float | None = None) -> None:
+        """Remove `name`, which then no longer retains its version."""
         self.resolve_version_name(name, timeout)
         self.call(SET_VERSION_NAME, NamingRequest(name=name, number=None), timeout)
 
@@ -135,9 +139,11 @@ class Operator(OperatorSession):
         self.call(SET_PINNED, PinRequest(number=number, is_pinned=True), timeout)
 
     def unpin_version(self, number: int, timeout: float | None = None) -> None:
+        """Let the retention rules apply to version `number` again."""
         self.call(SET_PINNED, PinRequest(number=number, is_pinned=False), timeout)
 
     def get_settings(self, timeout: float | None = None) -> Settings:
+        """Return the settings that `change_settings` changes."""
         return self.get_status(timeout).settings
 
     def change_settings(
@@ -152,6 +158,7 @@ class Operator(OperatorSession):
         self.call(SET_PAUSED, PauseRequest(is_paused=True), timeout)
 
     def resume_rounds(self, timeout: float | None = None) -> None:
+        """End a pause. An overdue round then closes."""
         self.call(SET_PAUSED, PauseRequest(is_paused=False), timeout)
 
     def close_round(self, timeout: float | None = None) -> int:
@@ -272,6 +279,7 @@ class Operator(OperatorSession):
         return rotation.rotate_authority(self, timeout)
 
     def get_authority_status(self, timeout: float | None = None) -> rotation.AuthorityStatus:
+        """Report the progress of a rotation of the certificate authority."""
         return rotation.get_authority_status(self, timeout)
 
     def retire_authority(self, timeout: float | None = None) -> None:

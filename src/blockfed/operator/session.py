@@ -89,6 +89,7 @@ class OperatorSession(VersionReader):
         self.run_coroutine(download_remaining_chunks(), None)
 
     def get_status(self, timeout: float | None = None) -> ClusterStatus:
+        """Return the open round, the latest version, the nodes and the alerts."""
         return self.call(operators.GET_STATUS, Empty(), timeout)
 
     def get_record(self, number: int, timeout: float | None = None) -> VersionRecord:

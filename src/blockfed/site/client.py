@@ -124,6 +124,7 @@ class Client(VersionReader):
         self.run_coroutine(self._site.attach_ledger(ledger), timeout)
 
     def get_schema(self, timeout: float | None = None) -> Schema:
+        """Return the model's blocks and tensors."""
         return self.run_coroutine(self._site.get_profile(), timeout).layout.schema
 
     def get_modalities(self, timeout: float | None = None) -> tuple[str, ...]:

@@ -18,6 +18,8 @@ ESTIMATE_DECAY = 0.7  # per update, after a slow one
 
 @dataclass(frozen=True)
 class RoundInfo:
+    """The schedule of the open round."""
+
     status: RoundStatus  # as the coordinator sent it
     received_at: float  # monotonic
 
