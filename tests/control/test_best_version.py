@@ -7,8 +7,7 @@ from blockfed import Client, ConfigurationError, RequestError
 from blockfed.client.revocations import read_revocations
 from blockfed.errors import EXPECTED_ERROR_STATUS
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
-from blockfed.protocol.control import GET_DASHBOARD
-from blockfed.protocol.rpc import Empty
+from blockfed.protocol.activity import GET_DASHBOARD, SiteFilter
 from blockfed.site.exchange import read_version_id
 from tests.control.harness import create_cluster, run_command
 from tests.control.test_retention import run_rounds
@@ -94,7 +93,7 @@ def test_regression_alert_outlasts_the_window_and_a_restart(cluster, client):
     cluster.replicas[0].start()
 
     assert "against 0.9 in version 1" in commit_evaluations([])[0]
-    assert "against 0.9" in cluster.operator.call(GET_DASHBOARD, Empty(), 60).regions["alerts"]
+    assert "against 0.9" in cluster.operator.call(GET_DASHBOARD, SiteFilter(), 60).regions["alerts"]
     assert not commit_evaluations([0.895])
 
 

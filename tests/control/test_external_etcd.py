@@ -46,7 +46,8 @@ def test_a_federation_shares_an_existing_etcd_without_touching_its_keys(tmp_path
             replica.start()
 
             assert guest.get_status(60).latest.number == 1
-            assert set(guest.call(GET_SNAPSHOT, Empty(), 60).values) == {
+            keys = guest.call(GET_SNAPSHOT, Empty(), 60).values
+            assert {key for key in keys if not key.startswith("observations/")} == {
                 "sites/guest-site",
                 "state",
             }

@@ -1,38 +1,36 @@
-import subprocess
-import sys
-from contextlib import contextmanager
+import re
+import signal
 
+import numpy as np
 from playwright.sync_api import expect
 
 from blockfed import Client
+from blockfed.operator.roster import RosterEntry
+from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
+from blockfed.server.dashboard.sites import PAGE_SIZE
 from tests.cluster.federation import RawSite
-from tests.control.harness import create_cluster, submit_increment
-
-MARKUP_NAME = '"><img src=x onerror=alert(1)>{{7*7}}'
-
-expect.set_options(timeout=60_000)
-
-
-@contextmanager
-def run_forwarder(cluster):
-    command = [sys.executable, "-m", "blockfed", "dashboard", "-d", cluster.federation_directory]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process.stdout.readline().split()[-1]
-        finally:
-            process.terminate()
+from tests.control.harness import CONFIG, create_cluster, submit_increment
+from tests.dashboard.harness import (
+    MARKUP_NAME,
+    assert_fits_phone,
+    locate_site,
+    open_dashboard,
+    run_forwarder,
+)
+from tests.support import write_init_inputs
 
 
 def test_the_dashboard_follows_a_cluster_through_rounds_and_outages(tmp_path, browser):
-    with create_cluster(tmp_path) as cluster, run_forwarder(cluster) as url:
+    with create_cluster(tmp_path) as cluster, run_forwarder(cluster) as (_, url):
         sites = {name: cluster.enroll_site(name, ["xray"]) for name in ("anne", "bert", "cleo")}
         submit_increment(sites["anne"], {"trunk": 1, "encoder.xray": 1}, {MARKUP_NAME: 0.25})
         submit_increment(sites["bert"], {"trunk": 1})
         # `Client` sends no unknown block name, but the dashboard must not rely on that.
         with Client(sites["cleo"]) as client, RawSite(sites["cleo"]) as raw_site:
             base = client.fetch_version(timeout=60)
-            declaration = raw_site.build_declaration(base.id, {MARKUP_NAME: 1})
-            assert raw_site.submit_declaration(declaration).refusal
+            for _ in range(2):
+                declaration = raw_site.build_declaration(base.id, {MARKUP_NAME: 1})
+                assert raw_site.submit_declaration(declaration).refusal
         page, request_urls, page_errors = browser.new_page(), [], []
         page.on("request", lambda request: request_urls.append(request.url))
         page.on("pageerror", lambda error: page_errors.append(error))
@@ -41,13 +39,14 @@ def test_the_dashboard_follows_a_cluster_through_rounds_and_outages(tmp_path, br
         response = page.goto(url)
 
         assert "default-src 'none'" in response.headers["content-security-policy"]
-        expect(page.locator("#summary")).to_contain_text("2 of 3")
-        expect(page.locator("#sites tbody tr").first).to_contain_text("schema_mismatch in round 1")
-        expect(page.locator("#sites tbody tr").first).to_contain_text(MARKUP_NAME)
+        assert cluster.operator.get_status(60).update_counts == {"accepted": 2, "refused": 2}
+        expect(page.locator("#round-card")).to_contain_text("Updates: 2 accepted, 2 refused")
+        expect(locate_site(page, "cleo")).to_contain_text("Refused in round 1: schema_mismatch")
+        expect(locate_site(page, "cleo")).to_contain_text(MARKUP_NAME)
         page.fill("#filter", "BERT")
         cluster.close_round()
         expect(page.locator("#curves figcaption").first).to_have_text(f"{MARKUP_NAME} 0.25")
-        expect(page.locator("#blocks tr", has_text="xray")).to_contain_text("held 1")
+        expect(page.locator("#blocks tr", has_text="xray")).to_contain_text("held for 1 round")
         expect(page.locator("#sites tbody tr:visible")).to_have_count(1)
         assert page.locator("img").count() == 0
         assert page_errors == []
@@ -65,4 +64,113 @@ def test_the_dashboard_follows_a_cluster_through_rounds_and_outages(tmp_path, br
         cluster.replicas[1].kill()
         expect(page.locator("#alerts")).to_contain_text("No leader answers")
         expect(page.locator("#replicas tr", has_text="replica-2")).to_contain_text("no quorum")
+        expect(page.locator("#connection")).to_contain_text("out of date")
         assert all(request_url.startswith(url.split("#")[0]) for request_url in request_urls)
+
+
+def test_each_site_has_its_state_outcome_and_missing_blocks(tmp_path, browser):
+    with create_cluster(tmp_path, 1) as cluster, open_dashboard(cluster, browser) as page:
+        names = ("regular", "omitting", "stopped", "withdrawn", "evaluator")
+        sites = {name: cluster.enroll_site(name, ["xray"]) for name in names}
+        for name in names[:3]:
+            submit_increment(sites[name], {"trunk": 1, "encoder.xray": 1})
+        cluster.close_round()
+        submit_increment(sites["regular"], {"trunk": 1, "encoder.xray": 1})
+        submit_increment(sites["omitting"], {"trunk": 1})
+        cluster.close_round()
+        cluster.operator.revoke_site("withdrawn", 60)
+        cluster.operator.update_site("evaluator", is_read_only=True, timeout=60)
+        cluster.operator.invite_sites([RosterEntry(name="new", modalities=("xray",))], timeout=60)
+
+        for name, pattern in {
+            "new": r"invited\s+The invitation expires in 14 d",
+            "withdrawn": "revoked",
+            "evaluator": "read-only",
+            "stopped": "Counted in version 1",
+            "omitting": "Counted in version 2.*Omitted encoder.xray",
+            "regular": "Partly counted in version 2.*encoder.xray held: too few contributors",
+        }.items():
+            expect(locate_site(page, name)).to_contain_text(re.compile(pattern, re.DOTALL))
+
+        page.locator("#blocks tr", has_text="xray").get_by_role("button", name="2 of 3").click()
+
+        expect(page.locator("#sites tbody th")).to_have_text(["omitting xray", "stopped xray"])
+        last_versions = page.locator("[data-label='Last sent the block']")
+        expect(last_versions).to_have_text([re.compile(r"^version 1, \d+ \w+ ago$")] * 2)
+        assert_fits_phone(page)
+
+
+def test_curves_have_marks_and_many_holds_are_grouped(tmp_path, browser):
+    with create_cluster(tmp_path, 1) as cluster, open_dashboard(cluster, browser) as page:
+        for name in ("anne", "bert"):
+            submit_increment(cluster.enroll_site(name), {"trunk": 1}, {"loss": 1})
+        cluster.operator.name_version(cluster.close_round(), "v1.0", timeout=60)
+        cluster.close_round()
+        cluster.operator.roll_back(1, 60)
+        tensors = {f"head{index}": np.zeros(8, np.float32) for index in range(18)}
+        config = CONFIG.format(leader_timeout_seconds=3)
+        config += "".join(
+            f'[[blocks]]\nname = "{name}"\ntensors = ["{name}"]\n' for name in tensors
+        )
+        cluster.operator.extend_model(*write_init_inputs(tmp_path, config, tensors), 60)
+        for _ in range(8):
+            cluster.close_round()
+
+        trunk_row = page.locator("#blocks tr", has_text="trunk")
+        expect(trunk_row).to_contain_text("advanced in 1 of 10")
+        expect(trunk_row.locator("rect")).to_have_count(2)
+        expect(page.locator("#curves figure").first.locator("rect")).to_have_text(
+            [
+                "version 1: named v1.0",
+                "version 3: rollback to version 1",
+                re.compile("version 4: extended with 'head0'"),
+            ]
+        )
+        group = page.locator("#alerts-blocks")
+        expect(group.locator("summary")).to_contain_text("Blocks: 20 alerts")
+        expect(group.locator("li:visible")).to_have_count(0)
+        group.locator("summary").click()
+        expect(page.locator("#latest")).to_have_text(str(cluster.close_round()))
+        expect(group.locator("li:visible")).to_have_count(20)  # a refresh leaves it open
+        assert_fits_phone(page)
+
+
+def test_the_page_is_out_of_date_while_its_server_is_suspended_or_stopped(tmp_path, browser):
+    with create_cluster(tmp_path, 1) as cluster, run_forwarder(cluster) as (process, url):
+        page = browser.new_page()
+        page.clock.install()
+        page.goto(url)
+        banner = page.locator("#connection")
+        expect(page.locator("#latest")).to_have_text("0")
+        expect(banner).to_be_hidden()
+        page.locator("#machine-card").click()  # scrolls to the end
+
+        process.send_signal(signal.SIGSTOP)
+        page.clock.fast_forward(15_000)
+
+        expect(banner).to_contain_text(re.compile("out of date since .*no answer yet"))
+        expect(banner).to_be_in_viewport()
+        process.send_signal(signal.SIGCONT)
+        expect(banner).to_be_hidden()
+        process.terminate()
+        expect(banner).to_contain_text(re.compile("out of date since .*does not answer"))
+
+
+def test_the_page_has_a_bounded_size_with_4000_sites(tmp_path, browser):
+    records = [
+        SiteRecord(name=f"site-{index:04}", credential_id=f"{index:032x}", modalities=("xray",))
+        for index in range(4000)
+    ]
+    with create_cluster(tmp_path, 1) as cluster:
+        for start in range(0, len(records), MAX_SITES_PER_REQUEST):
+            batch = SiteBatch(sites=records[start : start + MAX_SITES_PER_REQUEST])
+            cluster.operator.call(ADD_SITES, batch, 60)
+        with open_dashboard(cluster, browser) as page:
+            names = page.locator("#sites tbody th")
+
+            expect(page.locator("#sites nav")).to_contain_text("4,000 sites; page 1 of 200")
+            assert page.locator("*").count() < 1000
+            page.get_by_role("button", name="Next").click()
+            expect(names.first).to_contain_text(records[PAGE_SIZE].name)
+            page.locator("#filter").press_sequentially("XRAY 3999")
+            expect(names).to_have_text(["site-3999 xray"])

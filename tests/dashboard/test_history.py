@@ -17,15 +17,15 @@ def test_the_sample_is_bounded_and_spans_the_history(latest_number):
 @pytest.mark.parametrize(
     ("values", "expected_coordinates"),
     [
-        pytest.param({1: 2, 2: 1, 5: 0}, [(0, 0), (75, 50), (300, 100)], id="falling"),
-        pytest.param({3: 7}, [(150, 50)], id="one_value"),
+        pytest.param({1: 2, 2: 1, 5: 0}, [(60, 0), (120, 50), (300, 100)], id="falling"),
+        pytest.param({3: 7}, [(180, 50)], id="one_value"),
         pytest.param(
-            {1: -sys.float_info.max, 2: sys.float_info.max}, [(0, 100), (300, 0)], id="extreme"
+            {1: -sys.float_info.max, 2: sys.float_info.max}, [(60, 100), (120, 0)], id="extreme"
         ),
     ],
 )
 def test_curve_coordinates(values, expected_coordinates):
-    assert Curve("loss", values).coordinates == expected_coordinates
+    assert Curve("loss", values).compute_coordinates(5) == expected_coordinates
 
 
 def test_an_evaluation_is_drawn_at_its_version_with_the_latest_mean():

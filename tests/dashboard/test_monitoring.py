@@ -13,7 +13,7 @@ from tensorboardX.proto.event_pb2 import Event
 
 from blockfed import Client
 from blockfed.operator.operator import Operator
-from blockfed.protocol import control, operators, replicas, sites
+from blockfed.protocol import activity, control, operators, replicas, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.monitoring.logs import JsonFormatter, TerminalFormatter
@@ -81,8 +81,8 @@ def test_a_site_cannot_read_other_sites_counts(cluster):
     version = cluster.operator.get_record(1).id
     with Operator(directory) as session:
         for endpoint, request in [
-            (control.GET_DASHBOARD, Empty()),
-            (control.GET_SITE_ACTIVITY, Empty()),
+            (activity.GET_DASHBOARD, Empty()),
+            (activity.GET_SITE_ACTIVITY, Empty()),
             (control.GET_RECENT_ACTIONS, Empty()),
             (control.GET_SNAPSHOT, Empty()),
             (control.GET_RESTORE_POINT, Empty()),

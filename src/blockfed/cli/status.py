@@ -61,7 +61,8 @@ def _print_status(status: ClusterStatus) -> None:
     seconds = max(status.seconds_to_deadline, 0)
     schedule = "is paused" if status.is_paused else f"closes in {format_duration(seconds)}"
     if status.waiting_for:
-        schedule = f"is closing, and waits for {status.waiting_for}"
+        phase = "overdue" if status.overdue_seconds else "closing"
+        schedule = f"is {phase}, and waits for {status.waiting_for}"
     updates = ", ".join(f"{count} {state}" for state, count in status.update_counts.items())
     console.print(f"{status.federation}: version {status.latest.number} is the latest.")
     console.print(f"Round {status.latest.number + 1} {schedule}.")
@@ -127,4 +128,5 @@ def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:
                 detail,
             )
         )
+    rows += [(name, "", "down", f"on {w.machine}") for name, w in status.lost_workers.items()]
     return rows

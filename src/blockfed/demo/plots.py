@@ -11,12 +11,13 @@ from blockfed.demo.evaluation import TaskAucs
 Curve = Sequence[TaskAucs]  # by round, from round 1
 
 COLORS = ("#0b62a4", "#d9600b", "#555555", "#2e8b57", "#8e44ad", "#b8860b")
-MAX_COLUMN_COUNT = 3
 
 
-def plot_curves(curves: Mapping[str, Sequence[Curve]], titles: Mapping[str, str]) -> Figure:
+def plot_curves(
+    curves: Mapping[str, Sequence[Curve]], titles: Mapping[str, str], max_column_count: int = 3
+) -> Figure:
     """Plot each method's mean over its seeds and their range, for each task in `titles`."""
-    column_count = min(len(titles), MAX_COLUMN_COUNT)
+    column_count = min(len(titles), max_column_count)
     row_count = math.ceil(len(titles) / column_count)
     figure = Figure(figsize=(3.9 * column_count, 2.9 * row_count + 0.5), layout="constrained")
     grid = figure.subplots(row_count, column_count, sharex=True, sharey=True, squeeze=False)
@@ -31,5 +32,8 @@ def plot_curves(curves: Mapping[str, Sequence[Curve]], titles: Mapping[str, str]
         axes.grid(alpha=0.25)
         axes.spines[["top", "right"]].set_visible(False)
     handles, labels = grid[0, 0].get_legend_handles_labels()
-    figure.legend(handles, labels, loc="outside upper center", ncols=len(curves), frameon=False)
+    legend_column_count = len(curves) if max_column_count > 1 else 1
+    figure.legend(
+        handles, labels, loc="outside upper center", ncols=legend_column_count, frameon=False
+    )
     return figure

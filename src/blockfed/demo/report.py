@@ -1,6 +1,7 @@
 """The demo's report: one self-contained HTML page, and its figure as a PNG file."""
 
 import base64
+import io
 from html import escape
 from pathlib import Path
 
@@ -25,25 +26,47 @@ img {{ width: 100% }}
 table {{ border-collapse: collapse }}
 th, td {{ padding: 0.3rem 0.8rem; border-bottom: 1px solid #ccc; text-align: right }}
 th:first-child, td:first-child {{ text-align: left }}
+dt {{ font-weight: bold }}
+dd {{ margin: 0 0 0.6rem }}
+p {{ overflow-wrap: anywhere }}
+@media (max-width: 40rem) {{ th, td {{ padding: 0.3rem 0.2rem; font-size: 0.75rem }} }}
 </style>
 <h1>blockfed demo</h1>
-<p><strong>{headline}</strong>, after {round_count} rounds. That is the mean of the two tasks that
-need slides. An AUC of 0.5 is chance.
-<p><img src="data:image/png;base64,{image}" alt="AUC by round for each task and both methods">
+<p>{site_count} simulated hospitals trained one model for {round_count} rounds, without sharing
+their records. Only a few of them have pathology slides. Does the model still learn to read slides?
+<p><strong>{headline}.</strong>
+<dl>
+<dt>AUC<dd>The area under the ROC curve, a score in which 0.5 is chance and 1 is perfect. Pathology
+AUC is the mean of the two tasks that need slides.
+<dt>Round<dd>Each hospital, or site, trains the model on its own patients and sends the change, an
+update. The server averages the updates into the model's next version.
+<dt>Block-wise<dd>The method of blockfed. Each block, a part of the model such as the one that reads
+slides, is averaged over only the sites that trained it.
+<dt>Whole-model FedAvg<dd>Federated averaging, the usual method. Every site counts in every block,
+so the sites without slides dilute what the few others have learned.
+</dl>
+<picture>
+<source media="(max-width: 40rem)" srcset="{narrow_image}">
+<img src="{image}" alt="AUC by round for each task and both methods">
+</picture>
+<h2>After the last round</h2>
 <table>{rows}</table>
-<p>{updates}.
+<p>"Sites" have data for the task. "Counted in round" are those whose update was in the last round.
+<p>{updates}. A late update started from an older version, and has less weight. A stale one is too
+old to count.
 <h2>Method</h2>
-<p>{site_count} simulated hospitals trained a five-modality model on generated patients (seed
-{seed}). One in ten was slow or offline. Each task's AUC is the mean over held-out patients at 14 or
-more sites, or at every site that has the task if there are fewer.
+<p>The patients were generated (seed {seed}), with up to five kinds of data. One site in ten was
+slow or offline. Each task's AUC is the mean over patients that no site trained on, at 14 or more
+sites, or at every site that has the task if there are fewer.
 <p>With both methods, a site trained on after it sent its update. It carried half of that training
-to the next version, and kept all its progress on a held block. On the cluster, one pathology site
-in each process called <code>join_continuously</code>, and the others applied its rule in batches.
-<p><b>Block-wise</b> versions came from a local cluster of three replicas and two workers, over
-mutual TLS. Each block is averaged over the sites that trained it. {thresholds}
-<p><b>Whole-model FedAvg</b> was computed in memory from the same initial model, batches, late sites
-and server optimizer. Every site counts in every block, so the sites without slides dilute each step
-of the pathology encoder with their unchanged copies.
+to the next version, and kept all its progress on a block that had too few updates to be averaged.
+On the cluster, one pathology site in each process ran the PyTorch loop
+<code>join_continuously</code>, and the others applied its rule in batches.
+<p>The block-wise versions came from a real local cluster, over mutual TLS: three servers stored
+them, and two averaged the updates. Whole-model FedAvg was computed in memory from the same initial
+model, batches, late sites and server optimizer.
+<p>To protect patients, a block that reads reports is averaged only above a threshold of examples.
+{thresholds}
 </html>
 """
 
@@ -58,12 +81,15 @@ def write_report(comparison: Comparison, output_directory: Path) -> Path:
     titles = {task: f"{row.title} ({row.site_count} sites)" for task, row in task_rows.items()}
     image_path = output_directory / "learning-curves.png"
     plot_curves(curves, titles).savefig(image_path, dpi=130)
+    narrow_image = io.BytesIO()
+    plot_curves(curves, titles, max_column_count=1).savefig(narrow_image, format="png", dpi=180)
     rows = [_format_row("th", list(COLUMN_TITLES))]
     rows += [_format_row("td", row.format_cells()) for row in task_rows.values()]
     page = PAGE.format(
         headline=describe_pathology(comparison),
         round_count=len(comparison.results),
-        image=base64.b64encode(image_path.read_bytes()).decode(),
+        image=_encode_data_url(image_path.read_bytes()),
+        narrow_image=_encode_data_url(narrow_image.getvalue()),
         rows="\n".join(rows),
         updates=describe_updates(comparison),
         site_count=len(comparison.federation.sites),
@@ -83,6 +109,10 @@ def _describe_thresholds(lowered_thresholds: dict[str, int]) -> str:
         f"This run has fewer than {FULL_SITE_COUNT} sites, so it set {settings}. With real "
         "reports, those settings would let members read words from versions."
     )
+
+
+def _encode_data_url(png: bytes) -> str:
+    return "data:image/png;base64," + base64.b64encode(png).decode()
 
 
 def _format_row(tag: str, cells: list[str]) -> str:

@@ -10,7 +10,7 @@ from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Digest, Record
 from blockfed.protocol.rpc import Call, Empty, Role
-from blockfed.protocol.sites import Label, Refusal, UpdateState
+from blockfed.protocol.sites import Label
 
 MAX_ITEMS_PER_CHECK = 64
 
@@ -40,20 +40,6 @@ class RecentActions(Record):
     actions: tuple[Action, ...]  # those that the ledger of `latest` and earlier ones lack
 
 
-class SiteActivity(Record):
-    name: str
-    modalities: tuple[str, ...]
-    seconds_since_contact: float | None  # None: no request since this leader's term began
-    update_state: UpdateState | None  # in the open round
-    last_counted_base: int | None
-    last_refusal: Refusal | None
-    last_refusal_round: int | None
-
-
-class SiteActivities(Record):
-    sites: tuple[SiteActivity, ...]
-
-
 class StoredItems(Record):
     """In a request: what to read from the disk. In its reply: what is missing or corrupt."""
 
@@ -69,11 +55,6 @@ class Snapshot(Record):
     evaluations: tuple[EvaluationReport, ...] = ()  # likewise
 
 
-class DashboardView(Record):
-    has_leader: bool
-    regions: dict[str, str]  # HTML by element ID
-
-
 _OPERATORS = {Role.OPERATOR}
 
 # Served by the coordinator.
@@ -83,10 +64,6 @@ SET_VERSION_NAME = Call("/v1/operator/name", _OPERATORS, NamingRequest, Empty)
 CHANGE_SETTINGS = Call("/v1/operator/settings", _OPERATORS, SettingsChange, Settings)
 GET_RECENT_ACTIONS = Call("/v1/operator/actions", _OPERATORS, Empty, RecentActions)
 GET_SNAPSHOT = Call("/v1/operator/snapshot", _OPERATORS, Empty, Snapshot)
-GET_SITE_ACTIVITY = Call(
-    "/v1/operator/activity", {Role.OPERATOR, Role.REPLICA}, Empty, SiteActivities
-)
 # Served by every replica.
 CHECK_STORAGE = Call("/v1/operator/check", _OPERATORS, StoredItems, StoredItems)
-GET_DASHBOARD = Call("/v1/operator/dashboard", _OPERATORS, Empty, DashboardView)
 GET_RESTORE_POINT = Call("/v1/replica/restore-point", {Role.REPLICA}, Empty, Snapshot)

@@ -28,6 +28,14 @@ class WorkerStatus(Record):
     staged_disk_bytes: int
 
 
+class LostWorker(Record):
+    """A worker node of which no process answers."""
+
+    machine: str
+    credential_id: str
+    lost_at: float  # Unix time
+
+
 class ClusterStatus(Record):
     federation: str
     leader: str
@@ -38,6 +46,7 @@ class ClusterStatus(Record):
     best_versions: tuple[int, ...] = ()
     seconds_to_deadline: float
     waiting_for: str | None = None  # what the commit waits for; None until the round is due
+    overdue_seconds: float | None = None  # None unless the commit takes longer than it should
     is_paused: bool
     settings: Settings
     site_count: int
@@ -45,9 +54,12 @@ class ClusterStatus(Record):
     blocks: dict[str, BlockStatus]
     workers: tuple[WorkerStatus, ...]
     replicas: dict[str, ReplicaStatus | None]  # None: no answer
+    lost_workers: dict[str, LostWorker] = {}  # by node name
+    mask_nodes: dict[str, str | None] = {}  # by name: an error code, or None if it is available
     alerts: tuple[str, ...]
+    alerts_by_topic: dict[str, list[str]] = {}  # the same alerts
     feature_level: int
-    sites_by_release: dict[str, list[str]]  # "unknown": no request since this leader's term began
+    sites_by_release: dict[str, list[str]]  # "unknown": no request is recorded
 
 
 class VersionNumber(Record):

@@ -185,6 +185,15 @@ class Completion(Record):
     checksum: int
 
 
+class Telemetry(Record):
+    """For the operator's dashboard only. None: unknown, or withheld by the site's policy."""
+
+    duty_cycle: Annotated[float, Field(ge=0, le=1)] | None = None
+    link_rate: PositiveNumber | None = None  # of this upload, in bytes per second
+    # The epsilon that is spent, and the policy's limit.
+    privacy_budget: tuple[FiniteFloat, PositiveNumber] | None = None
+
+
 class SubmitRequest(WitnessReport):
     """Declares an update, reports its completion or asks for its state. Idempotent."""
 
@@ -196,6 +205,7 @@ class SubmitRequest(WitnessReport):
     # For admission: the update's size in the schema's encoding, divided by its estimated duration.
     upload_bytes_per_second: PositiveNumber | None = None
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
+    telemetry: Annotated[Telemetry | None, OMIT_IF_EMPTY] = None  # with `completion`, from level 2
 
 
 class UploadPlan(Record):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import operator
 import os
 import threading
@@ -122,6 +123,12 @@ class Client(VersionReader):
     def attach_ledger(self, ledger: BudgetLedger, timeout: float | None = None) -> None:
         """For the PyTorch loops, which verify that `ledger` covers each of their updates."""
         self.run_coroutine(self._site.attach_ledger(ledger), timeout)
+
+    def record_training(self, seconds: float) -> None:
+        """Count `seconds` of training that end now, for the duty cycle of the next update."""
+        if not 0 <= seconds < math.inf:
+            raise ValueError(f"{seconds=} must be finite and not negative")
+        self._site.duty_cycle_meter.record_training(seconds)
 
     def get_schema(self, timeout: float | None = None) -> Schema:
         """Return the model's blocks and tensors."""

@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import Any
 
 from blockfed.client.fetch import Profile
+from blockfed.errors import BlockfedError
 from blockfed.protocol.evaluation import EvaluationRequest
-from blockfed.protocol.sites import Declaration, Refusal
+from blockfed.protocol.sites import Declaration, Refusal, Telemetry
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.egress_log import EgressRecord, append_record
 from blockfed.site.outbox import OutboxEntry, OutboxRecord
@@ -82,6 +83,23 @@ class EgressGuard:
         request = request.replace(example_counts=counts)
         self._append_record(policy_file, kind="evaluation", evaluation=request)
         return request
+
+    def build_telemetry(
+        self, declaration: Declaration, duty_cycle: float | None, link_rate: float | None
+    ) -> Telemetry | None:
+        """Return the figures that the policy allows, or None if there are none."""
+        try:
+            policy_file = PolicyFile(self._directory)
+            epsilon = self._read_epsilon(policy_file, declaration)
+        except (BlockfedError, OSError):  # telemetry must not fail an authorized update
+            return None
+        figures: dict[str, Any] = {"duty_cycle": duty_cycle, "link_rate": link_rate}
+        if budget := policy_file.policy.differential_privacy:
+            # The training time depends on the sampled records, and has no noise.
+            figures |= {"duty_cycle": None, "privacy_budget": (epsilon, budget.epsilon)}
+        if (allowed_names := policy_file.policy.allowed_telemetry) is not None:
+            figures = {name: figures.get(name) for name in allowed_names}
+        return Telemetry(**figures) if figures else None
 
     def _read_epsilon(self, policy_file: PolicyFile, declaration: Declaration) -> float | None:
         """Under differential privacy, raise unless the budget's ledger covers the update."""

@@ -7,7 +7,7 @@ import os
 import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Annotated, Any, NoReturn
+from typing import Annotated, Any, Literal, NoReturn
 
 import numpy as np
 from pydantic import Field, StrictBool, ValidationError
@@ -34,6 +34,8 @@ POLICY_FILE_NAME = "policy.toml"
 # Exists once the site has read a policy with limits of its own. The default then never applies.
 MARKER_FILE_NAME = "policy.required"
 
+TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget"]
+
 # The documents repeat this text verbatim.
 EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
@@ -51,6 +53,9 @@ DEFAULT_POLICY = """\
 # allowed, including blocks that the operator appends to the model later.
 # allowed_blocks = ["trunk", "head"]
 # allowed_metrics = ["loss", "auc"]
+
+# The figures that this site sends for the operator's dashboard. The default is all three.
+# allowed_telemetry = ["duty_cycle", "link_rate", "privacy_budget"]
 
 # No block or metric is sent that was computed from fewer examples. The default is 1.
 # min_example_count = 20
@@ -96,6 +101,7 @@ class WithdrawnUpdateError(PolicyError):
 class SitePolicy(Record):
     allowed_blocks: tuple[str, ...] | None = None  # None: all
     allowed_metrics: tuple[str, ...] | None = None  # likewise
+    allowed_telemetry: tuple[TelemetryName, ...] | None = None  # likewise
     min_example_count: PositiveCount = 1
     round_counts_to: PositiveCount = 1
     allowed_lookup_tables: tuple[str, ...] = ()

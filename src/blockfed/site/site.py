@@ -27,11 +27,13 @@ from blockfed.protocol.sites import (
     Outcome,
     Refusal,
     SubmitRequest,
+    Telemetry,
     select_refusal,
 )
 from blockfed.site.attestation import read_attestation
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.delta import DeltaEncoder
+from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.masking import fetch_masking_parameters
@@ -78,6 +80,7 @@ class Site:
         on_layout: Callable[[Layout], None] = lambda _: None,
     ) -> None:
         self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
+        self.duty_cycle_meter = DutyCycleMeter()
         self._directory = directory
         self._leader = leader
         leader.attestation = read_attestation(directory)
@@ -364,6 +367,19 @@ class Site:
         estimated_rate = None
         if sample and sample.predicts_duration(sent_bytes):
             estimated_rate = schema_bytes / sample.estimate_seconds(sent_bytes) or None
+        duty_cycle = None if update.is_resumed else self.duty_cycle_meter.end_interval()
+
+        def get_measured_sample() -> RateSample | None:
+            rate = sender.bytes_per_second
+            if not rate or rate == estimated_rate:
+                return None
+            return RateSample(sent_bytes, schema_bytes / rate)
+
+        def build_telemetry() -> Telemetry | None:
+            measured = get_measured_sample()
+            link_rate = sent_bytes / measured.seconds if measured and sent_bytes else None
+            return self._egress.build_telemetry(entry.declaration, duty_cycle, link_rate)
+
         sender = update.sender = UpdateSender(
             self._leader,
             layout,
@@ -373,12 +389,12 @@ class Site:
             wait_until_stored,
             entry.record.checksums,
             authorize_update,
+            build_telemetry,
         )
         try:
             authorize_update()
             await sender.wait_until_accepted()
-            if (rate := sender.bytes_per_second) and rate != estimated_rate:
-                self._selector.sample = RateSample(sent_bytes, schema_bytes / rate)
+            self._selector.sample = get_measured_sample() or self._selector.sample
             update.accepted_or_done.set()
             outcome = await sender.wait_until_committed()
         except (UpdateRefusedError, CorruptOutboxError, PolicyError):

@@ -23,6 +23,7 @@ from blockfed.protocol.sites import (
     Declaration,
     Outcome,
     SubmitRequest,
+    Telemetry,
     UpdateState,
     UploadPlan,
 )
@@ -72,6 +73,7 @@ class UpdateSender:
         before_completion: Callable[[], Awaitable[None]] | None = None,
         checksums: Mapping[int, int] | None = None,  # by chunk index, if `source` verifies them
         before_upload: Callable[[], object] = lambda: None,  # may raise, to prevent a resend
+        build_telemetry: Callable[[], Telemetry | None] = lambda: None,
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -80,6 +82,7 @@ class UpdateSender:
         self._source = source
         self._before_completion = before_completion
         self._before_upload = before_upload
+        self._build_telemetry = build_telemetry
         self._chunks = layout.get_trainable_chunks(
             source.declaration.example_counts, source.declaration.buffer_only_blocks
         )
@@ -120,6 +123,7 @@ class UpdateSender:
     async def _advance_update(self, wait_while: tuple[UpdateState, ...]) -> None:
         backoff = Backoff()
         completion: Completion | None = None
+        telemetry: Telemetry | None = None
         unreachable_workers: list[Address] = []
         while True:
             request = SubmitRequest(
@@ -129,6 +133,7 @@ class UpdateSender:
                 poll_seconds=self._leader.poll_seconds,
                 upload_bytes_per_second=self.bytes_per_second,
                 unreachable_workers=tuple(unreachable_workers),
+                telemetry=telemetry if completion else None,
             )
             status = await self._leader.call(SUBMIT_UPDATE, request)
             self.state, unreachable_workers = status.state, []
@@ -149,6 +154,7 @@ class UpdateSender:
                     await backoff.sleep()
                 elif self._before_completion:
                     await self._before_completion()
+                telemetry = self._build_telemetry() if status.plan.feature_level >= 2 else None
 
     async def _upload_chunks(
         self, plan: UploadPlan, open_streams: OpenStreams, unreachable: list[Address]

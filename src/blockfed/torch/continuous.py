@@ -279,6 +279,7 @@ class ContinuousSite:
         return None if self._timeout is None else max(0, self._timeout - elapsed_seconds)
 
     def _select_action(self, step_seconds: float, step_counts: dict[str, int]) -> _Action | None:
+        self._merger.record_training(step_seconds)
         self._merger.count_step(self.example_counts, step_counts)
         if termination.is_exit_due:
             return _Action.EXIT

@@ -170,6 +170,7 @@ class TrainingRound:
         self._reported_step_count = 0  # the counter's value at the last `finish_step`
         session.selector.start_round(session.binding)
         self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
+        self._training_started_at = time.monotonic()
 
     @property
     def seconds_left(self) -> float:
@@ -214,6 +215,8 @@ class TrainingRound:
             raise PolicyError("with differential privacy, submit counts the steps; omit step_count")
         step_count = self._step_counter.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
+        session.client.record_training(started_at - self._training_started_at)
+        self._training_started_at = started_at
         self._iterates.restore_iterates(self._restore_limited_blocks())
         self._progress.restore_progress(skip_changed_blocks=step_count > 0)
         step_count += self._earlier_step_count

@@ -81,6 +81,9 @@ class Merger:
     def is_merge_due(self) -> bool:
         return self._transfer is not None and self._transfer.result.done()
 
+    def record_training(self, seconds: float) -> None:
+        self._session.client.record_training(seconds)
+
     def count_step(self, example_counts: Mapping[str, int], step_counts: dict[str, int]) -> None:
         self.limiter.count_step(example_counts, step_counts)
         self._session.revert_check.finish_step()

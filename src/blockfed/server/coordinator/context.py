@@ -13,6 +13,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
@@ -20,6 +21,7 @@ from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerR
 from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
 from blockfed.server.coordinator.lease_writer import LeaseWriter
+from blockfed.server.coordinator.observations import ObservationTable
 from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.schedule import Schedule
@@ -65,6 +67,7 @@ class LeaderContext:
         persisted: PersistedTable,
         witnesses: WitnessTable,
         throttle: ReaderThrottle,
+        observations: ObservationTable,
     ) -> None:
         self.federation = federation
         self.replicas = replicas
@@ -76,6 +79,7 @@ class LeaderContext:
         self.state_store = state_store
         self.persisted = persisted
         self.witnesses = witnesses
+        self.observations = observations
         self._throttle = throttle
         self._sequence = itertools.count(1)
 
@@ -90,8 +94,6 @@ class LeaderContext:
         )
         self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
         self.lease_writer = LeaseWriter(state_store)
-        self.contact_times: dict[str, float] = {}  # by site: its last request
-        self.site_releases: dict[str, str] = {}  # by site: as of that request
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None
         self.open_batch_id: SequenceId | None = None
@@ -106,6 +108,7 @@ class LeaderContext:
             self._build_reconcile,
             self._handle_report,
             self.driver_signal.notify,
+            self._record_lost_worker,
         )
 
     @property
@@ -137,6 +140,7 @@ class LeaderContext:
     def start_round(self) -> None:
         """Schedule the round that a commit has opened, and wake everyone who waits for that."""
         self.schedule, self.last_error = self.build_schedule(), None
+        self.observations.record_version(self.state_store.round.parent)
         self.set_closing(False)
         self.version_signal.notify()
         self.publish_changes(list(self.site_signals))
@@ -212,7 +216,7 @@ class LeaderContext:
         """Return the record of the calling site and update its contact time, or raise."""
         site = self.state_store.sites.get(peer.name)
         if site and site.credential_id == peer.credential_id:
-            self.contact_times[site.name] = get_monotonic_time()
+            self.observations.sites[site.name].contact_time = int(time.time())
             return site
         await self.confirm_leadership()  # a deposed leader does not know the newest sites
         raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked or not enrolled")
@@ -254,7 +258,16 @@ class LeaderContext:
             is_closing=self.is_closing and self.state_store.state.feature_level >= 2,
         )
 
+    def _record_lost_worker(self, worker: WorkerInfo) -> None:
+        node = worker.address.node
+        if all(member.info.address.node != node for member in self.pool.list_responsive_members()):
+            lost_worker = LostWorker(
+                machine=worker.machine, credential_id=worker.credential_id, lost_at=time.time()
+            )
+            self.observations.lost_workers.setdefault(node, lost_worker)
+
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:
+        self.observations.lost_workers.pop(worker.address.node, None)
         now = get_monotonic_time()
         if self.assignment:
             self.assignment.balancer.record_served_bytes(worker.worker_id, report.served_bytes, now)

@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import Signal, run_until_first
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
+from blockfed.protocol.activity import GET_SITE_ACTIVITY
 from blockfed.protocol.budget import MERGE_CHARGES
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
@@ -25,9 +26,10 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.driver import Driver
 from blockfed.server.coordinator.feature_level import maintain_feature_level
 from blockfed.server.coordinator.history import VersionHistory
+from blockfed.server.coordinator.observations import ObservationTable
 from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.restore import load_restore_point
-from blockfed.server.coordinator.state import STATE_KEY, ClusterState
+from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.coordinator.state_store import StateStore, encode_votes
 from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
 from blockfed.server.coordinator.votes import collect_votes
@@ -94,7 +96,7 @@ class Coordinator:
         self.add_route(router, control.CHANGE_SETTINGS, api.control.change_settings)
         self.add_route(router, control.GET_RECENT_ACTIONS, api.control.get_recent_actions)
         self.add_route(router, control.GET_SNAPSHOT, partial(api.control.get_snapshot, self._store))
-        self.add_route(router, control.GET_SITE_ACTIVITY, api.activity.get_site_activity)
+        self.add_route(router, GET_SITE_ACTIVITY, api.activity.get_site_activity)
         self.add_route(router, membership.ADD_SITES, api.membership.add_sites)
         self.add_route(router, membership.LIST_SITES, api.membership.list_sites)
         self.add_route(router, membership.UPDATE_SITE, api.membership.update_site)
@@ -162,6 +164,8 @@ class Coordinator:
             self._federation.secure_aggregation,
         )
         persisted = await PersistedTable.load_updates(self._store, leadership)
+        observations = ObservationTable(await self._store.get_prefix(OBSERVATION_PREFIX))
+        observations.record_version(state_store.round.parent)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
         placed_workers = state_store.placement.workers if state_store.placement else ()
@@ -177,10 +181,14 @@ class Coordinator:
             persisted,
             self._witnesses,
             self._throttle,
+            observations,
         )
         self._term_started.notify()
         await run_until_first(
-            Driver(self.context).run(), guard.detect_loss(), maintain_feature_level(self.context)
+            Driver(self.context).run(),
+            guard.detect_loss(),
+            maintain_feature_level(self.context),
+            observations.write_checkpoints(self._store, state_store),
         )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
@@ -245,7 +253,7 @@ async def _get_attested_version(
 def _admit_release(context: LeaderContext, peer: Peer) -> None:
     """Record a site's release. Workers and operators must support the feature level."""
     if peer.role is Role.SITE:
-        context.site_releases[peer.name] = peer.release
+        context.observations.sites[peer.name].release = peer.release
     elif not peer.is_external:
         level = context.state_store.state.feature_level
         check_protocol_version(

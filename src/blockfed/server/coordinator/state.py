@@ -28,6 +28,7 @@ ACTION_PREFIX = "actions/"  # + round number/sequence: Action
 EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: EvaluationReport
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
 BUDGET_PREFIX = "budgets/"  # + site: Charges
+OBSERVATION_PREFIX = "observations/"  # + shard name: a part of the ObservationTable
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
 SECONDS_PER_DAY = 86_400

@@ -48,6 +48,7 @@ class WorkerPool:
         build_reconcile: Callable[[WorkerInfo], Reconcile],
         on_report: Callable[[WorkerInfo, WorkerReport], None],
         on_change: Callable[[], None],
+        on_loss: Callable[[WorkerInfo], None] = lambda _: None,
     ) -> None:
         self.members: dict[str, Member] = {}  # by worker ID
         self._network = network
@@ -55,6 +56,7 @@ class WorkerPool:
         self._build_reconcile = build_reconcile
         self._on_report = on_report
         self._on_change = on_change
+        self._on_loss = on_loss
         self._new_members: asyncio.Queue[Member] = asyncio.Queue()
         self._generation = 0  # of the state that a reconcile carries
         self._generation_changed = Signal()
@@ -195,6 +197,7 @@ class WorkerPool:
         logger.warning("worker %s is lost: %s", member.info.address, error)
         del self.members[member.info.worker_id]
         member.lost.set()
+        self._on_loss(member.info)
         self._on_change()
 
     def _handle_link_failure(self, caller: Member, callee: Member | None, cause: str) -> None:

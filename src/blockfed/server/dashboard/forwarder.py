@@ -7,10 +7,12 @@ from contextlib import asynccontextmanager
 from importlib.resources import files
 
 from aiohttp import web
+from pydantic import ValidationError
 
-from blockfed.protocol.control import GET_DASHBOARD
+from blockfed.model.record import describe_validation_error
+from blockfed.protocol.activity import GET_DASHBOARD, SiteFilter
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address, Empty, Network
+from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
 HOST = "127.0.0.1"
@@ -62,11 +64,15 @@ class Forwarder:
 
     async def _get_view(self, request: web.Request) -> web.Response:
         _check_authorization(request, self._session_key)
+        try:
+            site_filter = SiteFilter.decode(request.query.get("filter", "{}"))
+        except ValidationError as error:
+            raise web.HTTPBadRequest(text=f"filter: {describe_validation_error(error)}") from None
         view, errors = None, []
         for address in list(self._replicas):
             try:
                 view = await self._network.call(
-                    address, GET_DASHBOARD, Empty(), CALL_TIMEOUT_SECONDS
+                    address, GET_DASHBOARD, site_filter, CALL_TIMEOUT_SECONDS
                 )
                 if view.has_leader:
                     break

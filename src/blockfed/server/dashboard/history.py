@@ -1,11 +1,14 @@
 """A bounded sample of the committed versions, and the learning curves drawn from it."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
 
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
+from blockfed.model.schema import format_names
+from blockfed.protocol.activity import SiteActivities
 from blockfed.server.replica.history import History
 
 RECENT_VERSION_COUNT = 30
@@ -21,6 +24,16 @@ class VersionSummary:
     blocks: dict[str, BlockHealth]
     metrics: dict[str, float]
     evaluations: dict[int, dict[str, float]] = field(default_factory=dict)  # by evaluated version
+    rollback_of: int | None = None
+    is_round: bool = True  # False for a rollback or a model extension
+
+
+class Mark(NamedTuple):
+    """An event that every curve shows at its version."""
+
+    number: int
+    kind: Literal["rollback", "extension", "name"]
+    description: str
 
 
 @dataclass(frozen=True)
@@ -28,9 +41,9 @@ class Curve:
     name: str
     values: dict[int, float]  # by version number, ascending
 
-    @property
-    def coordinates(self) -> list[tuple[float, float]]:
-        xs = _scale_values(list(self.values), CURVE_WIDTH)
+    def compute_coordinates(self, latest_number: int) -> list[tuple[float, float]]:
+        """All curves share one horizontal axis, from version 0 to `latest_number`."""
+        xs = _scale_values([0, latest_number, *self.values], CURVE_WIDTH)[2:]
         ys = _scale_values([-value for value in self.values.values()], CURVE_HEIGHT)
         return list(zip(xs, ys, strict=True))
 
@@ -57,13 +70,19 @@ class VersionSampler:
         )
         if not records:
             return None
-        ledger = records[0].ledger
+        manifest, ledger = records[0].manifest, records[0].ledger
         evaluations = {
             evaluated_number: {name: summary.mean for name, summary in summaries.items()}
             for evaluated_number, summaries in ledger.evaluations.summaries.items()
         }
         return VersionSummary(
-            number, len(ledger.updates), ledger.blocks, ledger.metrics, evaluations
+            number,
+            len(ledger.updates),
+            ledger.blocks,
+            ledger.metrics,
+            evaluations,
+            manifest.rollback_of,
+            is_round=manifest.rollback_of is None and not manifest.new_extension,
         )
 
 
@@ -85,6 +104,19 @@ def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
                 values[f"{name} (evaluation)"][number] = value
     names = sorted(values, key=lambda name: (-len(values[name]), name))[:MAX_CURVE_COUNT]
     return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(names)]
+
+
+def list_marks(
+    summaries: Sequence[VersionSummary], activities: SiteActivities, names: Mapping[str, int]
+) -> list[Mark]:
+    """`summaries` add the rollbacks that no leader has recorded, as before an upgrade."""
+    rollbacks = {s.number: s.rollback_of for s in summaries if s.rollback_of is not None}
+    marks = [Mark(number, "name", f"named {name}") for name, number in names.items()]
+    for number, restored_number in (rollbacks | activities.rollbacks).items():
+        marks.append(Mark(number, "rollback", f"rollback to version {restored_number}"))
+    for number, blocks in activities.extensions.items():
+        marks.append(Mark(number, "extension", f"extended with {format_names(blocks, 3)}"))
+    return sorted(marks)
 
 
 def _scale_values(values: Sequence[float], length: float) -> list[float]:

@@ -1,33 +1,62 @@
 """What each site did last, for the dashboard."""
 
-from blockfed.concurrency import get_monotonic_time
-from blockfed.protocol.control import SiteActivities, SiteActivity
+import time
+
+from blockfed.protocol.activity import SiteActivities, SiteActivity
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer
-from blockfed.protocol.sites import UpdateState
+from blockfed.protocol.sites import Telemetry, UpdateState
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.state import RefusalRecord
 
 
 async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty) -> SiteActivities:
-    state_store, now = context.state_store, get_monotonic_time()
+    state_store = context.state_store
     ordered_refusals = sorted(
         state_store.refusals.records.values(), key=lambda record: record.round_number
     )
     last_refusals = {record.site: record for record in ordered_refusals}
-    activities = []
-    for name, site in sorted(state_store.sites.items()):
-        contact_time, record = context.contact_times.get(name), last_refusals.get(name)
-        activities.append(
-            SiteActivity(
-                name=name,
-                modalities=site.modalities,
-                seconds_since_contact=None if contact_time is None else now - contact_time,
-                update_state=_get_update_state(context, name),
-                last_counted_base=state_store.round.parent.ledger.last_counted_bases.get(name),
-                last_refusal=record.refusal if record else None,
-                last_refusal_round=record.round_number if record else None,
-            )
-        )
-    return SiteActivities(sites=tuple(activities))
+    return SiteActivities(
+        sites=tuple(
+            _describe_site(context, site, last_refusals.get(name))
+            for name, site in sorted(state_store.registry.items())
+        ),
+        block_modalities={
+            name: block.config.modalities
+            for name, block in context.layout.blocks.items()
+            if block.trainable_chunks and not state_store.state.settings.frozen.get(name)
+        },
+        rollbacks=context.observations.rollbacks,
+        extensions={
+            extension.version_number: tuple(block.name for block in extension.blocks)
+            for extension in state_store.round.parent.manifest.extensions
+        },
+    )
+
+
+def _describe_site(
+    context: LeaderContext, site: SiteRecord, refusal: RefusalRecord | None
+) -> SiteActivity:
+    open_round, observation = context.state_store.round, context.observations.sites[site.name]
+    upload, contact_time = context.uploads.by_site.get(site.name), observation.contact_time
+    update = open_round.updates.get(site.name) or (upload.declaration if upload else None)
+    return SiteActivity(
+        name=site.name,
+        modalities=site.modalities,
+        seconds_since_contact=None if contact_time is None else time.time() - contact_time,
+        update_state=_get_update_state(context, site.name),
+        last_counted_base=open_round.parent.ledger.last_counted_bases.get(site.name),
+        last_refusal=refusal.refusal if refusal else None,
+        last_refusal_round=refusal.round_number if refusal else None,
+        membership=site.state,
+        invitation_expires_at=site.invitation_expires_at,
+        is_read_only=site.is_read_only,
+        declared_blocks=tuple(update.example_counts) if update else (),
+        declared_encoding=update.encoding if update else None,
+        contributions=observation.contributions,
+        release=observation.release,
+        telemetry=observation.telemetry or Telemetry(),
+    )
 
 
 def _get_update_state(context: LeaderContext, site: str) -> UpdateState | None:

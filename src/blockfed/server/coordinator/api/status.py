@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -13,7 +14,7 @@ from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES, compute_thresholds
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.masks import GET_MASK_LIMITS
-from blockfed.protocol.operators import BlockStatus, ClusterStatus, WorkerStatus
+from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Network, Peer
 from blockfed.protocol.sites import UpdateState
@@ -21,6 +22,7 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.example_threshold import Cohort, find_smallest_cohorts
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
+LOST_WORKER_ALERT_SECONDS = 7 * 86_400
 ALERT_HOLD_COUNT = 3
 FAULT_HOLD_REASONS = (  # one such hold raises an alert
     HoldReason.NON_FINITE_RESULT,
@@ -38,8 +40,8 @@ MAX_OVERDUE_SECONDS = 30
 
 async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> ClusterStatus:
     await context.confirm_leadership()
-    replicas, mask_alerts = await asyncio.gather(
-        get_replica_statuses(context.network, context.replicas), _list_mask_alerts(context)
+    replicas, mask_nodes = await asyncio.gather(
+        get_replica_statuses(context.network, context.replicas), _probe_mask_nodes(context)
     )
     with contextlib.suppress(TimeoutError, RequestError):  # an old ledger must not delay the status
         async with asyncio.timeout(REPLICA_STATUS_TIMEOUT_SECONDS):
@@ -47,7 +49,16 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
                 context.state_store.state
             )
     state_store, state = context.state_store, context.state_store.state
-    blocks = describe_blocks(context)
+    blocks, lost_workers = describe_blocks(context), _find_lost_workers(context)
+    alerts = {
+        "round": _list_round_alerts(context),
+        "blocks": _list_block_alerts(context, blocks),
+        "learning": [
+            *_list_regression_alerts(context),
+            *_list_limit_alerts(state_store.round.parent.ledger),
+        ],
+        "machines": _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
+    }
     return ClusterStatus(
         federation=context.federation.name,
         leader=context.leadership.replica,
@@ -58,6 +69,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         best_versions=state.best_versions,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         waiting_for=None if _get_due_time(context) is None else context.activity,
+        overdue_seconds=get_overdue_seconds(context),
         is_paused=state.is_paused,
         settings=state.settings.replace(encodings=context.state_store.encodings),
         site_count=len(state_store.sites),
@@ -67,7 +79,10 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         replicas=replicas,
         feature_level=state.feature_level,
         sites_by_release=_group_sites_by_release(context),
-        alerts=(*_list_alerts(context, blocks, replicas), *mask_alerts),
+        lost_workers=lost_workers,
+        mask_nodes=mask_nodes,
+        alerts=tuple(alert for group in alerts.values() for alert in group),
+        alerts_by_topic={topic: group for topic, group in alerts.items() if group},
     )
 
 
@@ -87,16 +102,16 @@ async def _get_replica_status(network: Network, address: Address) -> ReplicaStat
         return None
 
 
-async def _list_mask_alerts(context: LeaderContext) -> list[str]:
-    async def find_alert(node: Address) -> str | None:
+async def _probe_mask_nodes(context: LeaderContext) -> dict[str, str | None]:
+    async def probe_node(address: Address) -> tuple[str, str | None]:
         timeout = REPLICA_STATUS_TIMEOUT_SECONDS
         try:
-            await context.network.call(node, GET_MASK_LIMITS, Empty(), timeout)
+            await context.network.call(address, GET_MASK_LIMITS, Empty(), timeout)
         except RequestError as error:
-            return f"{node.node} of the mask service is unavailable: {error.code}"
-        return None
+            return address.node, error.code
+        return address.node, None
 
-    return list(filter(None, await asyncio.gather(*map(find_alert, context.federation.mask_nodes))))
+    return dict(await asyncio.gather(*map(probe_node, context.federation.mask_nodes)))
 
 
 def _get_due_time(context: LeaderContext) -> float | None:
@@ -156,7 +171,7 @@ def _find_cohorts(context: LeaderContext, updates: Iterable[AcceptedUpdate]) -> 
 def _group_sites_by_release(context: LeaderContext) -> dict[str, list[str]]:
     groups: dict[str, list[str]] = {}
     for name in sorted(context.state_store.sites):
-        groups.setdefault(context.site_releases.get(name, "unknown"), []).append(name)
+        groups.setdefault(context.observations.sites[name].release or "unknown", []).append(name)
     return groups
 
 
@@ -181,17 +196,34 @@ def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
     )
 
 
-def _list_alerts(
-    context: LeaderContext,
-    blocks: dict[str, BlockStatus],
-    replicas: dict[str, ReplicaStatus | None],
-) -> list[str]:
+def _find_lost_workers(context: LeaderContext) -> dict[str, LostWorker]:
+    return {
+        name: worker
+        for name, worker in sorted(context.observations.lost_workers.items())
+        if worker.credential_id not in context.state_store.state.revoked_credentials
+        and time.time() - worker.lost_at < LOST_WORKER_ALERT_SECONDS
+    }
+
+
+def _list_round_alerts(context: LeaderContext) -> list[str]:
     alerts = [] if context.assignment else ["no worker is available"]
     if seconds := get_overdue_seconds(context):
         number = context.state_store.round.number
         alerts.append(f"round {number} is {seconds:.0f} s overdue: it waits for {context.activity}")
     if context.last_error:
         alerts.append(f"a step of the open round failed and was retried: {context.last_error}")
+    return alerts
+
+
+def _list_machine_alerts(
+    context: LeaderContext,
+    replicas: dict[str, ReplicaStatus | None],
+    lost_workers: dict[str, LostWorker],
+    mask_nodes: dict[str, str | None],
+) -> list[str]:
+    alerts = [
+        f"{name} is down, on machine {worker.machine}" for name, worker in lost_workers.items()
+    ]
     alerts += dict.fromkeys(  # the processes of a node share its disk
         f"{member.info.address.node}: {member.report.disk_alert}"
         for member in context.pool.members.values()
@@ -199,6 +231,14 @@ def _list_alerts(
     )
     for name, replica in replicas.items():
         alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
+    for name, error_code in mask_nodes.items():
+        if error_code:
+            alerts.append(f"{name} of the mask service is unavailable: {error_code}")
+    return alerts
+
+
+def _list_block_alerts(context: LeaderContext, blocks: dict[str, BlockStatus]) -> list[str]:
+    alerts = []
     cohorts = _find_cohorts(context, context.state_store.round.parent.ledger.updates)
     for name, block in blocks.items():
         health = block.last_round
@@ -215,8 +255,7 @@ def _list_alerts(
                 f"block {name} was held in the last {health.consecutive_holds} rounds: "
                 f"{health.hold_reason}"
             )
-    alerts += _list_regression_alerts(context)
-    return [*alerts, *_list_limit_alerts(context.state_store.round.parent.ledger)]
+    return alerts
 
 
 def find_regressions(context: LeaderContext) -> dict[str, Regression]:

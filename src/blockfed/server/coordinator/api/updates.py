@@ -25,6 +25,8 @@ REPLACEMENT_TIMEOUT_SECONDS = 2
 async def submit_update(context: LeaderContext, peer: Peer, request: SubmitRequest) -> UpdateStatus:
     """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
     site = await context.get_enrolled_site(peer)
+    if request.completion:
+        context.observations.sites[site.name].telemetry = request.telemetry
     deadline = get_monotonic_time() + request.poll_seconds
     if request.unreachable_workers:
         await _wait_for_replacement(context, site.name, request.unreachable_workers)

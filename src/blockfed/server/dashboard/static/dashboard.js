@@ -1,6 +1,15 @@
 const REFRESH_MILLISECONDS = 2000;
-const filter = document.getElementById("filter");
+const STALE_MILLISECONDS = 10_000;
+const TIMEOUT_MILLISECONDS = 60_000;
+const filterInput = document.getElementById("filter");
 const connection = document.getElementById("connection");
+
+let siteFilter = { text: filterInput.value };
+let isRefreshing = false;
+let answeredAt = Date.now();
+let currentAt = null; // of the last view that had a leader
+let hasLeader = true;
+let errorMessage = "";
 
 // The session key is in local storage: a cookie would also reach every other port of this host.
 async function redeemToken() {
@@ -11,39 +20,90 @@ async function redeemToken() {
   if (response.ok) localStorage.setItem("session", await response.text());
 }
 
-function applyFilter() {
-  const text = filter.value.trim().toLowerCase();
-  for (const row of document.querySelectorAll("#sites tbody tr")) {
-    row.hidden = !row.textContent.toLowerCase().includes(text);
+async function fetchView(filter) {
+  const response = await fetch(`view?${new URLSearchParams({ filter: JSON.stringify(filter) })}`, {
+    headers: { Authorization: localStorage.getItem("session") ?? "" },
+    signal: AbortSignal.timeout(TIMEOUT_MILLISECONDS),
+  }).catch(() => {
+    throw new Error("`blockfed dashboard` does not answer.");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// Changes only what differs, which preserves the focus, selected text and open alert groups.
+function patchChildren(parent, source) {
+  const newNodes = [...source.childNodes];
+  while (parent.childNodes.length > newNodes.length) parent.lastChild.remove();
+  for (const [index, newNode] of newNodes.entries()) {
+    const node = parent.childNodes[index];
+    if (!node) parent.append(newNode);
+    else if (node.cloneNode().isEqualNode(newNode.cloneNode())) patchChildren(node, newNode);
+    else node.replaceWith(newNode);
   }
+}
+
+function showView(view) {
+  const template = document.createElement("template");
+  for (const [id, html] of Object.entries(view.regions)) {
+    template.innerHTML = html; // the replica has escaped all text
+    for (const group of template.content.querySelectorAll("details")) {
+      group.open = document.getElementById(group.id)?.open;
+    }
+    patchChildren(document.getElementById(id), template.content);
+  }
+  document.querySelector("main").hidden = false;
+  answeredAt = Date.now();
+  hasLeader = view.has_leader;
+  if (hasLeader) currentAt = new Date();
+}
+
+// It runs on a timer, because a request to a suspended server neither succeeds nor fails.
+function showConnection() {
+  const isStale = Date.now() - answeredAt > STALE_MILLISECONDS;
+  const failure = errorMessage || (isStale ? "The last request has no answer yet." : "");
+  const cause = failure || (hasLeader ? "" : "No leader answers.");
+  const prefix = currentAt ? `This page is out of date since ${currentAt.toLocaleString()}. ` : "";
+  const text = cause && prefix + cause;
+  if (connection.textContent !== text) connection.textContent = text;
+  connection.hidden = !cause;
+  document.title = cause ? "blockfed (out of date)" : "blockfed";
+  document.body.classList.toggle("disconnected", Boolean(failure));
+  document.body.classList.toggle("outage", !failure && !hasLeader);
 }
 
 async function refreshView() {
-  const headers = { Authorization: localStorage.getItem("session") ?? "" };
-  const response = await fetch("view", { headers }).catch(() => {
-    throw new Error("`blockfed dashboard` is not running.");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  const view = await response.json();
-  for (const [id, html] of Object.entries(view.regions)) {
-    document.getElementById(id).innerHTML = html; // the replica has escaped all text
+  if (isRefreshing || document.hidden) return;
+  isRefreshing = true;
+  const requestedFilter = siteFilter;
+  try {
+    showView(await fetchView(requestedFilter));
+    errorMessage = "";
+  } catch (error) {
+    errorMessage = error.message;
   }
-  document.querySelector("main").hidden = false;
-  document.body.className = view.has_leader ? "" : "outage";
-  applyFilter();
+  isRefreshing = false;
+  showConnection();
+  if (requestedFilter !== siteFilter) await refreshView();
 }
 
-filter.addEventListener("input", applyFilter);
-window.addEventListener("hashchange", redeemToken);
-await redeemToken();
-for (;;) {
-  try {
-    if (!document.hidden) await refreshView();
-    connection.hidden = true;
-  } catch (error) {
-    connection.textContent = error.message;
-    connection.hidden = false;
-    document.body.className = "disconnected";
-  }
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
+function changeFilter(changes) {
+  siteFilter = { ...siteFilter, page_index: 0, ...changes };
+  if (filterInput.value !== siteFilter.text) filterInput.value = siteFilter.text;
+  refreshView();
 }
+
+function handleClick(event) {
+  const { filter, target } = event.target.closest("button")?.dataset ?? {};
+  if (filter) changeFilter(JSON.parse(filter));
+  if (target) document.getElementById(target).scrollIntoView();
+}
+
+await redeemToken();
+window.addEventListener("hashchange", redeemToken);
+document.addEventListener("click", handleClick);
+document.addEventListener("visibilitychange", refreshView);
+filterInput.addEventListener("input", () => changeFilter({ text: filterInput.value }));
+setInterval(refreshView, REFRESH_MILLISECONDS);
+setInterval(showConnection, REFRESH_MILLISECONDS);
+await refreshView();

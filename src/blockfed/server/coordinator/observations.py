@@ -1,0 +1,114 @@
+"""What leaders have observed of sites and workers. Only monitoring reads it.
+
+It reaches etcd in the background and without a fence, so it delays no commit. A new leader
+continues from the last checkpoint. See journal/dashboard.md.
+"""
+
+import asyncio
+import contextlib
+import zlib
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import NoReturn
+
+from blockfed.model.record import Record
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.activity import Contribution
+from blockfed.protocol.operators import LostWorker
+from blockfed.protocol.sites import Telemetry
+from blockfed.server.coordinator.state import OBSERVATION_PREFIX
+from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+
+SHARD_COUNT = 64
+CHECKPOINT_INTERVAL_SECONDS = 2
+CHECKPOINT_BYTES_PER_SECOND = 16_000  # bounds the growth of etcd's history
+MAX_ROLLBACK_COUNT = 100
+
+
+@dataclass
+class SiteObservation:
+    contact_time: int | None = None  # of its last request, in Unix time
+    release: str | None = None  # as of that request
+    telemetry: Telemetry | None = None
+    contributions: tuple[Contribution, ...] = ()  # as in `SiteActivity`
+
+    def add_contribution(self, new: Contribution) -> None:
+        new_blocks = set(new.blocks)
+        older = (
+            old.replace(blocks=blocks, hold_reasons={})
+            for old in self.contributions
+            if old.version_number < new.version_number
+            and (blocks := tuple(block for block in old.blocks if block not in new_blocks))
+        )
+        self.contributions = (new, *older)
+
+
+class _Shard(Record):
+    sites: dict[str, SiteObservation] = {}
+    lost_workers: dict[str, LostWorker] = {}
+    rollbacks: dict[int, int] = {}
+
+
+class ObservationTable:
+    def __init__(self, checkpoint: dict[str, bytes]) -> None:
+        """`checkpoint` has etcd's values under `OBSERVATION_PREFIX`, by key."""
+        self.sites: defaultdict[str, SiteObservation] = defaultdict(SiteObservation)
+        self.lost_workers: dict[str, LostWorker] = {}  # by node name
+        self.rollbacks: dict[int, int] = {}  # as in `SiteActivities`
+        self._checkpoint = checkpoint
+        for shard in map(_Shard.decode_tolerantly, checkpoint.values()):
+            self.sites.update(shard.sites)
+            self.lost_workers.update(shard.lost_workers)
+            self.rollbacks.update(shard.rollbacks)
+
+    def record_version(self, record: VersionRecord) -> None:
+        """Record the latest version. Idempotent."""
+        manifest, ledger = record.manifest, record.ledger
+        if manifest.rollback_of is not None:
+            self.rollbacks[manifest.number] = manifest.rollback_of
+            self.rollbacks = dict(sorted(self.rollbacks.items())[-MAX_ROLLBACK_COUNT:])
+        held_blocks = {name: health for name, health in ledger.blocks.items() if health.hold_reason}
+        for update in ledger.updates:
+            contribution = Contribution(
+                version_number=manifest.number,
+                committed_at=int(manifest.created_at),
+                blocks=tuple(update.example_counts),
+                hold_reasons={
+                    name: str(health.hold_reason)
+                    for name in update.example_counts
+                    if (health := held_blocks.get(name))
+                    and health.is_held_for(name in update.buffer_only_blocks)
+                },
+                encoding=update.encoding,
+            )
+            self.sites[update.site].add_contribution(contribution)
+
+    async def write_checkpoints(self, store: MetadataStore, state_store: StateStore) -> NoReturn:
+        while True:
+            await asyncio.sleep(CHECKPOINT_INTERVAL_SECONDS)
+            if state_store.state.feature_level >= 2:
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._write_checkpoint(store)
+
+    async def _write_checkpoint(self, store: MetadataStore) -> None:
+        shards: defaultdict[int, dict[str, SiteObservation]] = defaultdict(dict)
+        for name, site in self.sites.items():
+            shards[zlib.crc32(name.encode()) % SHARD_COUNT][name] = site
+        await self._write_cluster_shard(store)
+        for index, sites in shards.items():
+            await self._write_shard(store, str(index), _Shard(sites=sites))
+            await self._write_cluster_shard(store)  # a pass over 4,000 sites takes minutes
+
+    async def _write_cluster_shard(self, store: MetadataStore) -> None:
+        shard = _Shard(lost_workers=self.lost_workers, rollbacks=self.rollbacks)
+        await self._write_shard(store, "cluster", shard)
+
+    async def _write_shard(self, store: MetadataStore, name: str, shard: _Shard) -> None:
+        key = OBSERVATION_PREFIX + name
+        value = shard.model_dump_json(exclude_defaults=True).encode()
+        if value != self._checkpoint.get(key, b"{}"):
+            self._checkpoint[key] = b""  # unknown, if the transaction gets no answer
+            await store.transact(Transaction(puts={key: value}))
+            self._checkpoint[key] = value
+            await asyncio.sleep(len(value) / CHECKPOINT_BYTES_PER_SECOND)

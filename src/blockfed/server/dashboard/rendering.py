@@ -1,0 +1,94 @@
+"""Renders the dashboard's regions. Each template fills the element that has its name as the ID."""
+
+import time
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from jinja2 import Environment, PackageLoader, StrictUndefined
+
+from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
+from blockfed.protocol.operators import ClusterStatus
+from blockfed.protocol.replicas import ReplicaStatus
+from blockfed.server.dashboard.blocks import build_block_rows
+from blockfed.server.dashboard.history import (
+    RECENT_VERSION_COUNT,
+    Curve,
+    VersionSummary,
+    build_curves,
+    list_marks,
+)
+from blockfed.server.dashboard.sites import NEEDS_ATTENTION, SITE_STATES, build_rows, select_page
+
+REGIONS = ("summary", "alerts", "blocks", "curves", "progress", "sites", "replicas", "workers")
+OUTAGE_ALERT = "No leader answers, so nothing commits. Only the replicas' table is current."
+
+
+class Overview:
+    """One state of the cluster, from which any page of sites can be rendered."""
+
+    def __init__(
+        self, status: ClusterStatus, activities: SiteActivities, summaries: Sequence[VersionSummary]
+    ) -> None:
+        latest_number = status.latest.number
+        rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
+        recent_rounds = [r for r in rounds if r.number > latest_number - RECENT_VERSION_COUNT]
+        absence_seconds = 2 * status.settings.rounds.duration_seconds
+        self._rows = build_rows(activities, absence_seconds, rounds[-1].number if rounds else 0)
+        state_counts = Counter(row.state for row in self._rows)
+        update_counts = {summary.number: float(summary.update_count) for summary in rounds}
+        self._context = {
+            "status": status,
+            "replicas": status.replicas,
+            # A leader of release 0.2.0 sends no topics.
+            "alerts": status.alerts_by_topic or {"cluster": list(status.alerts)},
+            "blocks": build_block_rows(status.blocks, self._rows, recent_rounds),
+            "round_count": len(recent_rounds),
+            "state_counts": {state: state_counts[state] for state in SITE_STATES},
+            "attention_count": sum(row.needs_attention for row in self._rows),
+            "curves": build_curves(summaries)
+            + ([Curve("Sites counted", update_counts)] if rounds else []),
+            "marks": list_marks(summaries, activities, status.version_names),
+        }
+
+    def render_view(self, site_filter: SiteFilter) -> DashboardView:
+        page = select_page(self._rows, site_filter)
+        context = self._context | {"site_filter": site_filter, "page": page, "now": time.time()}
+        return DashboardView(has_leader=True, regions=_render_regions(REGIONS, context))
+
+
+def render_outage(replicas: dict[str, ReplicaStatus | None]) -> DashboardView:
+    context = {"status": None, "replicas": replicas, "alerts": {"round": [OUTAGE_ALERT]}}
+    return DashboardView(has_leader=False, regions=_render_regions(("alerts", "replicas"), context))
+
+
+def format_duration(seconds: float) -> str:
+    for unit, unit_seconds in (("d", 86_400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * unit_seconds:
+            return f"{seconds / unit_seconds:.0f} {unit}"
+    return f"{max(seconds, 0):.0f} s"
+
+
+def format_bit_rate(bytes_per_second: float) -> str:
+    for unit, unit_bytes in (("Gbit/s", 125e6), ("Mbit/s", 125e3)):
+        if bytes_per_second >= 0.9995 * unit_bytes:
+            return f"{bytes_per_second / unit_bytes:.3g} {unit}"
+    return f"{bytes_per_second / 125:.3g} kbit/s"
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def _render_regions(names: Sequence[str], context: Mapping[str, object]) -> dict[str, str]:
+    return {name: _environment.get_template(f"{name}.html").render(context) for name in names}
+
+
+_environment = Environment(
+    loader=PackageLoader("blockfed.server.dashboard"),
+    autoescape=True,
+    undefined=StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+)
+_environment.filters.update(duration=format_duration, bit_rate=format_bit_rate, plural=format_count)
+_environment.globals["NEEDS_ATTENTION"] = NEEDS_ATTENTION

@@ -1,0 +1,142 @@
+"""Each site's state and the blocks that lack it, and the selection of one page of sites."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+from blockfed.protocol.activity import Contribution, SiteActivities, SiteActivity, SiteFilter
+from blockfed.protocol.membership import SiteState
+from blockfed.protocol.sites import Refusal
+
+PAGE_SIZE = 20
+# Those that need attention are first.
+SITE_STATES = (
+    *("refused", "absent", "waiting", "uploading", "complete", "training", "accepted"),
+    *("read-only", "invited", "revoked"),
+)
+NEEDS_ATTENTION = "needs attention"  # a further value of `SiteFilter.state`
+BUDGET_WARNING_FRACTION = 0.9
+
+
+@dataclass(frozen=True)
+class SiteRow:
+    site: SiteActivity
+    state: str
+    expected_blocks: Sequence[str]  # those that it could train now
+    last_round_number: int  # of the latest version that a round produced
+
+    @property
+    def last_contribution(self) -> Contribution | None:
+        return self.site.contributions[0] if self.site.contributions else None
+
+    @property
+    def encoding(self) -> str | None:
+        last = self.last_contribution
+        return self.site.declared_encoding or (last.encoding if last else None)
+
+    @property
+    def refusal(self) -> Refusal | None:
+        """The last refusal, unless that round or a later one has another update of the site."""
+        site, last = self.site, self.last_contribution
+        is_superseded = last and last.version_number >= (site.last_refusal_round or 0)
+        return None if site.declared_blocks or is_superseded else site.last_refusal
+
+    @cached_property
+    def omitted_blocks(self) -> list[str]:
+        """The expected blocks that its newest update lacks."""
+        last = self.last_contribution
+        blocks = set(self.site.declared_blocks or (last.blocks if last else self.expected_blocks))
+        return [block for block in self.expected_blocks if block not in blocks]
+
+    @property
+    def missing_blocks(self) -> Sequence[str]:
+        """The omitted blocks, or all if neither the open nor the last round has its update."""
+        last = self.last_contribution
+        if self.site.declared_blocks or (last and last.version_number >= self.last_round_number):
+            return self.omitted_blocks
+        return self.expected_blocks
+
+    @property
+    def is_budget_low(self) -> bool:
+        budget = self.site.telemetry.privacy_budget
+        return budget is not None and budget[0] >= BUDGET_WARNING_FRACTION * budget[1]
+
+    @cached_property
+    def needs_attention(self) -> bool:
+        causes = (self.state == "absent", self.refusal, self.omitted_blocks, self.is_budget_low)
+        return self.site.membership is SiteState.ENROLLED and any(causes)
+
+    @cached_property
+    def search_text(self) -> str:
+        site, reason = self.site, self.refusal.reason if self.refusal else None
+        words = (site.name, self.state, *site.modalities, reason, self.encoding, site.release)
+        return " ".join(filter(None, words)).lower()
+
+    def find_contribution(self, block: str) -> Contribution | None:
+        """Return the last committed update that had `block`."""
+        return next((item for item in self.site.contributions if block in item.blocks), None)
+
+
+@dataclass(frozen=True)
+class SitePage:
+    rows: Sequence[SiteRow]
+    index: int
+    page_count: int
+    match_count: int
+
+
+def build_rows(
+    activities: SiteActivities, absence_seconds: float, last_round_number: int
+) -> list[SiteRow]:
+    """Return the sites that need attention first, then by state and by the oldest update."""
+    rows = [
+        SiteRow(
+            site,
+            _get_site_state(site, absence_seconds),
+            _list_expected_blocks(site, activities.block_modalities),
+            last_round_number,
+        )
+        for site in activities.sites
+    ]
+    return sorted(rows, key=_rank_row)
+
+
+def select_page(rows: Sequence[SiteRow], site_filter: SiteFilter) -> SitePage:
+    if site_filter.state == NEEDS_ATTENTION:
+        rows = [row for row in rows if row.needs_attention]
+    elif site_filter.state:
+        rows = [row for row in rows if row.state == site_filter.state]
+    if site_filter.missing_block:
+        rows = [row for row in rows if site_filter.missing_block in row.missing_blocks]
+    for word in site_filter.text.lower().split():
+        rows = [row for row in rows if word in row.search_text]
+    page_count = max(math.ceil(len(rows) / PAGE_SIZE), 1)
+    index = min(site_filter.page_index, page_count - 1)
+    return SitePage(rows[index * PAGE_SIZE :][:PAGE_SIZE], index, page_count, len(rows))
+
+
+def _get_site_state(site: SiteActivity, absence_seconds: float) -> str:
+    """A site makes no request while it trains, so only a long silence counts as absence."""
+    if site.membership is not SiteState.ENROLLED:
+        return site.membership.value
+    if site.update_state:
+        return site.update_state.value
+    if site.is_read_only:
+        return "read-only"
+    is_absent = site.seconds_since_contact is None or site.seconds_since_contact > absence_seconds
+    return "absent" if is_absent else "training"
+
+
+def _list_expected_blocks(
+    site: SiteActivity, block_modalities: Mapping[str, Sequence[str]]
+) -> list[str]:
+    if site.is_read_only or site.membership is not SiteState.ENROLLED:
+        return []
+    modalities = set(site.modalities)
+    return [name for name, required in block_modalities.items() if modalities.issuperset(required)]
+
+
+def _rank_row(row: SiteRow) -> tuple[bool, int, int]:
+    base = row.site.last_counted_base
+    return not row.needs_attention, SITE_STATES.index(row.state), -1 if base is None else base
