@@ -126,6 +126,8 @@ def test_curves_have_marks_and_many_holds_are_grouped(tmp_path, browser):
                 re.compile("version 4: extended with 'head0'"),
             ]
         )
+        expect(locate_site(page, "anne")).to_contain_text("No update in the last 11 versions")
+        expect(page.locator("#site-card")).to_contain_text("2 need attention")
         group = page.locator("#alerts-blocks")
         expect(group.locator("summary")).to_contain_text("Blocks: 20 alerts")
         expect(group.locator("li:visible")).to_have_count(0)

@@ -9,7 +9,7 @@ from blockfed.protocol.activity import Contribution, SiteActivities, SiteActivit
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.sites import Refusal
 
-PAGE_SIZE = 20
+PAGE_SIZE = 10
 # Those that need attention are first.
 SITE_STATES = (
     *("refused", "absent", "waiting", "uploading", "complete", "training", "accepted"),
@@ -17,6 +17,7 @@ SITE_STATES = (
 )
 NEEDS_ATTENTION = "needs attention"  # a further value of `SiteFilter.state`
 BUDGET_WARNING_FRACTION = 0.9
+MISSED_VERSION_LIMIT = 3
 
 
 @dataclass(frozen=True)
@@ -58,13 +59,27 @@ class SiteRow:
         return self.expected_blocks
 
     @property
+    def has_stopped_contributing(self) -> bool:
+        """Unlike absence, this also finds a site that still fetches versions."""
+        last = self.last_contribution
+        if last is None or self.site.declared_blocks or not self.expected_blocks:
+            return False
+        return self.last_round_number - last.version_number >= MISSED_VERSION_LIMIT
+
+    @property
     def is_budget_low(self) -> bool:
         budget = self.site.telemetry.privacy_budget
         return budget is not None and budget[0] >= BUDGET_WARNING_FRACTION * budget[1]
 
     @cached_property
     def needs_attention(self) -> bool:
-        causes = (self.state == "absent", self.refusal, self.omitted_blocks, self.is_budget_low)
+        causes = (
+            self.state == "absent",
+            self.refusal,
+            self.omitted_blocks,
+            self.has_stopped_contributing,
+            self.is_budget_low,
+        )
         return self.site.membership is SiteState.ENROLLED and any(causes)
 
     @cached_property
