@@ -170,7 +170,7 @@ def test_the_page_has_a_bounded_size_with_4000_sites(tmp_path, browser):
         with open_dashboard(cluster, browser) as page:
             names = page.locator("#sites tbody th")
 
-            expect(page.locator("#sites nav")).to_contain_text("4,000 sites; page 1 of 200")
+            expect(page.locator("#sites nav")).to_contain_text("4,000 sites; page 1 of 400")
             assert page.locator("*").count() < 1000
             page.get_by_role("button", name="Next").click()
             expect(names.first).to_contain_text(records[PAGE_SIZE].name)

@@ -74,12 +74,13 @@ def test_the_policy_selects_the_figures(cluster, site, policy, expected_names):
     (site / "policy.toml").write_text(policy)
     model = create_model()
 
-    for training_round in join_federation(model, site):
+    for training_round in join_federation(model, site, round_count=1):
         train_model(model)
         training_round.submit(EXAMPLE_COUNTS)
-        break
+        telemetry = get_telemetry(cluster, site)
+        cluster.close_round()
 
-    assert set(get_telemetry(cluster, site).model_dump(exclude_none=True)) == expected_names
+    assert set(telemetry.model_dump(exclude_none=True)) == expected_names
 
 
 def test_a_continuous_site_reports_its_duty_cycle(cluster, site):
@@ -98,13 +99,13 @@ def test_a_private_site_reports_its_budget_but_no_duty_cycle(cluster, site):
     model = create_model()
     trainer = create_trainer(model, require_privacy(site))
 
-    for training_round in join_federation(model, site):
+    for training_round in join_federation(model, site, round_count=1):
         trainer.take_step()
         training_round.submit(trainer.example_counts)
-        break
+        telemetry = get_telemetry(cluster, site)
+        cluster.close_round()
 
     (epsilon,) = BudgetLedger(site).read_file().update_epsilons.values()
-    telemetry = get_telemetry(cluster, site)
     assert (telemetry.privacy_budget, telemetry.duty_cycle) == ((epsilon, EPSILON), None)
     wait_until(lambda: f"ε {epsilon:.3g} of {EPSILON}" in render_site_row(cluster, site))
 
