@@ -48,3 +48,20 @@ jobs with a budget have their own state directory, and the ledger lists the upda
 
 One PRV evaluation took 0.19 s, or 17 steps. The check therefore verifies up to twice the current step counts, and
 halves that margin after each failure. The egress log's epsilon costs one evaluation per update.
+
+## Learning at epsilon 8
+
+A vectorized simulation of 400 sites, without a cluster, selected the settings on seed 3, from one run each:
+
+| Rounds x steps | Sample rate | AdamW learning rate | Noise multiplier | Pathology AUC |
+|---|---|---|---|---|
+| 40 x 8 | 0.08 | 0.02 | 1.13 | 0.776 |
+| **40 x 4** | 0.16 | 0.03 | 1.45 | 0.806 |
+| 25 x 6 | 0.2 | 0.035 | 1.68 | 0.792 |
+| 25 x 4 | 0.3 | 0.055 | 1.99 | 0.720; 0.810 on seed 4 |
+
+On the cluster, 400 sites reached 0.810 with seed 0. That took 16 minutes of an overloaded machine, so seeds 1 and 2 were
+not run at that size. With 64 sites, seeds 0 to 2 reached 0.807 / 0.810 / 0.811.
+
+A wrong guess in the benchmark: threads that submit would hide the wait for acceptance. They contended for the interpreter
+lock instead. A site's round took about 0.7 s with 8 steps, against 0.35 s with 6 steps and no threads.
