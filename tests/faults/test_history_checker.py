@@ -15,6 +15,7 @@ from blockfed.testing.history.events import (
     OPERATOR,
     Accept,
     DiskAudit,
+    Extension,
     Failure,
     Fetch,
     Isolation,
@@ -118,6 +119,10 @@ class ModelServer:
         self.record_event(Rollback(actor=OPERATOR, target=target, number=number))
         self.fetch_version(OBSERVER)
 
+    def extend_model(self, updates=(), blocks=()):
+        self.commit_version(updates)
+        self.record_event(Extension(actor=OPERATOR, number=self.latest, blocks=blocks))
+
     def isolate_replicas(self, replicas, started_at, **fields):
         interval = {"started_at": started_at - 0.25, "finished_at": len(self.events)}
         self.events.append(Isolation(actor=OPERATOR, replicas=replicas, **interval, **fields))
@@ -149,6 +154,15 @@ def test_correct_history_has_no_violation(server):
     server.run_round(site_count=8)
     server.isolate_replicas({"a"}, started_at, min_version_count=1)
     server.fetch_version(OPERATOR, 1)
+
+    assert server.list_violations() == []
+
+
+def test_extension_version_does_not_count_toward_max_staleness(server):
+    server.extend_model()
+    server.refuse_update(server.submit_update(7, base=1), RefusalReason.STALE_BASE_VERSION)
+    server.fetch_version("site-7", is_latest=True)
+    server.commit_version([server.submit_update(0), server.submit_update(6, base=2)])
 
     assert server.list_violations() == []
 
@@ -266,6 +280,35 @@ def refuse_at_max_staleness(server):
     server.fetch_version("site-7", is_latest=True)
 
 
+def count_stale_update_after_extension(server):
+    server.extend_model()
+    count_stale_update(server)
+
+
+def refuse_at_max_staleness_after_extension(server):
+    server.extend_model()
+    refuse_at_max_staleness(server)
+
+
+def advance_block_in_extension(server):
+    server.extend_model([server.submit_update(0), server.submit_update(1)])
+
+
+def hold_update_in_extension(server):
+    server.extend_model([server.submit_update(0)])
+
+
+def keep_appended_block_in_rollback(server):
+    for index, event in enumerate(server.events):
+        if isinstance(event, Fetch):
+            blocks = {name: block for name, block in event.blocks.items() if name != "encoder.rare"}
+            server.events[index] = event.replace(blocks=blocks)
+    server.extend_model(blocks={"encoder.rare"})
+    server.commit_version([server.submit_update(index, ["encoder.rare"]) for index in range(3)])
+    server.commit_version([])
+    server.record_event(Rollback(actor=OPERATOR, target=5, number=server.latest))
+
+
 def commit_without_majority(server):
     started_at = len(server.events)
     server.run_round()
@@ -363,6 +406,8 @@ def fail_in_client(server):
         (skip_revision, "P2", "from 5 to 9"),
         (count_rolled_back_base, "P2", "base 5 was undone"),
         (roll_back_to_other_version, "P2", "does not restore"),
+        (keep_appended_block_in_rollback, "P2", "does not restore encoder.rare"),
+        (advance_block_in_extension, "P2", "extension version 6 changes"),
         (count_twice_in_one_round, "P3", "has weight 0.217391, expected 0.121951"),
         (count_in_two_rounds, "P3", "counted in versions [6, 7]"),
         (count_two_updates_of_one_site, "P3", "slot of site-0 is not one submitted update"),
@@ -374,6 +419,8 @@ def fail_in_client(server):
         (hold_at_minimum, "P4", "holds encoder.rare with 3 contributors"),
         (count_stale_update, "P4", "staleness 4"),
         (refuse_at_max_staleness, "P4", "wrongly refused"),
+        (count_stale_update_after_extension, "P4", "staleness 5"),
+        (refuse_at_max_staleness_after_extension, "P4", "wrongly refused"),
         (commit_without_majority, "P5", "versions [6] were committed"),
         (answer_on_minority_side, "P5", "a confirmed version 5"),
         (stall_on_majority_side, "P5", "committed 0 of at least 1"),
@@ -385,6 +432,7 @@ def fail_in_client(server):
         (count_refused_update, "P7", "but is in versions [6]"),
         (omit_outcome, "P7", "no final outcome"),
         (refuse_valid_update, "P7", "wrongly refused"),
+        (hold_update_in_extension, "P7", "extension version 6 is the outcome"),
         (serve_private_block, "P8", "head.local"),
         (store_private_values, "P8", "worker-0"),
         (serve_unenrolled_site, "P8", "revoked is not enrolled"),

@@ -185,8 +185,10 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
         rounds_by_site[key.site].append((number, base, key))
         for block in update.example_counts:
             updates_by_block[number, block][key.site] = update
-        extension_count = sum(base < extension < number for extension in history.extensions)
-        if (staleness := number - 1 - base) - extension_count > history.rules.max_staleness:
+        if number in history.extensions:
+            yield Violation("P7", f"extension version {number} is the outcome of {key}")
+        if history.is_stale(base, number - 1):
+            staleness = number - 1 - base
             yield Violation("P4", f"version {number} counts {key} with staleness {staleness}")
         if any(base < rollback <= number for rollback in history.rollbacks):
             yield Violation("P2", f"version {number} counts {key}, whose base {base} was undone")

@@ -102,6 +102,11 @@ class History:
         later_names = {name for n, names in self.extensions.items() if n > number for name in names}
         return [name for name in self.rules.block_names if name not in later_names]
 
+    def is_stale(self, base_number: int, latest_number: int) -> bool:
+        """Return whether the round after `latest_number` must refuse. Extensions do not count."""
+        extension_count = sum(base_number < number <= latest_number for number in self.extensions)
+        return latest_number - base_number - extension_count > self.rules.max_staleness
+
     def get_digests(self, number: int) -> dict[str, str]:
         blocks = self.versions.get(number, {})
         return {name: blocks[name].digest for name in self.rules.block_names if name in blocks}

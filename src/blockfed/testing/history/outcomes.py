@@ -64,7 +64,7 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
     update = history.updates[key]
     match outcome.refusal_reason:
         case RefusalReason.STALE_BASE_VERSION:
-            return bound is None or bound - update.base_version > history.rules.max_staleness
+            return bound is None or history.is_stale(update.base_version, bound)
         case RefusalReason.BASE_ROLLED_BACK:
             has_unknown_rollback = any(r.number is None for r in history.get_events(Rollback))
             return has_unknown_rollback or max(history.rollbacks, default=0) > update.base_version

@@ -48,7 +48,9 @@ def check_revisions(history: History, contributions: Contributions) -> Iterator[
     """Check that a revision grows by one with each change, and that rollbacks restore content."""
     for number, advanced_blocks in contributions.advanced_blocks.items():
         if number in history.rollbacks:
-            target_digests = history.get_digests(history.rollbacks[number])
+            target_digests = history.get_digests(target := history.rollbacks[number])
+            for extension in sorted(n for n in history.extensions if target < n < number):
+                target_digests = history.get_digests(extension) | target_digests
             for block, digest in history.get_digests(number).items():
                 if target_digests.get(block, digest) != digest:
                     yield Violation("P2", f"rollback version {number} does not restore {block}")
