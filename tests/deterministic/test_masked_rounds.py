@@ -267,6 +267,44 @@ def test_revocation_after_the_seal_holds_the_blocks_of_the_site(step):
     run_without_history(scenario)
 
 
+def test_revocation_in_a_paused_sealed_round_returns_and_reports_no_rebuild():
+    async def scenario(simulation):
+        number = await delay_commit(simulation, replicas.VOTE.path)
+        simulation.workload.sites[3].node.crash()
+        await set_paused(simulation, True)
+
+        request = membership.SiteName(name="site-3")
+        revocation = connect_operator(simulation).call(membership.REVOKE_SITE, request)
+
+        assert await asyncio.wait_for(revocation, 60) == membership.RevocationResult()
+        await set_paused(simulation, False)
+        record = await wait_for_record(simulation, number)
+        assert get_hold_reasons(record) == dict.fromkeys(LAST_SITE_BLOCKS, "sealed_site_revoked")
+
+    run_without_history(scenario)
+
+
+def test_revoked_member_is_enrolled_again_only_after_the_commit():
+    async def scenario(simulation):
+        number = await delay_commit(simulation, masks.SEAL_ROUND.path)
+        simulation.auditor.is_void_justified = True
+        simulation.workload.sites[3].node.crash()
+        crash_workers(simulation)
+        await simulation.wait_until(
+            lambda: get_open_round(simulation).has_lost_updates, "the accumulators are discarded"
+        )
+        operator = connect_operator(simulation)
+        await operator.call(membership.REVOKE_SITE, membership.SiteName(name="site-3"))
+
+        site = membership.SiteRecord(name="site-3", credential_id="new", modalities=("text",))
+        await operator.call(membership.ADD_SITES, membership.SiteBatch(sites=[site]))
+
+        record = await wait_for_record(simulation, number)
+        assert get_hold_reasons(record) == dict.fromkeys(LAST_SITE_BLOCKS, "sealed_site_revoked")
+
+    run_without_history(scenario)
+
+
 def test_settings_after_the_seal_only_hold_blocks():
     async def scenario(simulation):
         MaskAuditor(simulation)

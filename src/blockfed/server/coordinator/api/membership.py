@@ -88,6 +88,8 @@ async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -
     state_store, names = context.state_store, sorted(set(request.names))
 
     def list_accepted_names() -> list[str]:
+        if state_store.round.is_sealed:  # it is not rebuilt; its commit holds the sites' blocks
+            return []
         return [name for name in names if name in state_store.round.updates]
 
     await context.confirm_leadership()
@@ -164,7 +166,7 @@ async def get_requirements(context: LeaderContext, peer: Peer, _: Empty) -> Roun
 
 def _describe_rebuild(context: LeaderContext, revoked_names: Sequence[str]) -> RevocationResult:
     updates = context.state_store.round.updates
-    if updates.keys().isdisjoint(revoked_names):
+    if context.state_store.round.is_sealed or updates.keys().isdisjoint(revoked_names):
         return RevocationResult()
     persisted_ids = {
         (update.site, update.declaration.update_id) for update in context.persisted.updates.values()
@@ -216,6 +218,7 @@ def _check_capacity(context: LeaderContext, changed_sites: Sequence[SiteRecord])
 def _check_replacement(
     context: LeaderContext, old_site: SiteRecord | None, site: SiteRecord
 ) -> None:
+    open_round = context.state_store.round
     if site.credential_id in context.state_store.state.revoked_credentials:
         problem = "has a revoked credential"
     elif old_site is None:
@@ -224,7 +227,7 @@ def _check_replacement(
         problem = f"differs from site {old_site.name!r} only in letter case"
     elif old_site.state is SiteState.ENROLLED:
         problem = "is already enrolled; to give it a new key, revoke it first"
-    elif site.name in context.state_store.round.updates:
+    elif site.name in (open_round.sealed_updates or open_round.updates):
         detail = f"the open round still holds an update of the revoked site {site.name!r}"
         raise RequestError(ErrorCode.UNAVAILABLE, detail)
     else:
