@@ -16,9 +16,17 @@ from blockfed.protocol.masks import EnvelopeHeader, MaskedSection, SealRequest
 from blockfed.security.envelopes import build_envelope, get_public_key
 from blockfed.server.masks.rules import Seal, build_seal
 from blockfed.server.masks.seeds import SeedDecryptor
+from blockfed.site.policy import SitePolicy
 
 VALUE_COUNT = 100_000
 SECTION = MaskedSection("trunk", TensorKind.PARAMETER, start=0, stop=1, scale=1e-6, weight=1)
+
+
+def list_extreme_weights(site_count: int, policy: SitePolicy) -> tuple[list[float], list[float]]:
+    """Return the most revealing weights that `policy` allows, for equal counts and one colluder."""
+    min_weight, max_weight = policy.compute_weight_range(1)
+    return [max_weight] + [min_weight] * (site_count - 2), [max_weight]
+
 
 # The weights of the honest sites, of which the first is the subject, and those of colluding sites.
 CASES: dict[str, tuple[list[float], list[float]]] = {
@@ -28,7 +36,12 @@ CASES: dict[str, tuple[list[float], list[float]]] = {
     "3 sites, one with 79%": ([79, 10.5, 10.5], []),
     "400 sites, one with 79%": ([79] + [21 / 399] * 399, []),
     "14 sites, one colluding, 12 with no weight": ([1] + [1e-9] * 12, [1]),
-    "14 sites, one colluding, max_weight_factor = 2": ([2] + [0.5] * 12, [1]),
+} | {
+    f"{site_count} sites, one colluding, max_weight_factor = {factor}": list_extreme_weights(
+        site_count, SitePolicy(max_weight_factor=factor)
+    )
+    for factor in (1, 2, 10)
+    for site_count in (400, 14, 3)
 }
 
 

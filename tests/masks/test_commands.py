@@ -1,6 +1,8 @@
 """The set-up of secure aggregation from the command line, by each of the three parties."""
 
 import json
+import re
+import shlex
 import shutil
 from contextlib import ExitStack
 from functools import partial
@@ -14,8 +16,9 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.cluster.process import NodeProcess
+from blockfed.site.egress_log import read_log
 from blockfed.site.mask_setup import set_up_masking
-from blockfed.site.policy import read_policy
+from blockfed.site.policy import PolicyError, read_policy
 from blockfed.testing.ports import HOST, PortReservations
 from tests.masks.harness import CONFIG, TIMEOUT, write_inputs
 from tests.support import run_blockfed, wait_until
@@ -102,7 +105,9 @@ def test_three_parties_set_up_the_service_and_replace_its_key(tmp_path, ports, s
     wait_until(lambda: list_sealed_rounds() == [2, 2, 2], TIMEOUT)
 
 
-def test_cluster_up_starts_a_local_service(tmp_path, ports, start_process):
+def test_invited_site_of_a_trial_needs_only_the_command_in_its_error(
+    tmp_path, ports, start_process
+):
     run, port = partial(run_command, tmp_path), ports.reserve_ports(34)
     options = f"--replica={HOST}:{port}", f"--worker={HOST}:{port + 5}"
     assert "for trials" in run("init", *write_inputs(tmp_path), *options)
@@ -111,6 +116,20 @@ def test_cluster_up_starts_a_local_service(tmp_path, ports, start_process):
 
     sites = run("masks", "list-sites", "-d", "federation/mask-service", "--json", TIMEOUT_OPTION)
     assert json.loads(sites) == []
+    run("site", "invite", "a", TIMEOUT_OPTION)
+    run("site", "join", "tokens/a.token", "site a", TIMEOUT_OPTION)
+
+    with Client(tmp_path / "site a") as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        tensors = {"weight": base.tensors["weight"] + 0.1}
+        with pytest.raises(PolicyError) as error:
+            client.submit_update(base, tensors, {"trunk": 50_000}, timeout=TIMEOUT)
+        command = re.search(r"`blockfed (masks .*?)`", str(error.value))[1]
+        run(*shlex.split(command), TIMEOUT_OPTION)
+        client.submit_update(base, tensors, {"trunk": 50_000}, timeout=TIMEOUT)
+
+    [line] = read_log(tmp_path / "site a")
+    assert line.record.declaration.envelope.sections[0].weight == 4096
 
 
 @pytest.mark.parametrize(

@@ -16,8 +16,11 @@ from torch.testing import assert_close
 
 from blockfed import Client
 from blockfed.cli import evaluation, exchange
+from blockfed.cli.budget import show_budget
+from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.protocol.errors import UpdateRefusedError
-from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger
+from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
+from blockfed.site.budget_key import KEY_FILE_NAME
 from blockfed.site.egress_log import read_log
 from blockfed.site.policy import PolicyError
 from blockfed.testing import LocalCluster
@@ -44,25 +47,33 @@ blocks = [
 KILLED_JOB = """
 import os, signal, sys
 from pathlib import Path
-from blockfed.site.upload import UpdateSender
+from unittest.mock import patch
 from blockfed.torch import join_federation
 from tests.privacy.dp_support import create_model, create_trainer
 
-def kill_process(*arguments):
+def kill_process(*arguments, **options):
     os.kill(os.getpid(), signal.SIGKILL)
 
 model, directory = create_model(), Path(sys.argv[1])
 trainer = create_trainer(model, directory)
 for training_round in join_federation(model, directory):
-    for _ in range(3):
+    for _ in range(2):
         trainer.take_step()
-    if sys.argv[2] == "charge":
-        os.replace = os.rename = kill_process
-        trainer.take_step()
-        sys.exit()
-    UpdateSender.wait_until_committed = kill_process
+    patch(sys.argv[2], kill_process).start()
+    trainer.take_step()
     training_round.submit(trainer.example_counts).wait()
 """
+CONCURRENT_JOB = """
+import sys
+from pathlib import Path
+from tests.privacy.dp_support import create_model, create_trainer
+
+trainer = create_trainer(create_model(), Path(sys.argv[1]))
+print(trainer.take_step(), flush=True)
+sys.stdin.read()
+print(1 + sum(iter(trainer.take_step, False)))
+"""
+ROOT_DIRECTORY = Path(__file__).parents[2]
 
 pytestmark = pytest.mark.filterwarnings("ignore:Full backward hook")
 
@@ -105,6 +116,16 @@ def sent_requests(monkeypatch):
 
     monkeypatch.setattr(LeaderClient, "call", record_call)
     return requests
+
+
+def synchronize_ledger(directory):
+    with Client(directory) as client:
+        client.attach_ledger(BudgetLedger(directory))
+
+
+def reset_ledger(directory):
+    (directory / LEDGER_FILE_NAME).unlink()
+    BudgetLedger(directory).create_file()
 
 
 def commit_updates(cluster):
@@ -221,16 +242,124 @@ def test_jobs_with_equal_seeds_send_different_noise(cluster, directory):
     assert (deltas[0] - deltas[1]).norm() > 1e-3 * deltas[0].norm() > 0
 
 
-@pytest.mark.parametrize("kill_point", ["charge", "upload"])
-def test_ledger_covers_the_steps_of_a_killed_job(cluster, directory, kill_point):
+@pytest.mark.parametrize(
+    ("kill_point", "charged_count", "replicated_count", "expected_step_counts"),
+    [
+        ("os.replace", 2, 0, []),
+        ("blockfed.torch.dp.sample_indexes", 3, 0, []),
+        ("blockfed.site.budget.BudgetLedger.record_update", 3, 3, []),
+        ("blockfed.site.egress.append_record", 3, 3, []),
+        ("blockfed.site.upload.UpdateSender.wait_until_committed", 3, 3, [3]),
+    ],
+)
+def test_ledger_covers_the_steps_of_a_killed_job(
+    cluster, directory, tmp_path, kill_point, charged_count, replicated_count, expected_step_counts
+):
+    backup = shutil.copytree(directory, tmp_path / "backup")
     command = [sys.executable, "-c", KILLED_JOB, directory, kill_point]
-    assert subprocess.run(command, cwd=Path(__file__).parents[2]).returncode == -signal.SIGKILL
+    assert subprocess.run(command, cwd=ROOT_DIRECTORY).returncode == -signal.SIGKILL
 
     with Client(directory):
         step_counts = [update.step_count for update in commit_updates(cluster)]
+    synchronize_ledger(backup)
 
-    assert step_counts == ([3] if kill_point == "upload" else [])
-    assert count_charged_steps(directory) == 3
+    assert step_counts == expected_step_counts
+    assert count_charged_steps(directory) == charged_count
+    assert count_charged_steps(backup) == replicated_count
+
+
+def test_charges_are_replicated_and_logged_before_the_first_chunk(directory, tmp_path):
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    kill_point = "blockfed.protocol.sites.UploadPlan.build_frame"
+    command = [sys.executable, "-c", KILLED_JOB, directory, kill_point]
+    assert subprocess.run(command, cwd=ROOT_DIRECTORY).returncode == -signal.SIGKILL
+
+    synchronize_ledger(backup)
+
+    assert count_charged_steps(directory) == count_charged_steps(backup) == 3
+    [line] = read_log(directory)
+    assert line.record.epsilon == pytest.approx(BudgetLedger(backup).compute_spent_epsilon())
+
+
+def test_two_processes_cannot_overspend_one_ledger(cluster, directory, tmp_path):
+    backup, model = shutil.copytree(directory, tmp_path / "backup"), create_model()
+    trainer = create_trainer(model, directory)
+    command = [sys.executable, "-c", CONCURRENT_JOB, directory]
+    with subprocess.Popen(
+        command, cwd=ROOT_DIRECTORY, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        for training_round in join_federation(model, directory):
+            assert trainer.take_step()
+            assert process.stdout.readline() == b"True\n"
+            process.stdin.close()
+            step_count = 1 + sum(iter(trainer.take_step, False))
+            other_step_count = int(process.stdout.read())
+            training_round.submit(trainer.example_counts)
+            [update] = commit_updates(cluster)
+    synchronize_ledger(backup)
+
+    assert update.step_count == step_count == PLANNED_STEP_COUNT - other_step_count
+    assert count_charged_steps(directory) == count_charged_steps(backup) == PLANNED_STEP_COUNT
+
+
+@pytest.mark.parametrize(
+    ("job_id", "changes"),
+    [
+        ("0" * 16, {}),
+        (None, {"tag": None}),
+        (None, {"step_count": 1000}),
+        (None, {"mechanism": Mechanism(noise_multiplier=99, sample_rate=0.25)}),
+    ],
+)
+def test_false_charge_does_not_enter_the_ledger(
+    cluster, directory, tmp_path, monkeypatch, job_id, changes
+):
+    backup, call = shutil.copytree(directory, tmp_path / "backup"), LeaderClient.call
+    train_rounds(cluster, directory, 8, round_count=1)
+
+    async def change_reply(client, endpoint, *args, **kwargs):
+        reply = await call(client, endpoint, *args, **kwargs)
+        if endpoint is not MERGE_CHARGES:
+            return reply
+        [(stored_id, charge)] = reply.jobs.items()
+        return Charges(jobs={job_id or stored_id: charge.replace(**changes)})
+
+    with monkeypatch.context() as patch:
+        patch.setattr(LeaderClient, "call", change_reply)
+        with pytest.raises(PolicyError, match="did not sign"):
+            synchronize_ledger(backup)
+
+    assert count_charged_steps(backup) == 0
+    assert [update.step_count for update in train_rounds(cluster, backup, 8)] == [4]
+
+
+def test_lost_key_and_ledger_need_an_explicit_import(cluster, directory):
+    train_rounds(cluster, directory, 8, round_count=1)
+    (directory / KEY_FILE_NAME).unlink()
+    synchronize_ledger(directory)  # the ledger has every charge, so no tag is verified
+    (directory / KEY_FILE_NAME).unlink()
+    reset_ledger(directory)
+
+    with pytest.raises(PolicyError, match="--import-charges"):
+        synchronize_ledger(directory)
+    show_budget(directory, import_charges=True)
+    assert count_charged_steps(directory) == 8
+
+    reset_ledger(directory)
+    synchronize_ledger(directory)  # the cluster's copy has the new key's tags
+    assert count_charged_steps(directory) == 8
+
+
+def test_largest_ledger_is_within_the_message_limits(directory):
+    charge = Charge(mechanism=Mechanism(noise_multiplier=4 / 3, sample_rate=1 / 3), step_count=1)
+    charges = Charges(jobs={f"{index:016x}": charge for index in range(MAX_JOB_COUNT)})
+    (directory / LEDGER_FILE_NAME).write_bytes(LedgerRecord(charges=charges).encode())
+
+    synchronize_ledger(directory)
+    reset_ledger(directory)
+    synchronize_ledger(directory)
+
+    assert count_charged_steps(directory) == MAX_JOB_COUNT
 
 
 @pytest.mark.parametrize("has_ledger", [True, False])
@@ -238,8 +367,7 @@ def test_restored_directory_recovers_its_charges(cluster, directory, tmp_path, h
     backup = shutil.copytree(directory, tmp_path / "backup")
     train_rounds(cluster, directory, 8, round_count=1)
     if not has_ledger:
-        (backup / LEDGER_FILE_NAME).unlink()
-        BudgetLedger(backup).create_file()
+        reset_ledger(backup)
 
     assert [update.step_count for update in train_rounds(cluster, backup, 8)] == [4]
 

@@ -116,6 +116,18 @@ def assert_next_version(cluster, site, expected):
         np.testing.assert_allclose(actual[name], values, atol=1e-3 if "running" in name else 2e-6)
 
 
+def add_policy_line(site, line):
+    path = site / "policy.toml"
+    path.write_text(f"{line}\n{path.read_text()}")
+
+
+def change_parameters(monkeypatch, **changes):
+    async def fetch_changed_parameters(*arguments):
+        return (await fetch_masking_parameters(*arguments)).replace(**changes)
+
+    monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", fetch_changed_parameters)
+
+
 def list_outbox(site):
     return sorted((site / "outbox").glob("[!.]*.*"))
 
@@ -124,6 +136,7 @@ def test_site_applies_its_multiplier_weight_limit_and_staleness(cluster, sites, 
     old_base = fetch_version(sites[0])
     cluster.close_round()
     cluster.operator.update_site(sites[1].name, weight_multiplier=2.5)
+    add_policy_line(sites[1], "max_weight_factor = 2.5")
     base = fetch_version(sites[1])
 
     submit_delta(sites[0], old_base, 0.5, count=40)
@@ -223,26 +236,38 @@ def test_site_without_the_service_key_sends_nothing(sites, requests, policy, mes
     "changes",
     [
         {"weight_multiplier": 1e-9},
-        {"weight_multiplier": 2.1},
-        {"weight_limit": 4.9},
-        {"latest_number": 10**6},
+        {"weight_multiplier": 1.1},
+        {"weight_limit": 2.7},
+        {"weight_capacity": 2},
     ],
 )
-def test_policy_bounds_the_weight_that_the_servers_choose(sites, requests, monkeypatch, changes):
-    base, path = fetch_version(sites[0]), sites[0] / "policy.toml"
-    path.write_text(f"max_weight_factor = 2\n{path.read_text()}")
+def test_default_policy_bounds_the_weight(sites, requests, monkeypatch, changes):
+    change_parameters(monkeypatch, **changes)
 
-    async def fetch_changed_parameters(*arguments):
-        return (await fetch_masking_parameters(*arguments)).replace(**changes)
+    with pytest.raises(PolicyError, match=r"10 examples; nothing was sent.*set max_weight_factor"):
+        submit_delta(sites[0], fetch_version(sites[0]), 0.25)
 
-    monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", fetch_changed_parameters)
-    with pytest.raises(PolicyError, match="for 10 examples; nothing was sent"):
-        submit_delta(sites[0], base, 0.25)
     assert requests == list_outbox(sites[0]) == []
 
-    changes = {"weight_multiplier": 0.5}
-    submit_delta(sites[0], base, 0.25)
-    assert {section.weight for section in requests[0].declaration.envelope.sections} == {5}
+
+@pytest.mark.parametrize(
+    ("policy_line", "changes", "count", "expected_weight"),
+    [
+        ("", {"latest_number": 10**6}, 10, 10 / 13**0.5),
+        ("", {"latest_number": 10**6, "weight_multiplier": 0.5}, 10, 10 / 13**0.5),
+        ("", {}, 300, 64),
+        ("max_weight_factor = 10", {"weight_multiplier": 0.1}, 10, 1),
+    ],
+)
+def test_policy_allows_staleness_its_limit_and_its_factor(
+    sites, requests, monkeypatch, policy_line, changes, count, expected_weight
+):
+    add_policy_line(sites[0], policy_line)
+    change_parameters(monkeypatch, **changes)
+
+    submit_delta(sites[0], fetch_version(sites[0]), 0.25, count)
+
+    assert requests[0].declaration.envelope.sections[0].weight == pytest.approx(expected_weight)
 
 
 def test_deleted_policy_does_not_unpin_the_key(sites, requests):

@@ -1,13 +1,21 @@
 """A site's differential-privacy budget."""
 
+import asyncio
 from typing import Annotated
 
 import typer
 
-from blockfed.cli.options import JsonOption, SiteDirectoryArgument
+from blockfed.cli.options import (
+    DEFAULT_TIMEOUT_SECONDS,
+    JsonOption,
+    SiteDirectoryArgument,
+    TimeoutOption,
+)
 from blockfed.cli.output import print_result
+from blockfed.client.connection import open_network
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.budget_accountant import compute_epsilon, count_steps
+from blockfed.transport.leader import LeaderClient
 
 
 def show_budget(
@@ -15,12 +23,22 @@ def show_budget(
     create: Annotated[
         bool, typer.Option("--create", help="Create the ledger, unless it exists.")
     ] = False,
+    import_charges: Annotated[
+        bool,
+        typer.Option(
+            "--import-charges",
+            help="After the loss of budget.key: add the cluster's charges without authentication.",
+        ),
+    ] = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
     """At a hospital: show the spent privacy budget, from the site's own ledger."""
     ledger = BudgetLedger(site_directory)
     if create:
         ledger.create_file()
+    if import_charges:
+        asyncio.run(_import_charges(ledger, timeout))
     budget, counts = ledger.read_budget(), count_steps(ledger.read_file().charges)
     spent_epsilon = compute_epsilon(counts, budget.delta)
     charges = [
@@ -33,3 +51,14 @@ def show_budget(
     ]
     result = budget.model_dump() | {"spent_epsilon": spent_epsilon, "charges": charges}
     print_result(result, "\n".join(lines), as_json)
+
+
+async def _import_charges(ledger: BudgetLedger, timeout: float | None) -> None:
+    network, connection = open_network(ledger.directory)
+    leader = LeaderClient(network, connection.replicas)
+    try:
+        async with network, asyncio.timeout(timeout):
+            await ledger.import_charges(leader)
+    except TimeoutError:
+        cause = leader.describe_errors() or "no reply"
+        raise TimeoutError(f"cannot import the charges within {timeout:g} s: {cause}") from None

@@ -4,7 +4,7 @@ from typing import Annotated, Self
 
 from pydantic import Field, StringConstraints
 
-from blockfed.model.record import Count, PositiveNumber, Record
+from blockfed.model.record import OMIT_IF_EMPTY, Count, Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Call, Role
 from blockfed.protocol.sites import MAX_STEP_COUNT
 
@@ -23,6 +23,7 @@ class Mechanism(Record):
 class Charge(Record):
     mechanism: Mechanism
     step_count: Annotated[Count, Field(ge=1, le=MAX_STEP_COUNT)]
+    tag: Annotated[Digest | None, OMIT_IF_EMPTY] = None  # the site's HMAC, in the cluster's copy
 
 
 class Charges(Record):
@@ -30,11 +31,15 @@ class Charges(Record):
 
     jobs: dict[JobId, Charge] = {}
 
+    def get_step_count(self, job_id: str) -> int:
+        return self.jobs[job_id].step_count if job_id in self.jobs else 0
+
     def merge_charges(self, other: "Charges") -> Self:
+        """An equal step count takes the tag of `other`, so that a site can replace its key."""
         newer_jobs = {
             job_id: charge
             for job_id, charge in other.jobs.items()
-            if job_id not in self.jobs or charge.step_count > self.jobs[job_id].step_count
+            if charge.step_count >= self.get_step_count(job_id)
         }
         # A known job keeps its mechanism, so that no merge can lower epsilon.
         for job_id in newer_jobs.keys() & self.jobs.keys():

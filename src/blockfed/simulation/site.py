@@ -24,6 +24,7 @@ from blockfed.simulation.sinks import DigestSink, StepBases
 from blockfed.simulation.snapshots import SnapshotScheduler
 from blockfed.simulation.values import DELTA_SCALE, ValueTable
 from blockfed.site.masking import UpdateMask
+from blockfed.site.policy import ALLOWED_STALENESS
 from blockfed.site.upload import UpdateSender
 from blockfed.testing.history.events import Fetch
 from blockfed.transport.leader import LeaderClient
@@ -177,7 +178,8 @@ class SimulatedSite:
             return GeneratedUpdate(self._plan, self._version, self._table)
         parameters = await self._connection.leader.call(GET_MASKING_PARAMETERS, Empty())
         mask = UpdateMask(self._connection.directory, parameters, self._version.number)
-        self._update_result(masked_staleness=parameters.latest_number - self._version.number)
+        staleness = parameters.latest_number - self._version.number
+        self._update_result(masked_staleness=min(staleness, ALLOWED_STALENESS))
         return MaskedUpdate(self._plan, self._version, self._table, self._profile.layout, mask)
 
     async def _upload_update(self, update: GeneratedUpdate) -> UpdateSender:

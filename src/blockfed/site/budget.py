@@ -9,6 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.site.budget_accountant import BudgetCheck, PrivacyBudget, compute_epsilon, count_steps
+from blockfed.site.budget_key import BudgetKey
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
@@ -46,8 +47,9 @@ class BudgetLedger:
         return budget
 
     def create_file(self) -> None:
-        """Create a ledger without charges, unless one exists."""
+        """Create a ledger without charges and its key, unless they exist."""
         with hold_file_lock(self._lock_path):
+            BudgetKey(self.directory)  # first, so that every backup of a ledger has the key
             if not self._path.exists():
                 write_record(self._path, LedgerRecord(charges=Charges()))
 
@@ -85,8 +87,12 @@ class BudgetLedger:
                 self._path,
             )
             return
-        charges = await leader.call(MERGE_CHARGES, self.read_file().charges)
-        await asyncio.to_thread(self._merge_charges, charges)
+        await self._exchange_charges(leader, is_trusted=False)
+
+    async def import_charges(self, leader: LeaderClient) -> None:
+        """Add the cluster's charges without authentication, as the loss of the key requires."""
+        await self._exchange_charges(leader, is_trusted=True)
+        await self._exchange_charges(leader, is_trusted=False)  # stores the new tags
 
     def record_update(self, update_id: str) -> None:
         """Permit the update to be sent, or raise if the merged charges exceed the budget."""
@@ -102,10 +108,33 @@ class BudgetLedger:
             items = [*record.update_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
             write_record(self._path, record.replace(update_epsilons=dict(items)))
 
-    def _merge_charges(self, charges: Charges) -> None:
+    async def _exchange_charges(self, leader: LeaderClient, is_trusted: bool) -> None:
+        charges = await leader.call(MERGE_CHARGES, await asyncio.to_thread(self._sign_charges))
+        await asyncio.to_thread(self._merge_charges, charges, is_trusted)
+
+    def _sign_charges(self) -> Charges:
         with hold_file_lock(self._lock_path):
-            record = self.read_file()
-            if (merged := record.charges.merge_charges(charges)) != record.charges:
+            return BudgetKey(self.directory).sign_charges(self.read_file().charges)
+
+    def _merge_charges(self, charges: Charges, is_trusted: bool) -> None:
+        """An invalid tag raises: after the loss of a key, ignoring its charge would overspend."""
+        with hold_file_lock(self._lock_path):
+            record, key = self.read_file(), BudgetKey(self.directory)
+            newer_jobs = {}
+            for job_id, charge in charges.jobs.items():
+                if charge.step_count <= record.charges.get_step_count(job_id):
+                    continue
+                if not (is_trusted or key.is_authentic(job_id, charge)):
+                    raise PolicyError(
+                        f"the servers report {charge.step_count} steps of job {job_id} that "
+                        f"{key.path} did not sign; the ledger is unchanged. If this site had "
+                        "another key, restore it or run `blockfed site budget "
+                        f"{self.directory} --import-charges`; otherwise the charge is false, so "
+                        "report it to the operator"
+                    )
+                newer_jobs[job_id] = charge.replace(tag=None)
+            if newer_jobs:
+                merged = record.charges.merge_charges(Charges(jobs=newer_jobs))
                 write_record(self._path, record.replace(charges=merged))
                 logger.warning("%s lacked charges that the cluster has; they are added", self._path)
 

@@ -1,5 +1,6 @@
 """A hospital's side of the key exchange with the mask service's organization."""
 
+import json
 import re
 from pathlib import Path
 
@@ -10,8 +11,6 @@ from blockfed.security.envelopes import ensure_signing_key
 from blockfed.site.policy import POLICY_FILE_NAME, read_policy, write_default_policy
 from blockfed.storage.files import write_file_durably
 from blockfed.transport.tls import Credentials
-
-_PINNED_KEY_LINE = re.compile(r"""^[ \t]*["']?mask_service_key\b.*\n?""", re.MULTILINE)
 
 
 def parse_public_key(text: str) -> PublicKey:
@@ -30,7 +29,7 @@ def set_up_masking(
     if peer.role is not Role.SITE:
         raise ConfigurationError(f"{site_directory} belongs to {peer.role} {peer.name!r}, no site")
     write_default_policy(site_directory)
-    path = (site_directory / POLICY_FILE_NAME).resolve()  # it may be a link to a shared policy
+    path = site_directory / POLICY_FILE_NAME
     pinned_key = read_policy(site_directory).mask_service_key
     if pinned_key not in (None, service_key) and not may_replace:
         raise ConfigurationError(
@@ -39,7 +38,14 @@ def set_up_masking(
         )
     signing_key = ensure_signing_key(site_directory)
     if pinned_key != service_key:
-        other_lines = _PINNED_KEY_LINE.sub("", path.read_text("utf-8-sig"))
-        write_file_durably(path, f'mask_service_key = "{service_key}"\n{other_lines}'.encode())
-        read_policy(site_directory)  # marks the policy as required
+        set_policy_value(site_directory, "mask_service_key", service_key)
     return peer.name, signing_key
+
+
+def set_policy_value(site_directory: Path, key: str, value: str | float) -> None:
+    """Set a top-level key of the policy file, and keep its other lines."""
+    path = (site_directory / POLICY_FILE_NAME).resolve()  # it may be a link to a shared policy
+    pattern = rf"""(?m)^[ \t]*["']?{key}\b.*\n?"""
+    other_lines = re.sub(pattern, "", path.read_text("utf-8-sig"))
+    write_file_durably(path, f"{key} = {json.dumps(value)}\n{other_lines}".encode())
+    read_policy(site_directory)  # marks the policy as required

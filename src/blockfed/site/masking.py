@@ -4,6 +4,7 @@ import hmac
 import logging
 import math
 import secrets
+import shlex
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
@@ -61,7 +62,7 @@ class UpdateMask:
         self._parameters = parameters
         self._weight_limit = min(parameters.weight_limit, parameters.weight_capacity)
         self._base_number = base_number
-        self._min_contributors = policy.min_contributors
+        self._policy = policy
         self._signing_key = read_signing_key(site_directory)
         self._seed = secrets.token_bytes(SEED_BYTES)
         self.staleness = max(0, parameters.latest_number - base_number)
@@ -78,8 +79,10 @@ class UpdateMask:
         return example_count * self._parameters.weight_multiplier > self._weight_limit
 
     def compute_weight(self, example_count: int) -> float:
+        """The discount for staleness ends at the policy's minimum, so it causes no refusal."""
         weight = min(example_count * self._parameters.weight_multiplier, self._weight_limit)
-        return compute_weight_factor(weight, self.staleness)
+        min_weight, _ = self._policy.compute_weight_range(example_count)
+        return max(compute_weight_factor(weight, self.staleness), min(weight, min_weight))
 
     def mask_chunk(self, chunk: Chunk, values: Values, example_count: int) -> tuple[Payload, float]:
         """Return the payload and the squared norm of `values`, or raise ValueRangeError."""
@@ -99,7 +102,7 @@ class UpdateMask:
         """
         parameters = self._parameters.replace(latest_number=0).model_dump_json()
         key = hmac.digest(self._signing_key.private_bytes_raw(), b"blockfed update ID", "sha256")
-        message = f"{content_id} {self._min_contributors} {parameters}".encode()
+        message = f"{content_id} {self._policy.min_contributors} {parameters}".encode()
         return hmac.digest(key, message, "sha256").hex()[:32]
 
     def attach_envelope(self, layout: Layout, declaration: Declaration) -> Declaration:
@@ -108,7 +111,7 @@ class UpdateMask:
             service_key=self._parameters.service_key,
             site=self._parameters.site,
             base_number=self._base_number,
-            min_contributors=self._min_contributors,
+            min_contributors=self._policy.min_contributors,
             weight_capacity=self._parameters.weight_capacity,
             sections=list_masked_sections(
                 layout, weights, declaration.buffer_only_blocks, self._scales
@@ -214,8 +217,11 @@ def check_masking_mode(site_directory: Path, profile: Profile) -> None:
             "nothing was sent"
         )
     if profile.is_masked and not is_pinned:
+        argument = shlex.quote(str(site_directory))
         raise PolicyError(
             f"the federation uses secure aggregation, but {path} has no mask_service_key; nothing "
             "was sent. Get the key from the organization that runs the mask service, and run "
-            "`blockfed site mask-setup`"
+            f"`blockfed site mask-setup {argument} KEY`. In a trial on one machine, run only "
+            f"`blockfed masks add-local-sites --directory federation/mask-service {argument}`, "
+            "where federation/ is the directory of `blockfed cluster up`"
         )

@@ -12,6 +12,7 @@ from typing import Annotated, Any, Literal, NoReturn
 import numpy as np
 from pydantic import Field, StrictBool, ValidationError
 
+from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.dtypes import get_dtype, is_bfloat16
@@ -33,6 +34,8 @@ from blockfed.storage.files import sync_directory, write_file_durably
 POLICY_FILE_NAME = "policy.toml"
 # Exists once the site has read a policy with limits of its own. The default then never applies.
 MARKER_FILE_NAME = "policy.required"
+# The staleness whose discount every policy allows for a masked update: the default max_staleness.
+ALLOWED_STALENESS = 12
 
 TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget"]
 
@@ -67,9 +70,12 @@ DEFAULT_POLICY = """\
 # `blockfed site mask-setup` adds the key of the mask service.
 # min_contributors = 5
 
-# Under secure aggregation: the largest factor by which the servers may raise or lower this site's
-# weight from its example count. Without the key, they choose any weight up to the site's limit.
+# Under secure aggregation: the largest factor by which the servers may raise this site's weight
+# above its example count, or lower it below that of a stale update. The default is 1.
 # max_weight_factor = 2
+
+# Under secure aggregation: the limit agreed with the mask service, if example counts exceed it.
+# weight_limit = 3000
 
 # The lookup tables whose training this site sends, by exact tensor name. The rows that change
 # reveal the words or codes in the site's records to every member of the federation.
@@ -110,10 +116,18 @@ class SitePolicy(Record):
     fixed_upload_size: StrictBool = False
     mask_service_key: Digest | None = None  # if set, only masked updates are sent
     min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
-    # Stops the servers from weighting a masked sum so that one site remains. It is off because it
-    # also refuses intended multipliers; set it at every site. See journal/privacy-review.md.
-    max_weight_factor: Annotated[PositiveNumber, Field(ge=1)] | None = None
+    # Stops the servers from weighting a masked sum so that one site remains.
+    max_weight_factor: Annotated[PositiveNumber, Field(ge=1)] = 1
+    weight_limit: PositiveNumber | None = None  # the limit that the servers relay is not signed
     differential_privacy: PrivacyBudget | None = None
+
+    def compute_weight_range(self, example_count: int) -> tuple[float, float]:
+        """Return the lowest and the highest allowed weight of a block of a masked update."""
+        limited_count = min(example_count, self.weight_limit or example_count)
+        return (
+            compute_weight_factor(limited_count / self.max_weight_factor, ALLOWED_STALENESS),
+            example_count * self.max_weight_factor,
+        )
 
     def round_counts(self, counts: Mapping[str, Any]) -> dict[str, Any]:
         """Round down, so that no count overstates. A later check refuses one that is left as is."""
@@ -164,14 +178,18 @@ class PolicyFile:
         self.check_metrics(declaration.metrics)
         self.check_counts(declaration.example_counts)
         self.check_counts(declaration.trained_counts)
-        if declaration.envelope and (factor := self.policy.max_weight_factor):
+        if declaration.envelope:
             for section in declaration.envelope.header.sections:
                 count = declaration.example_counts[section.block]
-                if not count / factor <= section.weight <= count * factor:
+                min_weight, max_weight = self.policy.compute_weight_range(count)
+                if not min_weight <= section.weight <= max_weight:
                     self.refuse_egress(
-                        f"the servers' multiplier, weight limit and staleness give block "
-                        f"{section.block!r} the weight {section.weight:g} for {count} examples",
-                        "Ask the operator for the cause, or raise max_weight_factor",
+                        f"the servers' weight multiplier and weight limit give block "
+                        f"{section.block!r} the weight {section.weight:g}, outside "
+                        f"{min_weight:g}..{max_weight:g} for {count} examples",
+                        "Uneven weights can reveal one site's update. If they are intended, set "
+                        "max_weight_factor to the multiplier (to its inverse, if below 1), or "
+                        "weight_limit to the limit that the mask service's organization confirms,",
                     )
 
     def check_envelope(self, envelope: Envelope | None) -> None:

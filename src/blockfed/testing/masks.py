@@ -8,18 +8,19 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
-from blockfed.site.mask_setup import set_up_masking
+from blockfed.site.mask_setup import set_policy_value, set_up_masking
 from blockfed.storage.records import read_record
 
 
 def register_local_sites(
     service_directory: Path, weight_limits: Mapping[Path, float], timeout: float | None = None
 ) -> None:
-    """Pin the service's key in each site directory of `weight_limits`, and register the site."""
+    """Pin the service's key and the weight limit in each site directory, and register the site."""
     with MaskAdministrator(service_directory) as administrator:
         sites = []
         for directory, limit in weight_limits.items():
             name, key = set_up_masking(directory, administrator.info.service_key)
+            set_policy_value(directory, "weight_limit", limit)
             sites.append(MaskSite(name=name, signing_key=key, weight_limit=limit))
         administrator.add_sites(sites, timeout)
 
