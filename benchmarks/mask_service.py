@@ -75,7 +75,11 @@ async def measure_round(cluster, service_key, signing_keys, number, has_hints):
     envelopes = [
         build_envelope(
             masks.EnvelopeHeader(
-                site=str(n), base_number=number, sections=list_sections(n), **header
+                site=str(n),
+                schema_digest="0" * 64,
+                base_number=number,
+                sections=list_sections(n),
+                **header,
             ),
             seeds[n],
             key,

@@ -53,6 +53,7 @@ def is_sum_released(weights: list[float]) -> bool:
         header = EnvelopeHeader(
             service_key=decryptor.public_key,
             site=name,
+            schema_digest="0" * 64,
             base_number=0,
             min_contributors=len(weights),
             weight_capacity=2**16,

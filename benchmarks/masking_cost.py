@@ -88,7 +88,8 @@ def build_cases(directory, tensor_count):
     base, parameters = Version(0, "0" * 64, {"model": 0}, {}, file), create_site(directory)
     declaration = Declaration(update_id="0" * 32, base=base.id, example_counts=EXAMPLE_COUNTS)
     arguments = layout, base, trained, EXAMPLE_COUNTS
-    create_mask, tensors = partial(UpdateMask, directory, parameters, 0), list(trained.values())
+    create_mask = partial(UpdateMask, directory, parameters, 0, "0" * 64)
+    tensors = list(trained.values())
     encoders = {
         "masked encoding": lambda: MaskingEncoder(create_mask(), *arguments),
         "plaintext encoding": lambda: DeltaEncoder(*arguments),

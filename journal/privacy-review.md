@@ -46,6 +46,12 @@ The site stored whatever the cluster's copy of its ledger returned, so one reply
 Ignoring a charge with an invalid tag looked right, but a site that lost its whole directory would then spend its budget twice.
 So it is an error that stores nothing, which gives the servers no more than refusing the request does.
 
+## Digests in the envelope
+
+Equal chunk ranges did not imply equal schemas, so an operator could align one site's trained tensor with the others' unused ones. The envelope now has
+the schema's digest, and the service holds a section whose members differ. A digest of the base version was not added: the service could compare it only between
+equal version numbers, and an operator can give a crafted version another number.
+
 ## Suspicions that were wrong
 
 - A mask sum for more values than a chunk has: it still adds every member's mask.

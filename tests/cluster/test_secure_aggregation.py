@@ -53,7 +53,8 @@ class MaskedFederation:
         declaration = self.raw_site.build_declaration(base, {"fusion": 100})
         if not is_masked:
             return declaration
-        mask = masking.UpdateMask(self.directories[0], self.parameters, base.number)
+        schema_digest = self.cluster.operator.get_record(base.number, TIMEOUT).header.schema_digest
+        mask = masking.UpdateMask(self.directories[0], self.parameters, base.number, schema_digest)
         declaration = mask.attach_envelope(self.raw_site.layout, declaration)
         return declaration.replace(encoding=Encoding.MASKED, norms={"fusion": 1})
 

@@ -97,6 +97,7 @@ def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
     header = EnvelopeHeader(
         service_key="0" * 64,
         site=uploads[0].site,
+        schema_digest="0" * 64,
         base_number=0,
         min_contributors=3,
         weight_capacity=number,

@@ -67,6 +67,7 @@ class ServiceClient:
         header = EnvelopeHeader(
             service_key=self.administrator.info.service_key,
             site=name,
+            schema_digest="0" * 64,
             base_number=5,
             min_contributors=1,
             weight_capacity=1024,

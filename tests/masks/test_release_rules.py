@@ -172,6 +172,7 @@ def test_a_site_counts_once(service, number):
         ({"sections": (PARAMETERS._replace(weight=80.1),)}, HoldRule.DOMINANT_WEIGHT),
         ({"sections": (PARAMETERS._replace(scale=1e-9),)}, HoldRule.INCONSISTENT_SECTIONS),
         ({"sections": (PARAMETERS._replace(stop=8),)}, HoldRule.INCONSISTENT_SECTIONS),
+        ({"schema_digest": "1" * 64}, HoldRule.INCONSISTENT_SECTIONS),
     ],
 )
 def test_the_third_member_holds_the_sum(service, number, changes, rule):

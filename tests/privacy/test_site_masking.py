@@ -270,6 +270,13 @@ def test_policy_allows_staleness_its_limit_and_its_factor(
     assert requests[0].declaration.envelope.sections[0].weight == pytest.approx(expected_weight)
 
 
+def test_envelope_has_the_schema_digest(cluster, sites, requests):
+    submit_delta(sites[0], base := fetch_version(sites[0]), 0.25)
+
+    expected = cluster.operator.get_record(base.number).header.schema_digest
+    assert requests[0].declaration.envelope.header.schema_digest == expected
+
+
 def test_deleted_policy_does_not_unpin_the_key(sites, requests):
     (sites[0] / "policy.toml").unlink()
 

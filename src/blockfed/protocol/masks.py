@@ -71,6 +71,7 @@ def list_masked_sections(
 class EnvelopeHeader(Record):
     service_key: PublicKey  # as the site pinned it; it also identifies the federation
     site: Name
+    schema_digest: Digest  # it determines which tensor each masked value belongs to
     base_number: Count
     min_contributors: PositiveCount  # the site's own minimum K
     weight_capacity: PositiveNumber  # from which the scales were computed
@@ -137,7 +138,7 @@ class SealRequest(Envelopes):
 class HoldRule(StrEnum):
     TOO_FEW_CONTRIBUTORS = "too_few_contributors"
     DOMINANT_WEIGHT = "dominant_weight"
-    INCONSISTENT_SECTIONS = "inconsistent_sections"  # the members' chunks or scales differ
+    INCONSISTENT_SECTIONS = "inconsistent_sections"  # the members' schemas, chunks or scales differ
     INVALID_ENVELOPE = "invalid_envelope"  # of a member; see `SealReply.faults`
 
 

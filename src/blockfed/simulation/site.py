@@ -177,7 +177,12 @@ class SimulatedSite:
         if self._table.encoding is not Encoding.MASKED:
             return GeneratedUpdate(self._plan, self._version, self._table)
         parameters = await self._connection.leader.call(GET_MASKING_PARAMETERS, Empty())
-        mask = UpdateMask(self._connection.directory, parameters, self._version.number)
+        mask = UpdateMask(
+            self._connection.directory,
+            parameters,
+            self._version.number,
+            self._profile.schema_digest,
+        )
         staleness = parameters.latest_number - self._version.number
         self._update_result(masked_staleness=min(staleness, ALLOWED_STALENESS))
         return MaskedUpdate(self._plan, self._version, self._table, self._profile.layout, mask)

@@ -216,7 +216,9 @@ class Diagnosis:
                 profile = await fetch_profile(leader)
                 parameters = await fetch_masking_parameters(self._directory, leader, profile)
             if parameters:
-                UpdateMask(self._directory, parameters, parameters.latest_number)
+                UpdateMask(
+                    self._directory, parameters, parameters.latest_number, profile.schema_digest
+                )
                 self._add_finding("masking", f"the weight limit is {parameters.weight_limit:g}")
         except TimeoutError:
             problem = f"no answer: {leader.describe_errors()}"

@@ -45,7 +45,11 @@ class UpdateMask:
     """The seed and the weights of one update. Each chunk may be masked with one content only."""
 
     def __init__(
-        self, site_directory: Path, parameters: MaskingParameters, base_number: int
+        self,
+        site_directory: Path,
+        parameters: MaskingParameters,
+        base_number: int,
+        schema_digest: str,
     ) -> None:
         policy = read_policy(site_directory)
         if policy.mask_service_key != parameters.service_key:
@@ -62,6 +66,7 @@ class UpdateMask:
         self._parameters = parameters
         self._weight_limit = min(parameters.weight_limit, parameters.weight_capacity)
         self._base_number = base_number
+        self._schema_digest = schema_digest
         self._policy = policy
         self._signing_key = read_signing_key(site_directory)
         self._seed = secrets.token_bytes(SEED_BYTES)
@@ -110,6 +115,7 @@ class UpdateMask:
         header = EnvelopeHeader(
             service_key=self._parameters.service_key,
             site=self._parameters.site,
+            schema_digest=self._schema_digest,
             base_number=self._base_number,
             min_contributors=self._policy.min_contributors,
             weight_capacity=self._parameters.weight_capacity,

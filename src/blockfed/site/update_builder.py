@@ -62,7 +62,7 @@ class UpdateBuilder:
         )
         self._policy_file.check_lookup_tables(changed_tables)
         arguments = layout, base, self._tensors, counts, self._buffer_only_blocks
-        mask = masking and UpdateMask(self._directory, masking, base.number)
+        mask = masking and UpdateMask(self._directory, masking, base.number, profile.schema_digest)
         encoder = MaskingEncoder(mask, *arguments) if mask else DeltaEncoder(*arguments, precision)
         return encoder, *outbox.encode_update(
             base.id,

@@ -91,10 +91,12 @@ def build_seal(
 
     members: dict[SectionId, list[MaskedSection]] = defaultdict(list)
     min_counts: dict[SectionId, int] = defaultdict(lambda: rules.min_contributors)
+    schema_digests: dict[SectionId, set[str]] = defaultdict(set)
     for header in headers:
         for section in header.sections:
             members[section_id := section.id].append(section)
             min_counts[section_id] = max(min_counts[section_id], header.min_contributors)
+            schema_digests[section_id].add(header.schema_digest)
     inconsistent_ids = _find_inconsistent_sections(members.values())
 
     def find_hold_rule(section_id: SectionId) -> HoldRule | None:
@@ -103,7 +105,7 @@ def build_seal(
             return HoldRule.INVALID_ENVELOPE
         if len(weights) < min_counts[section_id]:
             return HoldRule.TOO_FEW_CONTRIBUTORS
-        if section_id in inconsistent_ids:
+        if section_id in inconsistent_ids or len(schema_digests[section_id]) > 1:
             return HoldRule.INCONSISTENT_SECTIONS
         if max(weights) > rules.max_weight_share * math.fsum(weights):
             return HoldRule.DOMINANT_WEIGHT
