@@ -1,9 +1,11 @@
 """Loopback ports that stay reserved while the node that uses them is down."""
 
-import contextlib
+import secrets
 import socket
 
 HOST = "127.0.0.1"
+MAX_ATTEMPT_COUNT = 1000
+RETRY_PORTS = range(20_000, 30_000)  # below the ephemeral range, which connections fragment
 
 
 class PortReservations:
@@ -18,12 +20,17 @@ class PortReservations:
 
     def reserve_ports(self, count: int) -> int:
         """Reserve `count` consecutive ports, and return the first."""
-        while True:
-            first_port = self.reserve_port()
-            with contextlib.suppress(OSError, OverflowError):
+        socket_count, requested_port = len(self._sockets), 0
+        for _ in range(MAX_ATTEMPT_COUNT):
+            try:
+                first_port = self.reserve_port(requested_port)
                 for port in range(first_port + 1, first_port + count):
                     self.reserve_port(port)
                 return first_port
+            except (OSError, OverflowError):
+                self._close_sockets(kept_count=socket_count)
+                requested_port = secrets.choice(RETRY_PORTS)
+        raise OSError(f"found no {count} consecutive free ports in {MAX_ATTEMPT_COUNT} attempts")
 
     def reserve_port(self, port: int = 0) -> int:
         reservation = socket.socket()
@@ -33,5 +40,8 @@ class PortReservations:
         return int(reservation.getsockname()[1])
 
     def close(self) -> None:
-        while self._sockets:
+        self._close_sockets(kept_count=0)
+
+    def _close_sockets(self, kept_count: int) -> None:
+        while len(self._sockets) > kept_count:
             self._sockets.pop().close()
