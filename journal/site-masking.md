@@ -26,8 +26,8 @@ but would give every slow site a staleness of 0.
 The first scale subtracted the number of sites from 2^30, for their rounding. Each registration would then have invalidated the pending updates.
 A constant 2^20 costs 0.1% of the range.
 
-An operator can shrink other sites' weights through their multipliers, limits or staleness. A bound in the site's policy was rejected, since it
-would protect only the other sites.
+An operator can shrink other sites' weights through their multipliers, limits or staleness. A bound in the site's policy was first rejected, since it
+protects mainly the other sites. That was wrong: see [privacy-review.md](privacy-review.md).
 
 ## Cost
 
@@ -48,7 +48,7 @@ one core: 0.32 for the keystream, 0.22 for the C pass and 0.11 for the norm.
 | Keystream pieces of 128 KiB in place of 1 MiB, for the cache. Each call hands over the GIL. | 1.27 | 1.74 |
 | **The norm in the C pass**, after the keystream became one call | 0.92, 0.93 | 0.89, 0.82 |
 
-A plaintext encoding cost 0.40-0.48 in those runs. It reads, verifies and subtracts the base.
+A plaintext encoding cost 0.40-0.48 in those runs. It reads and subtracts the base.
 
 ## The simulator
 
