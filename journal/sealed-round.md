@@ -58,3 +58,19 @@ driver now ends its step after the write, so the first attempt and a new leader'
 
 The codec detects a wrong mask by a sum above 2^30. Workers also compare the mean with `max_delta`, which is tighter by the ratio
 of the weight capacity to the round's weight, and also catches a site that masks excessive values correctly.
+
+## Fault runs with secure aggregation
+
+| Run | Result |
+|---|---|
+| `tests.deterministic --masked`, seeds 100-299 | One failure, of the auditor: it ignored the record that discards accumulators. |
+| The same at 7a1c90e, seeds 1000-1599 | No failure in 2,541 node faults and 2,132 released sets. After seals, 779 updates were resent and 173 lost. |
+| `faults run --secure-aggregation --extended --seed 1` at 7a1c90e, 19 faults | Two evaluations were not counted. With 14 sites, the probe's counts exceeded `max_count_ratio`; the run now raises it. |
+| The same at fd3b217, seed 2, 52 faults, 1,821 updates | Two updates were refused when the 17th registration changed the scales. |
+
+In that run, the first update with new scales caused the refusal of every accepted one, and a void. It now waits for the next round
+instead. An old update that misses its round is still refused: only its site could mask it again. The run now removes a revoked site
+from the roster, so the scales stay fixed, and scripted simulations cover their change.
+
+A further run of 8 faults found that a sealed round committed although the operator had just lengthened it: the seal made the round
+due, so that a new leader would not wait. The ordinary schedule now applies, at the cost of an idle round in that case.

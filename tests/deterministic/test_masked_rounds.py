@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from blockfed.protocol import control, masks, membership, operators, replicas
+from blockfed.protocol import control, masks, membership, operators, replicas, sites
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.state_store import StateStore
@@ -22,7 +22,7 @@ from tests.deterministic.test_regressions import connect_operator, run_scenario
 MIN_SCHEDULE_COUNT, MAX_SCHEDULE_COUNT = 16, 80
 REQUIRED_EVENTS = {"released_sets", "resent_members", "lost_members", "partial_sums", "compactions"}
 SITES = {"site-0", "site-1", "site-2", "site-3"}
-LARGE_SITE = MaskSite(name="large", signing_key="0" * 64, weight_limit=1e6)
+LARGE_SITE = MaskSite(name="large", signing_key="0" * 64, weight_limit=1024)
 LAST_SITE_BLOCKS = ("trunk", "encoder.text")
 
 run_with_history = functools.partial(run_scenario, is_masked=True)
@@ -236,6 +236,20 @@ def test_rollback_discards_a_sealed_round_without_the_mask_service():
     run_with_history(scenario)
 
 
+def test_longer_duration_delays_a_sealed_round():
+    async def scenario(simulation):
+        number = await delay_commit(simulation, masks.READ_MASK_SUMS.path)
+
+        change = control.SettingsChange(values={"rounds.duration_seconds": 30})
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+        await asyncio.sleep(20)
+
+        assert simulation.auditor.state.latest.number == number - 1
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+
+    run_without_history(scenario)
+
+
 def test_pause_delays_a_sealed_round():
     async def scenario(simulation):
         MaskAuditor(simulation)
@@ -319,9 +333,9 @@ def test_settings_after_the_seal_only_hold_blocks():
     run_without_history(scenario)
 
 
-async def change_roster(simulation, sites=(), removed_names=()):
+async def change_roster(simulation, new_sites=(), removed_names=()):
     node = simulation.cluster.mask_nodes[0]
-    task = node.loop.create_task(node.service.store.change_roster(sites, removed_names))
+    task = node.loop.create_task(node.service.store.change_roster(new_sites, removed_names))
     await simulation.wait_until(task.done, "the roster changes")
     task.result()
 
@@ -355,7 +369,7 @@ def test_new_capacity_does_not_refuse_a_round_whose_updates_all_have_the_old_one
     run_without_history(scenario)
 
 
-def test_updates_with_different_capacities_are_never_added():
+def test_update_with_a_new_capacity_waits_for_the_next_round():
     async def scenario(simulation):
         number, site = await pause_complete_round(simulation), simulation.workload.sites[3]
         other_nodes = [other.node for other in simulation.workload.sites[:3]]
@@ -371,12 +385,35 @@ def test_updates_with_different_capacities_are_never_added():
         for node in other_nodes:
             node.start()
         await asyncio.sleep(10)
-        simulation.auditor.is_void_justified, update = True, site.updates[-1]
         await set_paused(simulation, False)
 
         record = await wait_for_record(simulation, number + 1)
-        assert record.ledger.updates_by_site.keys() == SITES - {site.name}
-        assert get_hold_reasons(record) == {}
+        assert record.ledger.updates_by_site.keys() == {site.name}
+        record = await wait_for_record(simulation, number + 2)
+        assert record.ledger.updates_by_site["site-0"].base_version == number
+        assert (record.ledger.updates_by_site.keys(), get_hold_reasons(record)) == (SITES, {})
+
+    run_with_history(scenario)
+
+
+def test_update_with_the_old_capacity_is_refused_if_it_misses_its_round():
+    async def scenario(simulation):
+        await pause_complete_round(simulation)
+        delayed = asyncio.get_running_loop().create_future()
+        site = simulation.workload.sites[3]
+
+        def delay_upload(step, is_reply, caller, *_):
+            if step == sites.STAGE_CHUNKS.path and caller is site.node and not delayed.done():
+                delayed.set_result(site.updates[-1])
+                simulation.injector.pause_node(site.node, 8)
+
+        simulation.cluster.fabric.step_observers.append(delay_upload)
+        await set_paused(simulation, False)
+        update = await delayed
+
+        await change_roster(simulation, [LARGE_SITE])
+
+        await simulation.wait_until(lambda: update.outcome, "the update has an outcome")
         assert update.outcome.refusal_reason == "invalid_envelope"
 
     run_without_history(scenario)

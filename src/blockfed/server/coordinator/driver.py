@@ -213,7 +213,7 @@ class Driver:
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
         accepted_sites = state_store.round.updates
-        is_complete = state_store.round.is_sealed or (
+        is_complete = (
             state_store.state.settings.rounds.close_when_complete
             and 0 < len(state_store.training_sites) <= len(accepted_sites)
             and accepted_sites.keys() >= state_store.training_sites

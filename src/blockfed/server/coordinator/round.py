@@ -71,8 +71,18 @@ class OpenRound:
             and declaration.buffer_only_blocks == update.buffer_only_blocks
         )
 
+    def has_other_scales(self, declaration: Declaration) -> bool:
+        """Return whether a masked update cannot be added to the accepted ones."""
+        new, accepted = declaration.envelope, next(iter(self.envelopes.values()), None)
+        if new is None or accepted is None:
+            return False
+        return new.header.weight_capacity != accepted.header.weight_capacity
+
     def can_accept_update(self, site: str, declaration: Declaration) -> bool:
-        return not self.is_sealed or self.has_sealed_update(site, declaration)
+        """Return False if the update must wait for the next round."""
+        if self.is_sealed:
+            return self.has_sealed_update(site, declaration)
+        return not self.has_other_scales(declaration)
 
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
+from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.control import CHANGE_SETTINGS, SET_PAUSED, PauseRequest, SettingsChange
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
@@ -70,6 +71,10 @@ def _revoke_client(experiment: Experiment, client: Client) -> None:
     client.close(persist=False)
     request = SiteName(name=client.directory.name)
     experiment.cluster.operator.call(REVOKE_SITE, request, RECOVERY_TIMEOUT_SECONDS)
+    # A growing roster would change the scales, and the checker does not model those refusals.
+    if experiment.cluster.mask_nodes:
+        with MaskAdministrator(experiment.cluster.mask_service_directory) as administrator:
+            administrator.remove_site(request.name, RECOVERY_TIMEOUT_SECONDS)
 
 
 @contextmanager

@@ -99,7 +99,7 @@ def _can_start_upload(context: LeaderContext, site: str, declaration: Declaratio
         return False
     if open_round.has_lost_updates and not open_round.has_sealed_update(site, declaration):
         return False
-    return site not in open_round.updates
+    return site not in open_round.updates and not open_round.has_other_scales(declaration)
 
 
 def _advance_upload(
