@@ -21,6 +21,7 @@ OLD_DISK_SECONDS = 40  # longer than a restarted replica waits for absent ones
 OUTLIER_DELTA = 1e6
 LONG_ROUND_SECONDS = 3600
 THRESHOLD_BLOCK = "encoder.text"
+ADDED_SITE_WEIGHT_LIMIT = 16  # small, because a new weight capacity refuses the updates in flight
 
 
 @contextmanager
@@ -37,6 +38,9 @@ def pause_rounds(experiment: Experiment) -> Iterator[int]:
             experiment.cluster.operator.call(SET_PAUSED, request, RECOVERY_TIMEOUT_SECONDS)
 
     experiment.wait_for_step()
+    if experiment.plan.probe.is_masked:  # a round that is already sealed cannot be kept open
+        set_paused(True)
+        experiment.cluster.close_round(RECOVERY_TIMEOUT_SECONDS)
     experiment.run_directory.exit_path.touch()
     set_paused(True)
     number = experiment.get_status().latest.number
@@ -58,7 +62,9 @@ def _wait_for_exits(experiment: Experiment) -> None:
 
 def _enroll_client(experiment: Experiment) -> Client:
     """Return a client of a new site. It has no slot, so no version with its update decodes."""
-    return Client(experiment.cluster.enroll_site(f"faulty-{secrets.token_hex(4)}", ["text"]))
+    name = f"faulty-{secrets.token_hex(4)}"
+    weight_limit = ADDED_SITE_WEIGHT_LIMIT if experiment.plan.probe.is_masked else None
+    return Client(experiment.cluster.enroll_site(name, ["text"], weight_limit=weight_limit))
 
 
 def _submit_delta(client: Client, delta: float) -> Submission:
