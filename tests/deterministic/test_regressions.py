@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from blockfed.client.leases import lease_versions
 from blockfed.model.config import (
     ClusterConfig,
     ModalityConfig,
@@ -136,6 +137,20 @@ async def start_relaying(simulation):
     await operator.call(operators.GET_LATEST, Empty())
     assert operator.presumed_leader.node != leader.name
     return operator, leader
+
+
+def test_lease_is_released_through_the_relaying_replica():
+    async def scenario(simulation):
+        operator, _ = await start_relaying(simulation)
+        old_keys = set(simulation.auditor.state.leases)
+
+        async with lease_versions(operator, [simulation.auditor.state.latest.number]):
+            [key] = simulation.auditor.state.leases.keys() - old_keys
+
+        assert key not in simulation.auditor.state.leases
+        simulation.cluster.fabric.blocked_until.clear()
+
+    run_scenario(scenario)
 
 
 def test_relayed_call_reports_a_lost_quorum():

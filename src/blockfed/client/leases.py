@@ -32,7 +32,7 @@ async def lease_versions(leader: LeaderClient, numbers: Iterable[int]) -> AsyncI
     finally:
         await cancel_tasks([renewal])
         # A call through `leader` would clear the errors that explain a timeout of the block.
-        releasing_leader = LeaderClient(leader.network, [leader.presumed_leader, *leader.replicas])
+        releasing_leader = leader.copy_route()
         with contextlib.suppress(TimeoutError, RequestError):
             async with asyncio.timeout(RELEASE_TIMEOUT_SECONDS):
                 await releasing_leader.call(SET_LEASE, request.replace(numbers=()))

@@ -90,6 +90,12 @@ class LeaderClient:
         self._candidates = deque(replace_addresses(self._candidates, addresses))
         self._watch.move_replicas(addresses)
 
+    def copy_route(self) -> "LeaderClient":
+        """Return a client with the same presumed leader and relay state, but its own errors."""
+        client = LeaderClient(self.network, self._candidates)
+        client._relayed_until = dict(self._relayed_until)
+        return client
+
     def describe_errors(self) -> str | None:
         """Return each replica's last error, if the last call has not succeeded yet."""
         return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
