@@ -10,12 +10,14 @@ import pytest
 
 from blockfed.concurrency import cancel_tasks, run_all
 from blockfed.model.record import Record
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.relay import RELAY, RelayReply
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import Call, Role
 from blockfed.testing.ports import PortReservations
 from blockfed.transport import limit_estimate, pool
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.leader import LeaderClient
 from blockfed.transport.server import serve_router
 from tests.support import wait_until_async
 from tests.transport.harness import (
@@ -137,10 +139,11 @@ def test_outage_sets_no_limit(tmp_path, is_silent):
 
 
 @asynccontextmanager
-async def start_poll_server(directory, answer_poll):
+async def start_poll_server(directory, answer_poll, answer_relay=wait_forever):
     """Yield a network that has found its limit of one connection, and the server's address."""
     router, credentials = make_router(), issue_credentials(directory, WORKER)
     router.add_call(POLL, answer_poll)
+    router.add_call(RELAY, answer_relay)
     router.add_call(ROUND_POLL, wait_forever)
     async with (
         start_pair(directory, credentials) as pair,
@@ -169,6 +172,31 @@ def test_long_poll_yields_the_only_connection_and_still_gets_its_reply(tmp_path)
             await send_concurrent_requests(network, address)
             assert time.monotonic() - started_at < 20
             assert not poll.done()
+            has_reply.set()
+            assert (await poll).text == "reply"
+
+    asyncio.run(run())
+
+
+def test_relayed_poll_yields_the_only_connection(tmp_path):
+    async def redirect_poll(peer, request):
+        raise RequestError(ErrorCode.NOT_LEADER, "the leader is unreachable", node="leader")
+
+    async def run():
+        is_polling, has_reply = asyncio.Event(), asyncio.Event()
+
+        async def answer_relay(peer, request):
+            is_polling.set()
+            await has_reply.wait()
+            return RelayReply(message_json=Text(text="reply").model_dump_json())
+
+        async with start_poll_server(tmp_path, redirect_poll, answer_relay) as (network, address):
+            network.pool.limiter.set_limit(1)
+            leader = LeaderClient(network, [address])
+            leader._relayed_until["leader"] = math.inf
+            poll = asyncio.create_task(leader.call(POLL, Poll(), timeout=3600))
+            await is_polling.wait()
+            await asyncio.wait_for(send_concurrent_requests(network, address), 60)
             has_reply.set()
             assert (await poll).text == "reply"
 

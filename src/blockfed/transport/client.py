@@ -7,10 +7,12 @@ from typing import NamedTuple, Self
 
 import h11
 from cryptography import x509
+from pydantic import Field
 
+from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE
-from blockfed.protocol.relay import LeaderName
+from blockfed.protocol.relay import LeaderName, RelayRequest
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import (
     Address,
@@ -41,6 +43,12 @@ MIN_POLL_DELAY_SECONDS = 0.25  # after an eviction; it doubles with each further
 MAX_POLL_DELAY_SECONDS = 4
 # The interim reply exposes a dead pooled connection while the body can still be repeated.
 UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
+
+
+class OutgoingRelayRequest(RelayRequest):
+    """Competes for a connection like `original`, so that a relayed poll can be evicted."""
+
+    original: Record = Field(exclude=True)
 
 
 class _SlotPolicy(NamedTuple):
@@ -236,10 +244,12 @@ class HttpNetwork:
 
 
 def _select_slot_policy(
-    endpoint: Endpoint[Request], request: Request, reserved_seconds: float
+    endpoint: Endpoint[Request], request: Record, reserved_seconds: float
 ) -> _SlotPolicy:
     if not isinstance(endpoint, Call):
         return _SlotPolicy(Priority.TRANSFER)
+    if isinstance(request, OutgoingRelayRequest):
+        request = request.original
     is_round_poll = isinstance(request, RoundRequest) and request.after is not None
     if is_round_poll or isinstance(request, LeaderName):  # these run all the time
         return _SlotPolicy(Priority.BACKGROUND, is_evictable=True)

@@ -9,11 +9,11 @@ from collections.abc import Callable, Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.relay import RELAY, RelayRequest
+from blockfed.protocol.relay import RELAY
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
 from blockfed.protocol.sites import POLL_SECONDS, SiteProfile, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.client import HttpNetwork, OutgoingRelayRequest
 from blockfed.transport.framing import decode_message
 from blockfed.transport.leader_watch import LeaderWatch
 from blockfed.transport.outage import OutageLog
@@ -139,7 +139,9 @@ class LeaderClient:
             )
             if not is_relayed:
                 raise
-        relay_request = RelayRequest(path=endpoint.path, message_json=request.model_dump_json())
+        relay_request = OutgoingRelayRequest(
+            path=endpoint.path, message_json=request.model_dump_json(), original=request
+        )
         reply = await self.network.call(address, RELAY, relay_request, timeout)
         return decode_message(endpoint.reply_type, reply.message_json.encode(), is_reply=True)
 
