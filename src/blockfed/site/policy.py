@@ -43,9 +43,10 @@ TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget"]
 EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
     "and the values of the buffers; its counts of examples and steps; the metrics that it "
-    "reports; and its name, public key and protocol messages. Records and private blocks are not "
-    "sent, nor is the change of a known lookup table that its policy does not allow. Updates are "
-    "computed from patient data and can reveal some of it: the servers see each update, and every "
+    "reports; its duty cycle, link rate and any privacy budget; and its name, public key and "
+    "protocol messages. Records and private blocks are not sent, nor is the change of a known "
+    "lookup table that its policy does not allow. Updates are computed from patient data and can "
+    "reveal some of it: the servers see each update unless secure aggregation is on, and every "
     "member sees their weighted mean."
 )
 
