@@ -74,3 +74,5 @@ from the roster, so the scales stay fixed, and scripted simulations cover their 
 
 A further run of 8 faults found that a sealed round committed although the operator had just lengthened it: the seal made the round
 due, so that a new leader would not wait. The ordinary schedule now applies, at the cost of an idle round in that case.
+Its repetition timed out, because the run submitted an update to a round that was paused after its seal. No design allows that,
+so the run now checks the pause, closes that round, and uses the next one. It then passed, with 371 updates.

@@ -37,16 +37,22 @@ def pause_rounds(experiment: Experiment) -> Iterator[int]:
             request = PauseRequest(is_paused=is_paused)
             experiment.cluster.operator.call(SET_PAUSED, request, RECOVERY_TIMEOUT_SECONDS)
 
+    def check_latest_number(number: int) -> None:
+        if (latest := experiment.get_status().latest.number) != number:
+            experiment.record_failure(f"version {latest} followed a pause at version {number}")
+
     experiment.wait_for_step()
-    if experiment.plan.probe.is_masked:  # a round that is already sealed cannot be kept open
+    if experiment.plan.probe.is_masked:  # the round may be sealed, and then accepts no update
         set_paused(True)
+        number = experiment.get_status().latest.number
+        time.sleep(PAUSED_ROUND_COUNT * experiment.plan.round_seconds)
+        check_latest_number(number)
         experiment.cluster.close_round(RECOVERY_TIMEOUT_SECONDS)
     experiment.run_directory.exit_path.touch()
     set_paused(True)
     number = experiment.get_status().latest.number
     yield number + 1
-    if (latest_number := experiment.get_status().latest.number) != number:
-        experiment.record_failure(f"version {latest_number} followed a pause at version {number}")
+    check_latest_number(number)
     experiment.run_directory.exit_path.unlink(missing_ok=True)
     set_paused(False)
 
