@@ -9,6 +9,7 @@ import pytest
 from blockfed.protocol import control, masks, membership, operators, replicas, sites
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
+from blockfed.server.coordinator import schedule
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.masks.store import SEAL_KEY
 from tests.deterministic.masked import SEAL_STEPS, MaskAuditor, run_masked_schedule
@@ -298,9 +299,12 @@ def test_revocation_in_a_paused_sealed_round_returns_and_reports_no_rebuild():
     run_without_history(scenario)
 
 
-def test_revoked_member_is_enrolled_again_only_after_the_commit():
+def test_revoked_member_is_not_awaited_and_is_enrolled_again_only_after_the_commit(monkeypatch):
+    monkeypatch.setattr(schedule, "MIN_EXTENSION_SECONDS", schedule.MAX_EXTENSION_SECONDS)
+
     async def scenario(simulation):
         number = await delay_commit(simulation, masks.SEAL_ROUND.path)
+        started_at = simulation.scheduler.now
         simulation.auditor.is_void_justified = True
         simulation.workload.sites[3].node.crash()
         crash_workers(simulation)
@@ -313,6 +317,7 @@ def test_revoked_member_is_enrolled_again_only_after_the_commit():
         site = membership.SiteRecord(name="site-3", credential_id="new", modalities=("text",))
         await operator.call(membership.ADD_SITES, membership.SiteBatch(sites=[site]))
 
+        assert simulation.scheduler.now - started_at < schedule.MAX_EXTENSION_SECONDS / 2
         record = await wait_for_record(simulation, number)
         assert get_hold_reasons(record) == dict.fromkeys(LAST_SITE_BLOCKS, "sealed_site_revoked")
 

@@ -36,6 +36,10 @@ class Schedule:
             self._awaited_until[site] = max(until, self._awaited_until.get(site, until))
             self._cutoff = None
 
+    def cancel_extension(self, sites: Iterable[str]) -> None:
+        for site in sites:
+            self._awaited_until.pop(site, None)
+
     def restart_extension(self) -> None:
         """Grant a whole extension again, because a sealed update cannot count in a later round."""
         self._restart_count += 1
