@@ -1,6 +1,43 @@
 # The independent promise check
 
-The check ran five times, each time by a model that had written none of the code. The newest is first.
+The check ran six times, each time by a model that had written none of the code. The newest is first.
+
+## The sixth check
+
+This covers secure aggregation, `model extend`, and the other changes since 98bd068. **No record showed a wrong value or a
+lost update. Five faults of liveness or reporting were found**, and each fix has a test that fails without it. All runs shared
+one 32-core virtual machine, at load averages of up to 143. A second checker, which imports nothing of the project,
+recomputed each version from the sites' records. It agreed on every complete run, and failed when one update was removed.
+
+| Found by | Fault |
+|---|---|
+| Seed 91,001 | A relayed poll could not be evicted. While only sites could not reach the leader, every update of a continuous site with one connection became stale. |
+| The same run | A lease's release was not relayed, so each fetch by number waited 2 s and left its lease. |
+| Reading | `site revoke` did not return in a paused sealed round. |
+| Reading | After a loss of sealed accumulators, a new enrollment hid a member's revocation from the commit. |
+| Seed 91,004 | A sealed round that had lost its accumulators waited a whole extension for a revoked member. |
+
+| Changed test | Verdict |
+|---|---|
+| The checker's `Extension` event | **Less strict** than the documents. It accepted a refusal that counted the extension toward S, an outcome in the extension's version, and a rollback that kept an appended block's training. All three now fail. |
+| 3c962f0: idle tunnels close only after `site check` | As strict for training. `site join` and `site check` no longer run while tunnels close. |
+
+All real runs were extended. Nested faults are not counted. The runs started from 5a40294 unless a commit is named.
+
+| Seed | Variant | Faults | Versions | Updates | Result |
+|---|---|---|---|---|---|
+| 91,001 | Mixed | 11 | 280, of which 221 were observed | 698 | Timeout: the relayed poll |
+| 91,001 | Mixed, with that fault first and both relay fixes | 4 | 121 | 250 | No violation |
+| 91,002 | Masked | 22 | 160 | 960 | No violation |
+| 91,003 | 19 extensions beside exits and kills, a rollback, a named version, a read-only site and a rotation | 18 | 175 | 513 | No violation |
+| 91,004 | Masked. The leader waits after the seal for a rollback, a revocation, exits or kills. | 6 | 32 | 195 | The harness paused a sealed round, and its enrollments changed the scale. Both are fixed. |
+| 91,004 | The same, after those fixes | 15 | 91 | 547 | Timeout: the revoked member. Not repeated after the fix. |
+| 91,005 | 1 MiB chunks, forced compaction, 4 extensions and a suspended straggler | 22 | 97 | 363 | No violation |
+| 91,006 | Mixed, on 14b079b | 7 | 88 | 324 | No violation |
+
+No deterministic schedule failed: 200 plain ones from seed 9,100,000, 150 combined from 9,200,000 and 150 masked from 9,300,000, and on
+14b079b, 50 masked from 9,500,000 and 35 combined from 9,600,000. They had 3,345 node faults, 3,652 versions and 11,174 updates.
+Not covered: power loss under direct I/O, separate machines, and sites that train appended blocks under random faults.
 
 ## The fifth check
 
