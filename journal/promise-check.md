@@ -15,7 +15,7 @@ recomputed each version from the sites' records. It agreed on every complete run
 | The same run | A lease's release was not relayed, so each fetch by number waited 2 s and left its lease. |
 | Reading | `site revoke` did not return in a paused sealed round. |
 | Reading | After a loss of sealed accumulators, a new enrollment hid a member's revocation from the commit. |
-| Seed 91,004 | A sealed round that had lost its accumulators waited a whole extension for a revoked member. |
+| Seed 91,004 | A sealed round that had lost its accumulators waited a whole extension for a revoked member, or for a site outside the seal whose upload had moved. The first fix covered only the former. |
 
 | Changed test | Verdict |
 |---|---|
@@ -31,7 +31,9 @@ All real runs were extended. Nested faults are not counted. The runs started fro
 | 91,002 | Masked | 22 | 160 | 960 | No violation |
 | 91,003 | 19 extensions beside exits and kills, a rollback, a named version, a read-only site and a rotation | 18 | 175 | 513 | No violation |
 | 91,004 | Masked. The leader waits after the seal for a rollback, a revocation, exits or kills. | 6 | 32 | 195 | The harness paused a sealed round, and its enrollments changed the scale. Both are fixed. |
-| 91,004 | The same, after those fixes | 15 | 91 | 547 | Timeout: the revoked member. Not repeated after the fix. |
+| 91,004 | The same, after those fixes | 15 | 91 | 547 | Timeout: the whole extension |
+| 91,004 | Only that fault, after the first fix | 1 | 4 | 39 | The same timeout |
+| 91,004 | Only that fault, after the second fix | 2 | 21 | 141 | No violation |
 | 91,005 | 1 MiB chunks, forced compaction, 4 extensions and a suspended straggler | 22 | 97 | 363 | No violation |
 | 91,006 | Mixed, on 14b079b | 7 | 88 | 324 | No violation |
 

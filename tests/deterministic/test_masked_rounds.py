@@ -311,6 +311,9 @@ def test_revoked_member_is_not_awaited_and_is_enrolled_again_only_after_the_comm
         await simulation.wait_until(
             lambda: get_open_round(simulation).has_lost_updates, "the accumulators are discarded"
         )
+        context = simulation.cluster.find_leader().service.coordinator.context
+        # A new placement does this for each complete upload, also for one of the next round.
+        context.schedule.extend_for_sites(["non-member"], context.schedule.deadline)
         operator = connect_operator(simulation)
         await operator.call(membership.REVOKE_SITE, membership.SiteName(name="site-3"))
 

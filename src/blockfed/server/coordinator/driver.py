@@ -218,9 +218,8 @@ class Driver:
             and 0 < len(state_store.training_sites) <= len(accepted_sites)
             and accepted_sites.keys() >= state_store.training_sites
         )
-        if state_store.round.has_lost_updates:  # a revoked member cannot resend
-            revoked_sites = state_store.round.sealed_updates.keys() - state_store.sites.keys()
-            self._context.schedule.cancel_extension(revoked_sites)
+        if members := state_store.round.sealed_updates:  # no other site can be accepted
+            self._context.schedule.restrict_extension(members.keys() & state_store.sites.keys())
         return self._context.schedule.get_cutoff(
             now, accepted_sites, is_paused=state_store.state.is_paused, is_complete=is_complete
         )

@@ -36,9 +36,9 @@ class Schedule:
             self._awaited_until[site] = max(until, self._awaited_until.get(site, until))
             self._cutoff = None
 
-    def cancel_extension(self, sites: Iterable[str]) -> None:
-        for site in sites:
-            self._awaited_until.pop(site, None)
+    def restrict_extension(self, sites: Container[str]) -> None:
+        """Stop waiting for every site that is not in `sites`."""
+        self._awaited_until = {s: until for s, until in self._awaited_until.items() if s in sites}
 
     def restart_extension(self) -> None:
         """Grant a whole extension again, because a sealed update cannot count in a later round."""
