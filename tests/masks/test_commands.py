@@ -40,14 +40,14 @@ def ports():
 
 @pytest.fixture
 def start_process():
-    def start(*arguments):
+    def start_command(*arguments):
         process = NodeProcess(list(map(str, arguments)))
         stack.callback(process.kill)
         process.start()
         return process
 
     with ExitStack() as stack:
-        yield start
+        yield start_command
 
 
 def test_three_parties_set_up_the_service_and_replace_its_key(tmp_path, ports, start_process):

@@ -68,7 +68,7 @@ class MaskClient:
         return {key: fault for key, e in envelopes.items() if (fault := faults[e.digest])}
 
     async def seal_round(self, request: SealRequest) -> SealReply:
-        return await self._call(SEAL_ROUND, request, compute_timeout(request))
+        return await self._call_any_node(SEAL_ROUND, request, compute_timeout(request))
 
     async def try_nodes(
         self, nodes: Sequence[Address], send_request: Callable[[Address], Awaitable[Result]]
@@ -86,7 +86,7 @@ class MaskClient:
             raise refusals[0]
         raise RequestError(ErrorCode.NO_QUORUM, f"the mask service is unavailable: {errors[0]}")
 
-    async def _call(
+    async def _call_any_node(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
         return await self.try_nodes(
@@ -94,8 +94,8 @@ class MaskClient:
         )
 
     async def _request_limits(self, _: Envelopes) -> MaskLimits:
-        return await self._call(GET_MASK_LIMITS, Empty(), TIMEOUT_SECONDS)
+        return await self._call_any_node(GET_MASK_LIMITS, Empty(), TIMEOUT_SECONDS)
 
     async def _request_check(self, request: Envelopes) -> dict[Digest, str | None]:
-        reply = await self._call(CHECK_ENVELOPES, request, compute_timeout(request))
+        reply = await self._call_any_node(CHECK_ENVELOPES, request, compute_timeout(request))
         return {e.digest: fault for e, fault in zip(request.envelopes, reply.faults, strict=True)}

@@ -35,9 +35,6 @@ class MaskStore:
     async def read_roster(self) -> Roster:
         return (await self._read_versioned_roster())[1]
 
-    async def add_site(self, site: MaskSite) -> None:
-        await self.change_roster([site], [])
-
     async def change_roster(self, sites: Sequence[MaskSite], removed_names: Sequence[str]) -> None:
         """Add `sites`, or change their weight limits, and remove `removed_names`. Idempotent."""
         while True:
