@@ -60,8 +60,8 @@ A vectorized simulation of 400 sites, without a cluster, selected the settings o
 | 25 x 6 | 0.2 | 0.035 | 1.68 | 0.792 |
 | 25 x 4 | 0.3 | 0.055 | 1.99 | 0.720; 0.810 on seed 4 |
 
-On the cluster, 400 sites reached 0.810 with seed 0. That took 16 minutes of an overloaded machine, so seeds 1 and 2 were
-not run at that size. With 64 sites, seeds 0 to 2 reached 0.807 / 0.810 / 0.811.
+On the cluster, 400 sites reached 0.810 with seed 0. A later run with fresh noise gave 0.824 / 0.809 / 0.848 for
+seeds 0 to 2. With 64 sites, seeds 0 to 2 reached 0.807 / 0.810 / 0.811.
 
 A wrong guess in the benchmark: threads that submit would hide the wait for acceptance. They contended for the interpreter
 lock instead. A site's round took about 0.7 s with 8 steps, against 0.35 s with 6 steps and no threads.

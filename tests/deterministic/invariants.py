@@ -184,6 +184,10 @@ class Auditor:
                 self.void_count += 1
                 if not self.is_void_justified:
                     self._fail("store", "the round was voided after the failure of one node")
+        for key, value in transaction.puts.items():
+            is_discard = BATCH_PREFIX in key and BatchRecord.decode(value).discards_accumulators
+            if is_discard and not self.is_void_justified:
+                self._fail("store", "sealed accumulators were lost with the failure of one node")
         if transaction.deleted_prefixes or any(BATCH_PREFIX in key for key in transaction.puts):
             self._read_heads()
 

@@ -39,6 +39,7 @@ def get_open_round(simulation):
 
 
 def crash_workers(simulation):
+    simulation.auditor.is_void_justified = True
     for node in simulation.cluster.workers:
         simulation.injector.crash_node(node, 1)
 
