@@ -1,7 +1,7 @@
 """Masked rounds on real processes, with real clients."""
 
 import secrets
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from unittest import mock
 
 import numpy as np
@@ -59,12 +59,24 @@ class MaskedFederation:
         return declaration.replace(encoding=Encoding.MASKED, norms={"fusion": 1})
 
 
-@pytest.fixture(scope="module")
-def masked(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("masked")
+@contextmanager
+def start_federation(directory):
     inputs = write_inputs(directory, fusion=SECTION)
     with LocalCluster(*inputs, directory, 1, 3) as cluster, ExitStack() as stack:
         yield MaskedFederation(cluster, stack)
+
+
+@pytest.fixture(scope="module")
+def masked(tmp_path_factory):
+    with start_federation(tmp_path_factory.mktemp("masked")) as federation:
+        yield federation
+
+
+@pytest.fixture
+def unshared_federation(tmp_path):
+    """For a test whose norms would change the guard's limit for later tests."""
+    with start_federation(tmp_path) as federation:
+        yield federation
 
 
 @pytest.mark.parametrize("indexes", [(0, 1, 2), (4, 2, 0), (3, 1, 4, 0), (4, 3, 2, 1, 0)])
@@ -171,7 +183,8 @@ def test_ledger_has_the_weights_that_the_sites_applied(masked):
     assert weights == pytest.approx([2000 / 2**0.5, 2000, limit])
 
 
-def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(masked):
+def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(unshared_federation):
+    masked = unshared_federation
     base = masked.fetch_version()
     for index in range(1, SITE_COUNT):
         masked.submit_update(index, 10, add_noise(base, index, scale=1e-5))
