@@ -22,10 +22,11 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.protocol.sites import Outcome
 from blockfed.site.budget import BudgetLedger
+from blockfed.site.delivery import PendingUpdate
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.exit_hook import exit_handlers
 from blockfed.site.rounds import RoundInfo, fetch_round_info
-from blockfed.site.site import PendingUpdate, Site
+from blockfed.site.site import Site
 
 TRANSFER_THREAD_COUNT = 4
 # Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.

@@ -11,65 +11,36 @@ from typing import Any
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
-from blockfed.concurrency import cancel_tasks, run_all, run_until_first
+from blockfed.concurrency import cancel_tasks, run_all
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
-from blockfed.model.schema import format_names
-from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.evaluation import REPORT_EVALUATION, EvaluationRequest
 from blockfed.protocol.sites import (
-    POLL_SECONDS,
     SUBMIT_UPDATE,
     Declaration,
-    Outcome,
     Refusal,
     SubmitRequest,
-    Telemetry,
     select_refusal,
 )
 from blockfed.site.attestation import read_attestation
 from blockfed.site.budget import BudgetLedger
+from blockfed.site.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.delta import DeltaEncoder
-from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.masking import fetch_masking_parameters
-from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
-from blockfed.site.persistence import UpdatePersister
+from blockfed.site.outbox import Outbox, OutboxEntry
 from blockfed.site.policy import PolicyError, read_policy, write_default_policy
-from blockfed.site.precision import PrecisionSelector, RateSample, list_precisions
+from blockfed.site.precision import PrecisionSelector, list_precisions
 from blockfed.site.update_builder import UpdateBuilder
-from blockfed.site.upload import UpdateSender
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5
-RESEND_TIMEOUT_SECONDS = 5
 
 logger = logging.getLogger(__name__)
-
-
-class PendingUpdate:
-    """An update that is being sent in the background."""
-
-    def __init__(self, entry: OutboxEntry, *, is_resumed: bool) -> None:
-        self.entry = entry
-        self.declaration = entry.declaration
-        self.is_resumed = is_resumed  # an earlier process submitted it
-        self.size_ratios: tuple[float, ...] = ()  # of each more exact allowed encoding to its own
-        self.sender: UpdateSender | None = None
-        self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
-        self.task: asyncio.Task[Outcome]
-
-    async def wait_until_accepted(self) -> None:
-        await self.accepted_or_done.wait()
-        if self.task.done():
-            self.task.result()
-
-    async def wait_until_committed(self) -> Outcome:
-        return await asyncio.shield(self.task)
 
 
 class Site:
@@ -79,8 +50,6 @@ class Site:
         leader: LeaderClient,
         on_layout: Callable[[Layout], None] = lambda _: None,
     ) -> None:
-        self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
-        self.duty_cycle_meter = DutyCycleMeter()
         self._directory = directory
         self._leader = leader
         leader.attestation = read_attestation(directory)
@@ -95,16 +64,26 @@ class Site:
         self._profile: Profile | None = None
         self._fetcher: VersionFetcher | None = None
         self._selector = PrecisionSelector(leader)
+        self._delivery = UpdateDelivery(
+            leader,
+            self._outbox,
+            self._egress,
+            self._selector,
+            self.get_profile,
+            lambda: self._profile,
+        )
+        self.pending_updates = self._delivery.pending_updates
+        self.duty_cycle_meter = self._delivery.duty_cycle_meter
 
     async def resume_updates(self) -> None:
         for entry in self._outbox.load_entries():
-            self._start_update(entry, None)
+            self._delivery.start_update(entry, None)
 
     async def persist_updates(self) -> bool:
         """Return True once no accepted or resumed update needs this process any longer."""
         updates = self.pending_updates.values()
         updates_to_persist = [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
-        return all(await run_all(map(self._persist_update, updates_to_persist)))
+        return all(await run_all(map(self._delivery.persist_update, updates_to_persist)))
 
     async def close(self) -> None:
         await cancel_tasks(update.task for update in self.pending_updates.values())
@@ -271,7 +250,7 @@ class Site:
         storing = asyncio.create_task(
             asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
         )
-        update = self._start_update(entry, on_progress, storing)
+        update = self._delivery.start_update(entry, on_progress, storing)
         size = max(sizes[precision], 1)
         update.size_ratios = tuple(other / size for other in sizes.values() if other > size)
         await asyncio.shield(storing)
@@ -293,124 +272,6 @@ class Site:
         """Return `layout`, unless the profile has an extension after version `version_number`."""
         known = self._profile.layout if self._profile else layout
         return known if any(e.version_number > version_number for e in known.extensions) else layout
-
-    async def _persist_update(self, update: PendingUpdate) -> bool:
-        async def wait_until_final() -> bool:
-            await asyncio.wait([update.task])
-            return True
-
-        async def authorize_update() -> Profile:
-            profile = await self.get_profile()
-            self._egress.authorize_update(profile, update.entry, update.is_resumed)
-            return profile
-
-        accepted = update.accepted_or_done
-        persister = UpdatePersister(self._leader, authorize_update, update.entry, accepted)
-        async with contextlib.AsyncExitStack() as stack:
-            # A second connection from each of thousands of exiting sites would overload the leader.
-            if update.sender and self._leader.poll_seconds > POLL_SECONDS:
-                await stack.enter_async_context(update.sender.suspend_polls())
-            if not await run_until_first(wait_until_final(), persister.persist_update()):
-                return False
-        with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
-            await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
-        return True
-
-    def _start_update(
-        self,
-        entry: OutboxEntry,
-        on_progress: ProgressCallback | None,
-        storing: asyncio.Task[OutboxEntry] | None = None,
-    ) -> PendingUpdate:
-        update_id = entry.declaration.update_id
-        if update_id in self.pending_updates:
-            return self.pending_updates[update_id]
-        update = self.pending_updates[update_id] = PendingUpdate(entry, is_resumed=storing is None)
-
-        def finish_update(task: asyncio.Task[Outcome]) -> None:
-            del self.pending_updates[update_id]
-            update.accepted_or_done.set()
-            if not task.cancelled() and (error := task.exception()):
-                level = logging.WARNING if isinstance(error, PolicyError) else logging.INFO
-                logger.log(level, "update %s failed: %s", update_id, error)
-
-        update.task = asyncio.create_task(self._send_update(update, entry, on_progress, storing))
-        update.task.add_done_callback(finish_update)
-        return update
-
-    async def _send_update(
-        self,
-        update: PendingUpdate,
-        entry: OutboxEntry,
-        on_progress: ProgressCallback | None,
-        storing: asyncio.Task[OutboxEntry] | None,
-    ) -> Outcome:
-        async def wait_until_stored() -> None:
-            if storing:
-                await asyncio.shield(storing)
-
-        if storing and entry.declaration.envelope:  # a sealed round takes no second mask
-            entry = update.entry = await asyncio.shield(storing)
-
-        def authorize_update() -> None:
-            self._egress.authorize_update(self._profile or profile, entry, update.is_resumed)
-
-        profile = await self.get_profile()
-        layout = profile.layout
-        if max(entry.record.checksums, default=-1) >= len(layout.chunks):
-            self._outbox.remove_entry(entry)
-            detail = "a restore has removed the model extension that the update belongs to"
-            raise UpdateRefusedError(RefusalReason.UNKNOWN_BASE_VERSION, detail)
-        # The sender's rate counts the bytes of the schema's encoding, and a sample those sent.
-        schema_bytes = sum(layout.chunks[i].max_upload_bytes for i in entry.record.checksums)
-        sent_bytes, sample = entry.estimate_size(layout), self._selector.sample
-        estimated_rate = None
-        if sample and sample.predicts_duration(sent_bytes):
-            estimated_rate = schema_bytes / sample.estimate_seconds(sent_bytes) or None
-        duty_cycle = None if update.is_resumed else self.duty_cycle_meter.end_interval()
-
-        def get_measured_sample() -> RateSample | None:
-            rate = sender.bytes_per_second
-            if not rate or rate == estimated_rate:
-                return None
-            return RateSample(sent_bytes, schema_bytes / rate)
-
-        def build_telemetry() -> Telemetry | None:
-            measured = get_measured_sample()
-            link_rate = sent_bytes / measured.seconds if measured and sent_bytes else None
-            return self._egress.build_telemetry(entry.declaration, duty_cycle, link_rate)
-
-        sender = update.sender = UpdateSender(
-            self._leader,
-            layout,
-            entry,
-            on_progress,
-            estimated_rate,
-            wait_until_stored,
-            entry.record.checksums,
-            authorize_update,
-            build_telemetry,
-        )
-        try:
-            authorize_update()
-            await sender.wait_until_accepted()
-            self._selector.sample = get_measured_sample() or self._selector.sample
-            update.accepted_or_done.set()
-            outcome = await sender.wait_until_committed()
-        except (UpdateRefusedError, CorruptOutboxError, PolicyError):
-            await wait_until_stored()
-            self._outbox.remove_entry(entry)
-            raise
-        await wait_until_stored()
-        await asyncio.to_thread(self._outbox.remove_entry, entry)
-        if outcome.blocks_below_threshold:
-            logger.warning(
-                "version %d held blocks %s: their sites are below the example threshold. %s",
-                outcome.version_number,
-                format_names(outcome.blocks_below_threshold),
-                REMEDIES,
-            )
-        return outcome
 
     async def _report_fault(self, declaration: Declaration, fault: Refusal) -> Refusal:
         """Let the coordinator record the refusal, and name a fault of higher precedence."""
