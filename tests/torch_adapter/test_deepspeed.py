@@ -12,6 +12,7 @@ from torch import distributed
 
 from blockfed import Client
 from blockfed.torch import join_continuously
+from blockfed.torch.optimizers import find_master_parameters
 from tests.torch_adapter.step_model import COUNTS, ELEMENT_COUNT, TIMEOUT, StepFederation, StepModel
 
 RANK_COUNT = 2
@@ -35,6 +36,9 @@ def run_rank(directory, site_directory, stage):
     optimizer = torch.optim.SGD(model.parameters(), lr=1)
     engine, *_ = deepspeed.initialize(model=model, optimizer=optimizer, config=config)
     with join_continuously(engine, site_directory, COUNTS, timeout=TIMEOUT) as site:
+        [partition] = optimizer.param_groups[0]["params"]
+        trained_ids = set(map(id, find_master_parameters(model)[id(partition)]))
+        assert trained_ids == set(map(id, model.parameters()))
         engine.backward(engine(rank))
         engine.step()
         site.finish_step()

@@ -76,6 +76,30 @@ def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterat
                 start += segment.numel()
 
 
+def find_master_parameters(model: nn.Module) -> dict[int, list[Tensor]]:
+    """Return, by its ID, the parameters of `model` that each master tensor of an optimizer trains.
+
+    Call it while the masters agree with `model`, as after a load. A DeepSpeed partition stands for
+    its whole parameter group, so that every rank finds the same parameters.
+    """
+    masters = {
+        key: [copy.parameter for copy in copies]
+        for key, copies in match_master_weights(model).items()
+    }
+    groups: dict[int, list[Tensor]] = defaultdict(list)  # by the address of their flat buffer
+    partition_groups = {}
+    for parameter in (x for x in model.parameters() if hasattr(x, "_hp_mapping")):
+        group = groups[_get_storage_address(parameter)]
+        group.append(parameter)
+        for copy in _find_deepspeed_copies(parameter):
+            partition_groups[_get_storage_address(copy.values)] = group
+    for optimizer in _registry.list_optimizers() if groups else ():
+        for tensor in list_parameters(optimizer):
+            if type(tensor) is Tensor and _get_storage_address(tensor) in partition_groups:
+                masters[id(tensor)] = partition_groups[_get_storage_address(tensor)]
+    return masters
+
+
 def match_master_weights(model: nn.Module) -> dict[int, list[WeightCopy]]:
     """Return, by its ID, the parameters that each master tensor holds in sequence.
 
@@ -142,6 +166,10 @@ class _ParameterMatcher:
                 if shape in (None, parameter.shape) and _rounds_to(segment, values):
                     return WeightCopy(candidates.pop(index), segment)
         return None
+
+
+def _get_storage_address(tensor: Tensor) -> int:
+    return tensor.untyped_storage().data_ptr()
 
 
 def _select_segment(master: Tensor, start: int, values: Tensor) -> Tensor:
