@@ -1,12 +1,20 @@
 """A client of a large model transfers on several threads. These tests lower that limit."""
 
+import asyncio
 import functools
 import threading
+from concurrent.futures import wait
 
+import numpy as np
 import pytest
 
 from blockfed import BlockfedError, Client
+from blockfed.client import chunk_io
+from blockfed.client.fetch import VersionFetcher
+from blockfed.client.version_cache import VersionCache
+from blockfed.protocol.errors import ErrorCode, RequestTimeoutError
 from blockfed.site import client as client_module
+from blockfed.transport import transfers
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 
 
@@ -84,3 +92,47 @@ def test_close_ends_the_threads_during_a_transfer(federation):
     for thread in threads - earlier_threads:
         thread.join(TIMEOUT)
         assert not thread.is_alive()
+
+
+def test_fetch_does_not_retry_while_an_abandoned_thread_writes(federation, monkeypatch):
+    client, reader = federation.add_clients(2)
+    expected = reader.fetch_version(timeout=TIMEOUT).tensors
+    stalled, retry_due, released = threading.Event(), threading.Event(), threading.Event()
+    write_chunk, first_call = chunk_io.write_chunk, threading.Lock()
+
+    def stall_first_write(*arguments):
+        if first_call.acquire(blocking=False):
+            stalled.set()
+            released.wait(TIMEOUT)
+        return write_chunk(*arguments)
+
+    async def time_out_first_attempt(*_):
+        while retry_due.is_set() or not stalled.is_set():
+            await asyncio.sleep(0.01)
+        retry_due.set()
+        raise RequestTimeoutError(ErrorCode.UNREACHABLE, "silent")  # the retry asks the replicas
+
+    monkeypatch.setattr(chunk_io, "write_chunk", stall_first_write)
+    monkeypatch.setattr(VersionFetcher, "_detect_lost_worker", time_out_first_attempt)
+    monkeypatch.setattr(transfers, "CANCELLATION_TIMEOUT_SECONDS", 0.01)
+    fetch = client.start_fetch()
+    try:
+        assert retry_due.wait(TIMEOUT)
+        assert not wait([fetch], timeout=2).done
+    finally:
+        released.set()
+
+    np.testing.assert_equal(fetch.result(TIMEOUT).tensors, expected)
+
+
+def test_version_with_a_missing_chunk_is_not_exposed(federation, monkeypatch):
+    (client,) = federation.add_clients(1)
+    begin_version = VersionCache.begin_version
+
+    async def omit_first_chunk(*arguments):
+        return list(await begin_version(*arguments))[1:]
+
+    monkeypatch.setattr(VersionCache, "begin_version", omit_first_chunk)
+
+    with pytest.raises(OSError, match=r"chunk 0 of version \d+ was not loaded"):
+        client.fetch_version(timeout=TIMEOUT)

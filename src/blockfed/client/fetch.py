@@ -23,6 +23,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.threaded import wait_for_abandoned_transfers
 from blockfed.transport.transfers import (
     STALL_CHECK_SECONDS,
     TRANSFER_TIMEOUT_SECONDS,
@@ -197,6 +198,8 @@ class VersionFetcher:
                 logger.info("download of version %d failed: %s", offer.version.number, error)
                 policy.record_failure(offer, error)
                 await backoff.sleep()
+                # Such a thread still writes to `sink`, and to the tensors that it will expose.
+                await wait_for_abandoned_transfers(self._leader.network)
                 continue
             finally:
                 if progress.completed_bytes > cached_bytes:
@@ -308,12 +311,14 @@ class VersionFetcher:
                 revisions.append(Revision(stored.digest, source, chunk, stored.list_steps(chunk)))
             chunks_by_digest[stored.digest].append(chunk)
 
-        has_ended = False  # afterwards, a retry may select another version in `sink`
+        has_ended = False  # afterwards, an abandoned thread neither stores nor reports progress
 
         async def store_chunks(digest: Digest, payload: memoryview) -> None:
-            for chunk in () if has_ended else chunks_by_digest[digest]:
-                await sink.store_chunk(chunk, payload)
-                progress.add_bytes(chunk.size)
+            for chunk in chunks_by_digest[digest]:
+                if not has_ended:
+                    await sink.store_chunk(chunk, payload)
+                if not has_ended:
+                    progress.add_bytes(chunk.size)
 
         try:
             with short_switch_interval:

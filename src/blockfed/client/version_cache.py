@@ -158,6 +158,9 @@ class VersionCache:
     ) -> Version:
         blocks = [self._layout.blocks[name] for name in block_names]
         buffer, checksums = self._buffer, self._buffer.checksums
+        if missing := self._list_unloaded_chunks([c for block in blocks for c in block.chunks]):
+            detail = f"chunk {missing[0].index} of version {version.number} was not loaded"
+            raise OSError(errno.EIO, detail)
         tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
         revisions = {name: manifest.blocks[name].revision for name in block_names}
         return Version(version.number, version.digest, revisions, tensors, self._file, checksums)

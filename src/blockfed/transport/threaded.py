@@ -36,6 +36,7 @@ class TransferThread(threading.Thread):
         super().__init__(name="blockfed-transfer", daemon=True)
         self.network = network
         self.loop = asyncio.new_event_loop()
+        self.cancelled_transfers: set[asyncio.Future[object]] = set()  # that have not ended yet
         self._stop_requested = asyncio.Event()
         self.start()
 
@@ -50,7 +51,8 @@ class TransferThread(threading.Thread):
         """Run `transfer` on this thread, for a caller on another one.
 
         As with a local task, a cancellation returns only once `transfer` has ended, so that it
-        shares no state with a retry. A second cancellation abandons it.
+        shares no state with a retry. A second cancellation abandons it; the caller must then
+        await `wait_for_abandoned_transfers` before it uses that state again.
         """
         tasks: list[asyncio.Task[Result]] = []
         completion: Future[object] = Future()
@@ -66,6 +68,8 @@ class TransferThread(threading.Thread):
         try:
             await asyncio.wait(waiters)
         except asyncio.CancelledError:
+            self.cancelled_transfers.add(waiters[0])
+            waiters[0].add_done_callback(self.cancelled_transfers.discard)
             with contextlib.suppress(RuntimeError):  # the loop is closed, so the task has ended
                 self.loop.call_soon_threadsafe(lambda: tasks[0].cancel())
             await asyncio.wait(waiters)
@@ -114,3 +118,10 @@ async def run_transfer(
     if not (isinstance(network, ThreadedNetwork) and network.threads):
         return await transfer(network)
     return await network.select_thread(address, stream_index).run_transfer(transfer)
+
+
+async def wait_for_abandoned_transfers(network: Network) -> None:
+    """Return once every transfer that was cancelled before this call has ended on its thread."""
+    threads = network.threads if isinstance(network, ThreadedNetwork) else ()
+    if transfers := [transfer for thread in threads for transfer in thread.cancelled_transfers]:
+        await asyncio.wait(transfers)

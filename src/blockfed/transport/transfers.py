@@ -51,7 +51,8 @@ async def run_transfers(
     fixed, and shrinks towards the end. If a stream is refused or broken while another to its
     address runs, that one repeats the batch.
     With `list_alternates`, other workers take over a straggler's last items.
-    `transfer` runs on several threads, and on none once this has returned.
+    `transfer` runs on several threads, and on none once this has returned. If this raises, a
+    thread that a disk blocks may still run it, until `wait_for_abandoned_transfers` returns.
     On a site's long path, a count that adapts to the throughput replaces `stream_count`.
     """
     controller: StreamCountController | None = None
