@@ -7,6 +7,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
+from blockfed.site.cancellation import UpdateCancelledError
 from blockfed.site.client import Client, Submission
 from blockfed.site.dry_run import DryRun, UpdatePreview
 from blockfed.site.policy import PolicyError
@@ -24,6 +25,7 @@ __all__ = [
     "RequestError",
     "RoundInfo",
     "Submission",
+    "UpdateCancelledError",
     "UpdatePreview",
     "UpdateRefusedError",
     "Version",

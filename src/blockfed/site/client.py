@@ -265,10 +265,15 @@ class Client(VersionReader):
         lookup_tables: Collection[str] = (),
         timeout: float | None = None,
         on_progress: ProgressCallback | None = None,
+        is_cancelled: Callable[[], bool] | None = None,
     ) -> Submission:
         """Like `submit_update`, but return once the update is in the outbox.
 
         `tensors` may change from then on. The upload continues in the background.
+
+        A masked or differentially private update first waits for the leader. Once `is_cancelled()`
+        is true, such a wait raises `UpdateCancelledError`, and nothing is stored or sent. Unlike
+        `timeout`, it never interrupts the encoding. It is polled on the client's thread.
         """
         update = self._site.submit_update(
             base,
@@ -280,6 +285,7 @@ class Client(VersionReader):
             lookup_tables,
             step_count,
             trained_counts,
+            is_cancelled,
         )
         return Submission(self, self.run_coroutine(update, timeout))
 

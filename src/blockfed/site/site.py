@@ -21,12 +21,14 @@ from blockfed.protocol.evaluation import REPORT_EVALUATION, EvaluationRequest
 from blockfed.protocol.sites import (
     SUBMIT_UPDATE,
     Declaration,
+    MaskingParameters,
     Refusal,
     SubmitRequest,
     select_refusal,
 )
 from blockfed.site.attestation import read_attestation
 from blockfed.site.budget import BudgetLedger
+from blockfed.site.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
@@ -190,9 +192,10 @@ class Site:
         lookup_tables: Collection[str] = (),
         step_count: int | None = None,
         trained_counts: Mapping[str, int] | None = None,
+        is_cancelled: Callable[[], bool] | None = None,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
-        profile = await self.get_profile()
+        profile = await run_until_cancelled(self.get_profile(), is_cancelled)
         layout = profile.layout
         builder = UpdateBuilder(
             self._directory,
@@ -205,9 +208,7 @@ class Site:
             step_count,
             trained_counts,
         )
-        masking = await fetch_masking_parameters(self._directory, self._leader, profile)
-        if self._ledger:
-            await self._ledger.synchronize_charges(self._leader, profile.feature_level)
+        masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             return builder.encode_update(self._outbox, base, precision, masking)
@@ -215,12 +216,12 @@ class Site:
         async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
             nonlocal base
             if base.file is None:
-                base = await self.reopen_version(base.id)
+                base = await run_until_cancelled(self.reopen_version(base.id), is_cancelled)
             try:
                 encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
             except CorruptBaseError as error:
                 logger.warning("%s; downloading it again", error.strerror)
-                base = await self.reopen_version(base.id)
+                base = await run_until_cancelled(self.reopen_version(base.id), is_cancelled)
                 encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
             if fault := select_refusal(encoder.faults):
                 refusal = await self._report_fault(entry.declaration, fault)
@@ -232,7 +233,9 @@ class Site:
         entry, temporary_path = await write_draft(precision := precisions[0])
         sizes = {other: entry.estimate_size(layout, other) for other in precisions}
         if len(set(sizes.values())) > 1:
-            precision = await self._selector.select_precision(sizes)
+            with contextlib.suppress(UpdateCancelledError):  # the draft is stored as it is
+                selection = self._selector.select_precision(sizes)
+                precision = await run_until_cancelled(selection, is_cancelled)
         if precision is not precisions[0]:
             await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
             entry, temporary_path = await write_draft(precision)
@@ -267,6 +270,13 @@ class Site:
         errors = [owner.last_error for owner in (self._fetcher, *senders) if owner]
         causes = [*filter(None, errors), *(f"the update is {sender.state}" for sender in senders)]
         return str(causes[0]) if causes else None
+
+    async def _prepare_privacy(self, profile: Profile) -> MaskingParameters | None:
+        """Read what a masked or differentially private update needs from the leader."""
+        masking = await fetch_masking_parameters(self._directory, self._leader, profile)
+        if self._ledger:
+            await self._ledger.synchronize_charges(self._leader, profile.feature_level)
+        return masking
 
     def _select_newest_layout(self, layout: Layout, version_number: int) -> Layout:
         """Return `layout`, unless the profile has an extension after version `version_number`."""
