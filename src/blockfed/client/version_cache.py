@@ -41,6 +41,9 @@ class Version:
     # The stored values. They are read by chunk, because a second copy doubles resident memory.
     file: ChunkFile | None = field(repr=False)  # None in a copy
     checksums: dict[int, int] = field(default_factory=dict, repr=False)  # of `file`, by chunk index
+    # By block. Unlike its revision, it is constant while only the block's buffers change.
+    parameter_digests: dict[str, str] = field(default_factory=dict, repr=False)
+    extension_numbers: tuple[int, ...] = ()  # the versions that only extended the model
 
     def __getstate__(self) -> dict[str, Any]:
         """A copied descriptor number could later refer to another version's file."""
@@ -49,6 +52,10 @@ class Version:
     @property
     def id(self) -> VersionId:
         return VersionId(number=self.number, digest=self.digest)
+
+    def count_rounds_since(self, number: int) -> int:
+        """Return the staleness of the base `number`, to which an extension does not add."""
+        return self.number - number - sum(other > number for other in self.extension_numbers)
 
     def read_values(self, chunk: Chunk) -> Values:
         """Return the stored float32 values of a trainable chunk, or raise `CorruptBaseError`."""
@@ -163,7 +170,14 @@ class VersionCache:
             raise OSError(errno.EIO, detail)
         tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
         revisions = {name: manifest.blocks[name].revision for name in block_names}
-        return Version(version.number, version.digest, revisions, tensors, self._file, checksums)
+        digests = {name: self._compute_parameter_digest(name) for name in block_names}
+        numbers = tuple(extension.version_number for extension in manifest.extensions)
+        contents = revisions, tensors, self._file, checksums, digests, numbers
+        return Version(version.number, version.digest, *contents)
+
+    def _compute_parameter_digest(self, block: str) -> str:
+        chunks = (x for x in self._layout.blocks[block].chunks if x.is_parameter_of([block]))
+        return compute_digest("".join(self._expected[x.index].digest for x in chunks).encode())
 
     def _open_file(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]

@@ -2,7 +2,7 @@
 
 import contextlib
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import wait
 from typing import Any, TypeVar
 
@@ -96,14 +96,21 @@ class RankGroup:
         if self._host_copy:
             self._host_copy.gather_after_interruption()
 
-    def broadcast_state(self) -> None:
-        """Copy the owner's `module` to every rank's model, one tensor at a time."""
+    def broadcast_state(self, paths: Collection[str] | None = None) -> None:
+        """Copy the owner's `module` to every rank's model, one tensor at a time.
+
+        `paths` names the tensors that the owner has written, if those are known.
+        """
         if self._host_copy:
             self._host_copy.scatter_changes()
         if self._host_copy or self._group is None:
             return
         writer = TensorWriter(self.module)
-        for tensor in get_state_tensors(self.module).values():
+        tensors = list(get_state_tensors(self.module).values())
+        if paths is not None:
+            named_tensors = (*self.module.named_parameters(), *self.module.named_buffers())
+            tensors = [tensor for path, tensor in named_tensors if path in paths]
+        for tensor in tensors:
             content = tensor.detach().clone(memory_format=torch.contiguous_format)
             distributed.broadcast(content, self._ranks[0], self._group)
             writer.write_tensor(tensor, content)  # on the owner too, so that all copies stay equal
