@@ -1,3 +1,4 @@
+import functools
 import json
 import math
 import sys
@@ -21,6 +22,7 @@ from blockfed.site.budget_accountant import compute_epsilon, count_steps
 from blockfed.site.policy import PolicyError
 from blockfed.torch.dp import PrivateTrainer
 from blockfed.torch.dp_random import sample_indexes, sample_noise
+from blockfed.torch.weight_copies import copy_tensors
 from tests.privacy.dp_support import (
     DELTA,
     EPSILON,
@@ -239,7 +241,8 @@ def test_normalization_statistics_are_refused(directory, layer, message):
 
 
 @pytest.mark.usefixtures("without_randomness")
-def test_rows_that_are_not_patients_are_refused(directory):
+@pytest.mark.parametrize("max_batch_size", [1, 64])
+def test_records_on_the_first_axis_are_clipped_by_patient(directory, max_batch_size):
     model, patients = create_model(), torch.randn(7, 5, 4)
 
     def compute_flattened_losses(batch):
@@ -247,11 +250,109 @@ def test_rows_that_are_not_patients_are_refused(directory):
 
     with pytest.raises(ConfigurationError, match="one loss for each patient"):
         create_trainer(model, directory, patients, lambda batch: model(batch).mean()).take_step()
-    with pytest.raises(ConfigurationError, match="35 rows for 7 patients"):
-        create_trainer(model, directory, patients, compute_flattened_losses).take_step()
-    trainer = create_trainer(model, directory, patients, compute_flattened_losses, max_batch_size=1)
+    trainer = create_trainer(
+        model, directory, patients, compute_flattened_losses, max_batch_size=max_batch_size
+    )
     expected = compute_clipped_sum(model, patients, compute_flattened_losses)
     assert_close(measure_gradient_sum(model, trainer), expected, atol=1e-4, rtol=0)
+
+
+def call_layer_on_a_subset(model, batch):
+    indexes = (batch[:, 0] > 0).nonzero()[:, 0]
+    return model(batch).index_add(0, indexes, model(batch[indexes] ** 2))[:, 0]
+
+
+def call_layer_on_sorted_rows(model, batch):
+    order = batch[:, 0].argsort()
+    return model[2](model[0](batch[order]).tanh()[order.argsort()])[:, 0]
+
+
+def use_weight_outside_its_layer(model, batch):
+    return model[2](nn.functional.linear(batch, model[0].weight))[:, 0]
+
+
+def omit_last_call_from_the_loss(model, batch):
+    return (model(batch)[:, 0], model(-batch))[0]
+
+
+def call_layer_in_evaluation_mode(model, batch):
+    return model.eval()(batch)[:, 0]
+
+
+@pytest.mark.usefixtures("without_randomness")
+@pytest.mark.parametrize(
+    "forward",
+    [
+        call_layer_on_a_subset,
+        call_layer_on_sorted_rows,
+        use_weight_outside_its_layer,
+        omit_last_call_from_the_loss,
+        call_layer_in_evaluation_mode,
+    ],
+)
+def test_each_patient_is_clipped_alone_whatever_the_layer_calls(directory, forward):
+    model, patients = create_model(), torch.randn(9, 4)
+    patients[0] *= 1e4  # its gradient must not hide an error in the others
+    compute_losses = functools.partial(forward, model)
+    expected = compute_clipped_sum(model, patients, compute_losses)
+
+    trainer = create_trainer(model, directory, patients, compute_losses)
+
+    assert_close(measure_gradient_sum(model, trainer), expected, atol=1e-4, rtol=0)
+
+
+@pytest.mark.usefixtures("without_randomness")
+def test_layer_that_is_unfrozen_for_a_second_trainer_trains_in_batches(directory):
+    model, patients, batch_sizes = create_model(), torch.randn(7, 4), []
+
+    def compute_losses(batch):
+        batch_sizes.append(len(batch))
+        return model(batch)[:, 0]
+
+    model[0].requires_grad_(False)
+    assert create_trainer(model, directory, patients, compute_losses).take_step()
+    model[0].requires_grad_(True)
+    expected = compute_clipped_sum(model, patients, lambda batch: model(batch)[:, 0])
+    trainer = create_trainer(model, directory, patients, compute_losses)
+
+    assert_close(measure_gradient_sum(model, trainer), expected, atol=1e-4, rtol=0)
+    assert batch_sizes == [7, 7]
+
+
+@pytest.mark.usefixtures("without_randomness")
+def test_gradient_is_clipped_under_autocast(directory):
+    model = nn.Linear(2, 1, bias=False)
+
+    def compute_losses(batch):
+        with torch.autocast("cpu", torch.bfloat16):
+            return model(batch)[:, 0].float()
+
+    patients = torch.tensor([[0.89453125, 3.890625]] * 2)
+    trainer = create_trainer(model, directory, patients, compute_losses)
+
+    assert measure_gradient_sum(model, trainer).norm().item() == pytest.approx(2, abs=1e-4)
+
+
+def test_optimizer_state_that_is_loaded_after_the_trainer_is_refused(directory):
+    model, earlier_model = create_model(), create_model()
+    optimizer, earlier_optimizer = (
+        torch.optim.SGD(x.parameters(), lr=1, momentum=0.9) for x in (model, earlier_model)
+    )
+    earlier_model(torch.randn(4)).backward()
+    earlier_optimizer.step()
+    trainer = PrivateTrainer(
+        model, optimizer, [], model, directory, sample_rate=0.25, planned_step_count=12
+    )
+    assert trainer.take_step()
+    optimizer.load_state_dict(optimizer.state_dict())
+    assert trainer.take_step()
+
+    optimizer.load_state_dict(earlier_optimizer.state_dict())
+    copy_tensors({"bias": torch.zeros(1)}, {"bias": model[2].bias}, model)  # as in a load
+
+    with pytest.raises(PolicyError, match="pass a new optimizer"):
+        trainer.take_step()
+    assert count_charged_steps(directory) == 2
 
 
 def test_optimizer_with_momentum_is_refused(directory):

@@ -1,9 +1,8 @@
 """Patient-level DP-SGD for both training loops. See docs/differential-privacy.md."""
 
-import functools
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -16,7 +15,7 @@ from blockfed.site.budget import BudgetLedger
 from blockfed.site.budget_accountant import calibrate_mechanism
 from blockfed.site.counts import validate_count
 from blockfed.site.policy import PolicyError
-from blockfed.torch.dp_guard import ModelGuard
+from blockfed.torch.dp_guard import OPTIMIZER_STATE_MESSAGE, ModelGuard, walk_optimizer_state
 from blockfed.torch.dp_random import sample_indexes
 from blockfed.torch.steps import list_parameters
 from blockfed.torch.termination import termination
@@ -81,13 +80,14 @@ class PrivateTrainer:
         self._compute_losses, self._collate_fn = compute_losses, collate_fn
         self._max_batch_size = max_batch_size
         self._gradients = ClippedGradients(model, optimizer, self.noise_multiplier, max_grad_norm)
-        self._guard = ModelGuard(model, self._ledger, mechanism)
+        self._guard = ModelGuard(model, optimizer, self._ledger, mechanism)
         self._has_logged_stop = False
 
     def take_step(self) -> bool:
         """Charge the budget durably, then train. Returns False, without a step, at the budget."""
         mechanism = self._guard.mechanism
         self._gradients.validate_model()
+        self._guard.verify_optimizer()
         if not self._ledger.charge_step(mechanism):
             if not self._has_logged_stop:
                 logger.warning("the privacy budget is spent, so this site takes no further step")
@@ -97,7 +97,7 @@ class PrivateTrainer:
         self._gradients.reset_sums()
         for start in range(0, len(indexes), self._max_batch_size):
             part = indexes[start : start + self._max_batch_size]
-            self._gradients.add_batch(functools.partial(self._run_batch, part), len(part))
+            self._gradients.add_batch(self._run_batch, part)
         self._gradients.set_noisy_gradients(self._expected_batch_size)
         with termination.defer_exit(), self._guard.allow_changes():
             self._optimizer.step()
@@ -107,7 +107,7 @@ class PrivateTrainer:
         """Return the epsilon of every step in the site's ledger, at the policy's delta."""
         return self._ledger.compute_spent_epsilon()
 
-    def _run_batch(self, indexes: list[int]) -> Tensor:
+    def _run_batch(self, indexes: Sequence[int]) -> Tensor:
         return self._compute_losses(self._collate_fn([self._patients[i] for i in indexes]))
 
 
@@ -120,9 +120,5 @@ def _validate_optimizer(model: nn.Module, optimizer: torch.optim.Optimizer) -> N
         raise ConfigurationError("the optimizer has parameters that are not in the model")
     if not any(parameter.requires_grad for parameter in parameters):
         raise ConfigurationError("the optimizer has no parameter that requires a gradient")
-    values = (value for state in optimizer.state.values() for value in state.values())
-    if any(isinstance(value, Tensor) and value.any() for value in values):
-        raise PolicyError(
-            "the optimizer has state, such as momentum, that could bypass the noise of "
-            "differential privacy; pass a new optimizer"
-        )
+    if any(tensor.any() for _, tensor in walk_optimizer_state(optimizer)):
+        raise PolicyError(OPTIMIZER_STATE_MESSAGE)

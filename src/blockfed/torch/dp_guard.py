@@ -2,16 +2,22 @@
 
 import contextlib
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import torch
 import xxhash
-from torch import nn
+from torch import Tensor, nn
+from torch.optim.optimizer import Optimizer
 
 from blockfed.model.schema import format_names
 from blockfed.protocol.budget import Mechanism
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.policy import PolicyError
+
+OPTIMIZER_STATE_MESSAGE = (
+    "the optimizer has state, such as momentum, that no private step produced and that could "
+    "bypass the noise of differential privacy; pass a new optimizer, and load no state into it"
+)
 
 # By the ID of each guarded parameter, which its guard keeps alive.
 _guards: weakref.WeakValueDictionary[int, "ModelGuard"] = weakref.WeakValueDictionary()
@@ -20,11 +26,15 @@ _guards: weakref.WeakValueDictionary[int, "ModelGuard"] = weakref.WeakValueDicti
 class ModelGuard:
     """What a training loop needs of the module's `PrivateTrainer`."""
 
-    def __init__(self, model: nn.Module, ledger: BudgetLedger, mechanism: Mechanism) -> None:
+    def __init__(
+        self, model: nn.Module, optimizer: Optimizer, ledger: BudgetLedger, mechanism: Mechanism
+    ) -> None:
         self.model, self.ledger, self.mechanism = model, ledger, mechanism
         self._parameters = list(model.parameters())
         self._checksums = self._compute_checksums()
         self._changed_names: set[str] = set()  # never cleared: optimizer state may depend on them
+        self._optimizer, self._has_foreign_state = optimizer, False
+        self._state_checksums = _compute_checksums(walk_optimizer_state(optimizer))
         self._is_change_allowed = False
         _guards.update(dict.fromkeys(map(id, self._parameters), self))
 
@@ -38,25 +48,54 @@ class ModelGuard:
                 "module is neither sent nor saved; train it only with PrivateTrainer.take_step"
             )
 
+    def verify_optimizer(self) -> None:
+        """Raise before a step would use foreign state. The module can still be sent and saved."""
+        self._record_foreign_state()
+        if self._has_foreign_state:
+            raise PolicyError(OPTIMIZER_STATE_MESSAGE)
+
     @contextlib.contextmanager
     def allow_changes(self) -> Iterator[None]:
         if self._is_change_allowed:
             yield
             return
         self.verify_tensors()
+        self._record_foreign_state()
         self._is_change_allowed = True
         try:
             yield
         finally:
             self._is_change_allowed, self._checksums = False, self._compute_checksums()
+            self._state_checksums = _compute_checksums(walk_optimizer_state(self._optimizer))
+
+    def _record_foreign_state(self) -> None:
+        checksums = _compute_checksums(walk_optimizer_state(self._optimizer))
+        self._has_foreign_state |= bool(checksums.items() - self._state_checksums.items())
 
     def _compute_checksums(self) -> dict[str, int]:
-        return {
-            name: xxhash.xxh3_64_intdigest(
-                tensor.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy().data
-            )
-            for name, tensor in (*self.model.named_parameters(), *self.model.named_buffers())
-        }
+        return _compute_checksums((*self.model.named_parameters(), *self.model.named_buffers()))
+
+
+def walk_optimizer_state(value: object, path: str = "") -> Iterator[tuple[str, Tensor]]:
+    """Yield each state tensor of an optimizer and of those that it wraps, with a unique path."""
+    if isinstance(value, Optimizer):
+        wrapped = {key: x for key, x in vars(value).items() if isinstance(x, Optimizer)}
+        value = wrapped | {"state": value.state}
+    if isinstance(value, dict | list | tuple):
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            name = id(key) if isinstance(key, Tensor) else key
+            yield from walk_optimizer_state(item, f"{path}/{name}")
+    elif isinstance(value, Tensor) and not isinstance(value, nn.Parameter):
+        yield path, value.to_dense()
+
+
+def _compute_checksums(tensors: Iterable[tuple[str, Tensor]]) -> dict[str, int]:
+    return {
+        name: xxhash.xxh3_64_intdigest(
+            tensor.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy().data
+        )
+        for name, tensor in tensors
+    }
 
 
 def find_guard(model: nn.Module) -> ModelGuard | None:

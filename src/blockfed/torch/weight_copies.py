@@ -46,6 +46,7 @@ class TensorWriter:
     """Valid for one load: it finds the copies while they still agree with `model`."""
 
     def __init__(self, model: nn.Module) -> None:
+        self._model = model
         self._hooks: dict[int, list[Callable[[Tensor], object]]] = defaultdict(list)
         self._copies: dict[int, list[WeightCopy]] = defaultdict(list)  # both by the tensor's ID
         for module, hooks in list(_hooks.items()):
@@ -88,9 +89,10 @@ class TensorWriter:
     @torch.no_grad()
     def restart_copies(self) -> None:
         """After a snapshot, slow weights and averages would undo a part of its update."""
-        for copy in (copy for copies in self._copies.values() for copy in copies):
-            if not copy.is_shifted:
-                copy.values.copy_(_compute_restarted_values(copy))
+        if copies := [x for copies in self._copies.values() for x in copies if not x.is_shifted]:
+            with allow_changes(self._model):
+                for copy in copies:
+                    copy.values.copy_(_compute_restarted_values(copy))
 
 
 def copy_tensors(
