@@ -25,4 +25,6 @@ Opacus off for that trainer, and such a model has one chance to pass, not one in
 **Tests.** `tests/privacy/test_dp_trainer.py`: `test_each_patient_is_clipped_alone_whatever_the_layer_calls` and the two
 after it. Records on the first axis, which were refused above `max_batch_size=1`, now give the right sum.
 
-**Cost.** COST
+**Cost.** CPU time of a step with 256 patients and 132,000 parameters, alternately on a loaded machine: 267, 274 and 337 ms
+against 261, 248 and 297 ms in 0.3.0. Under bfloat16 autocast, whose rounding exceeds the tolerance: 505, 966 and 1,045 ms
+against 230, 157 and 242 ms.

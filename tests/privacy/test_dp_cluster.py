@@ -1,9 +1,11 @@
 """Differential privacy at a site of a running cluster."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
 import sys
+import time
 import uuid
 from pathlib import Path
 
@@ -17,6 +19,7 @@ from torch.testing import assert_close
 from blockfed import Client
 from blockfed.cli import evaluation, exchange
 from blockfed.cli.budget import show_budget
+from blockfed.errors import ConfigurationError
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
@@ -124,6 +127,7 @@ def synchronize_ledger(directory):
 
 
 def reset_ledger(directory):
+    shutil.rmtree(directory / "differential-privacy", ignore_errors=True)  # it has charges too
     (directory / LEDGER_FILE_NAME).unlink()
     BudgetLedger(directory).create_file()
 
@@ -370,6 +374,39 @@ def test_restored_directory_recovers_its_charges(cluster, directory, tmp_path, h
         reset_ledger(backup)
 
     assert [update.step_count for update in train_rounds(cluster, backup, 8)] == [4]
+
+
+@pytest.mark.parametrize("file_name", ["progress.safetensors", "private.safetensors"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_saved_training_keeps_its_charges_without_the_ledger(directory, file_name, is_restored):
+    model, path = create_model(), directory / LEDGER_FILE_NAME
+    trainer, backup = create_trainer(model, directory), path.read_bytes()
+    with (
+        contextlib.suppress(SystemExit),
+        contextlib.closing(join_federation(model, directory)) as rounds,
+    ):
+        next(rounds)
+        assert all(trainer.take_step() for _ in range(3))
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(60)  # until SystemExit
+    saved_paths = set((directory / "differential-privacy").glob("*.safetensors"))
+    saved_paths.remove(directory / "differential-privacy" / file_name)
+    saved_paths.pop().unlink()
+
+    path.write_bytes(backup) if is_restored else path.unlink()
+    BudgetLedger(directory).create_file()
+    trainer = create_trainer(create_model(), directory)
+
+    assert sum(iter(trainer.take_step, False)) == PLANNED_STEP_COUNT - 3
+
+
+def test_ledger_is_not_created_beside_saved_training_of_unknown_charges(directory):
+    (directory / "differential-privacy").mkdir()
+    save_file({"2.bias": np.ones(1)}, directory / "differential-privacy" / "private.safetensors")
+    (directory / LEDGER_FILE_NAME).unlink()
+
+    with pytest.raises(ConfigurationError, match="restore that ledger"):
+        BudgetLedger(directory).create_file()
 
 
 def test_concurrent_copy_of_the_directory_cannot_overspend(cluster, directory, tmp_path):

@@ -5,6 +5,8 @@ import logging
 import secrets
 from pathlib import Path
 
+from safetensors import SafetensorError, safe_open
+
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
@@ -17,6 +19,8 @@ from blockfed.transport.leader import LeaderClient
 
 LEDGER_FILE_NAME = "budget.json"
 RECENT_UPDATE_COUNT = 32
+STATE_DIRECTORY_NAME = "differential-privacy"  # of private blocks and saved progress
+CHARGES_KEY = "blockfed.charges"  # in the metadata of those files
 
 logger = logging.getLogger(__name__)
 
@@ -47,11 +51,27 @@ class BudgetLedger:
         return budget
 
     def create_file(self) -> None:
-        """Create a ledger without charges and its key, unless they exist."""
+        """Create the key, and a ledger with the charges of saved training, unless they exist."""
         with hold_file_lock(self._lock_path):
             BudgetKey(self.directory)  # first, so that every backup of a ledger has the key
             if not self._path.exists():
-                write_record(self._path, LedgerRecord(charges=Charges()))
+                charges = self._read_saved_charges(are_required=True)
+                write_record(self._path, LedgerRecord(charges=charges))
+
+    def build_metadata(self) -> dict[str, str]:
+        """Return the metadata of saved training, whose charges must outlive the ledger."""
+        return {CHARGES_KEY: self.read_file().charges.model_dump_json()}
+
+    def merge_saved_charges(self) -> None:
+        """Add the charges of saved training, which a restored ledger may lack."""
+        with hold_file_lock(self._lock_path):
+            record = self.read_file()
+            charges = record.charges.merge_charges(self._read_saved_charges(are_required=False))
+            if charges != record.charges:
+                write_record(self._path, record.replace(charges=charges))
+                logger.warning(
+                    "%s lacked the charges of saved training; they are added", self._path
+                )
 
     def read_file(self) -> LedgerRecord:
         if not self._path.exists():
@@ -107,6 +127,25 @@ class BudgetLedger:
                 )
             items = [*record.update_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
             write_record(self._path, record.replace(update_epsilons=dict(items)))
+
+    def _read_saved_charges(self, are_required: bool) -> Charges:
+        charges = Charges()
+        for path in (self.directory / STATE_DIRECTORY_NAME).glob("[!.]*.safetensors"):
+            try:
+                with safe_open(path, "np") as file:
+                    content = (file.metadata() or {}).get(CHARGES_KEY)
+            except FileNotFoundError:
+                continue
+            except SafetensorError as error:
+                raise ConfigurationError(f"cannot read {path}; move it away: {error}") from None
+            if content:
+                charges = charges.merge_charges(Charges.decode(content))
+            elif are_required:  # from release 0.3.0
+                raise ConfigurationError(
+                    f"{path} has training whose charges only the missing {self._path} records; "
+                    "restore that ledger, or move this file away to continue without its training"
+                )
+        return charges
 
     async def _exchange_charges(self, leader: LeaderClient, is_trusted: bool) -> None:
         charges = await leader.call(MERGE_CHARGES, await asyncio.to_thread(self._sign_charges))

@@ -67,7 +67,7 @@ class PrivateTrainer:
             raise ValueError(f"{max_batch_size=} must be positive")
         _validate_optimizer(model, optimizer)
         self._ledger = BudgetLedger(Path(site_directory))
-        self._ledger.read_file()  # a missing ledger raises before the calibration
+        self._ledger.merge_saved_charges()  # a missing ledger raises before the calibration
         budget = self._ledger.read_budget()
         mechanism = calibrate_mechanism(
             budget.epsilon, budget.delta, sample_rate, planned_step_count
@@ -120,5 +120,5 @@ def _validate_optimizer(model: nn.Module, optimizer: torch.optim.Optimizer) -> N
         raise ConfigurationError("the optimizer has parameters that are not in the model")
     if not any(parameter.requires_grad for parameter in parameters):
         raise ConfigurationError("the optimizer has no parameter that requires a gradient")
-    if any(tensor.any() for _, tensor in walk_optimizer_state(optimizer)):
+    if next(walk_optimizer_state(optimizer), None):
         raise PolicyError(OPTIMIZER_STATE_MESSAGE)

@@ -77,7 +77,7 @@ class ModelGuard:
 
 
 def walk_optimizer_state(value: object, path: str = "") -> Iterator[tuple[str, Tensor]]:
-    """Yield each state tensor of an optimizer and of those that it wraps, with a unique path."""
+    """Yield each nonzero state tensor of an optimizer and of those it wraps, with its path."""
     if isinstance(value, Optimizer):
         wrapped = {key: x for key, x in vars(value).items() if isinstance(x, Optimizer)}
         value = wrapped | {"state": value.state}
@@ -85,7 +85,7 @@ def walk_optimizer_state(value: object, path: str = "") -> Iterator[tuple[str, T
         for key, item in value.items() if isinstance(value, dict) else enumerate(value):
             name = id(key) if isinstance(key, Tensor) else key
             yield from walk_optimizer_state(item, f"{path}/{name}")
-    elif isinstance(value, Tensor) and not isinstance(value, nn.Parameter):
+    elif isinstance(value, Tensor) and not isinstance(value, nn.Parameter) and value.any():
         yield path, value.to_dense()
 
 

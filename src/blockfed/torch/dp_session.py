@@ -7,6 +7,7 @@ import torch
 from torch import nn
 
 from blockfed.model.schema import TensorKind
+from blockfed.site.budget import STATE_DIRECTORY_NAME
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError
 from blockfed.storage.files import create_directory
 from blockfed.torch.binding import ModelBinding
@@ -31,7 +32,8 @@ class PrivateSession:
             )
         self.guard = guard
         # Private blocks and progress from a job without noise must not enter this one.
-        self.state_directory = create_directory(site_directory / "differential-privacy")
+        self.state_directory = create_directory(site_directory / STATE_DIRECTORY_NAME)
+        guard.ledger.merge_saved_charges()
         self._budget = guard.ledger.read_budget()
 
     def has_budget(self) -> bool:

@@ -16,6 +16,7 @@ from blockfed.model.config import BlockConfig
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.counts import add_modality_counts, list_explicit_blocks
 from blockfed.torch.arrays import compute_checksum, get_local_values
+from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.examples import Counts, ExampleCounter
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import find_iterate
@@ -214,7 +215,8 @@ class IterateCopies:
 
     def restore_iterates(self, paths: Collection[str]) -> None:
         for path, iterate in self._find_iterates(self._files.keys() & paths).items():
-            iterate.copy_(self._files[path][path])
+            with allow_changes(self._model):
+                iterate.copy_(self._files[path][path])
 
     def _find_iterates(self, paths: Collection[str]) -> dict[str, Tensor]:
         return {

@@ -5,7 +5,7 @@ import fcntl
 import logging
 import os
 import shutil
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, Literal, NamedTuple
 
@@ -55,7 +55,10 @@ class SavedProgress(NamedTuple):
 class ProgressStore:
     """The process that reads the file locks it, so that only one can submit its content."""
 
-    def __init__(self, site_directory: Path) -> None:
+    def __init__(
+        self, site_directory: Path, build_metadata: Callable[[], dict[str, str]] = dict
+    ) -> None:
+        self._build_metadata = build_metadata
         self.path = site_directory / PROGRESS_FILE_NAME
         self._file: BinaryIO | None = None
         self._process_id = os.getpid()
@@ -131,7 +134,9 @@ class ProgressStore:
             for prefix, group in zip(PREFIXES, groups, strict=True)
             for name, value in group.items()
         }
-        write_tensors(self.path, tensors, {RECORD_KEY: record.model_dump_json()})
+        write_tensors(
+            self.path, tensors, {RECORD_KEY: record.model_dump_json(), **self._build_metadata()}
+        )
         self.release_progress()
         self._file = self.path.open("rb")
         if record.trained_blocks:

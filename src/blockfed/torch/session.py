@@ -94,9 +94,10 @@ class SiteSession:
         self._changed_constants: set[str] = set()
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
-        self._private_store = PrivateStore(state_directory, model)
+        build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
+        self._private_store = PrivateStore(state_directory, model, build_metadata)
         self._private_history = PrivateHistory(state_directory)
-        self.progress_store = ProgressStore(state_directory)
+        self.progress_store = ProgressStore(state_directory, build_metadata)
         self._restore_private_blocks()
 
     def record_private_step(self) -> None:

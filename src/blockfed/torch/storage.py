@@ -5,7 +5,7 @@ import fcntl
 import logging
 import shutil
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 import torch
@@ -45,7 +45,13 @@ class PrivateStore:
     Several processes may use one site directory. Each writes only what it has changed itself.
     """
 
-    def __init__(self, site_directory: Path, model: torch.nn.Module | None = None) -> None:
+    def __init__(
+        self,
+        site_directory: Path,
+        model: torch.nn.Module | None = None,
+        build_metadata: Callable[[], dict[str, str]] = dict,
+    ) -> None:
+        self._build_metadata = build_metadata
         self._model = model  # whose master weights must follow a load
         self.path = site_directory / PRIVATE_FILE_NAME
         # The module's values when it last agreed with the file, or before their first save.
@@ -91,7 +97,8 @@ class PrivateStore:
             elif local_names or (is_submitted and tensors.keys() - saved.keys()):
                 # An unchanged tensor keeps its saved dtype, which the module may have rounded.
                 names = local_names | foreign_names | (tensors.keys() - saved.keys())
-                save_tensors(self.path, saved | {name: tensors[name] for name in names})
+                values = saved | {name: tensors[name] for name in names}
+                save_tensors(self.path, values, self._build_metadata())
                 self._baseline = self._read_tensors()
 
     def _load_tensors(self, sources: Tensors, tensors: Tensors) -> None:
@@ -127,7 +134,7 @@ class PrivateStore:
 
     def _save_conflict(self, tensors: Tensors) -> None:
         path = self.path.with_stem(f"{self.path.stem}.conflict-{time.time_ns()}")
-        save_tensors(path, tensors)
+        save_tensors(path, tensors, self._build_metadata())
         logger.warning(
             "two processes trained the private blocks in %s; the displaced values are in %s",
             self.path,
