@@ -4,7 +4,9 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import FederationConfig, Settings
 from blockfed.model.extension import build_extension, select_new_settings
 from blockfed.model.layout import Layout
-from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.model.lookup_tables import METADATA_KEY
+from blockfed.model.schema import TensorHeader, TensorKind, build_schema
+from blockfed.model.thresholds import compute_thresholds
 from blockfed.site.counts import compute_block_counts
 
 HEADER = TensorHeader(dtype="F32", shape=(200,))
@@ -69,3 +71,53 @@ def test_only_the_settings_of_new_blocks_and_modalities_are_taken():
     )
     expected = {"modalities.ecg.min_contributors": 5, "min_examples.encoder": 2}
     assert select_new_settings(SCHEMA, config) == expected
+
+
+def build_table_header(*shape):
+    return TensorHeader(dtype="F32", shape=shape)
+
+
+@pytest.mark.parametrize("existing_headers", [OLD_HEADERS, {}])
+def test_new_table_is_detected_by_name_although_the_initial_file_lists_tables(existing_headers):
+    schema = build_schema(build_config([TRUNK]), OLD_HEADERS, {METADATA_KEY: "{}"})
+    table_name, output_name = "encoder.word_embeddings.weight", "encoder.output.weight"
+    headers = {name: build_table_header(1000, 8) for name in (table_name, output_name)}
+
+    config = build_config([TRUNK, ENCODER])
+    extension = build_extension(schema, Settings(), config, existing_headers | headers, {})
+
+    extended = schema.append_extension(extension)
+    assert {tensor.kind for tensor in extension.tensors.values()} == {TensorKind.CONSTANT}
+    assert extended.token_tables == [table_name]
+    assert compute_thresholds(extended, Settings()).keys() == {"trunk"}
+    # An export repeats the metadata, and may be the initial file of another federation.
+    assert (
+        build_schema(config, extended.tensors, extended.file_metadata).tensors == extended.tensors
+    )
+
+
+def test_new_output_layer_of_an_existing_table_is_a_constant():
+    headers = {"trunk.input.weight": build_table_header(1000, 8)}
+    metadata = {METADATA_KEY: '{"trunk.input.weight": "data"}'}
+    schema = build_schema(build_config([TRUNK]), headers, metadata)
+    headers |= {"encoder.output.weight": build_table_header(1000, 8)}
+
+    extension = build_extension(schema, Settings(), build_config([TRUNK, ENCODER]), headers, {})
+
+    assert extension.tensors["encoder.output.weight"].kind is TensorKind.CONSTANT
+
+
+@pytest.mark.parametrize(
+    ("row_count", "stored_kind"), [(2, TensorKind.CONSTANT), (1000, TensorKind.PARAMETER)]
+)
+def test_tensor_keeps_the_kind_that_an_earlier_release_gave_it(row_count, stored_kind):
+    name = "trunk.embeddings.weight"
+    headers = {name: build_table_header(row_count, 8)}
+    schema = build_schema(build_config([TRUNK]), headers)
+    assert schema.tensors[name].kind is not stored_kind
+    schema = schema.replace(tensors={name: schema.tensors[name].replace(kind=stored_kind)})
+    headers |= {"encoder.weight": HEADER}
+
+    extension = build_extension(schema, Settings(), build_config([TRUNK, ENCODER]), headers, {})
+
+    assert schema.append_extension(extension).tensors[name].kind is stored_kind

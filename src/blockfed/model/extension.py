@@ -1,11 +1,14 @@
 """Derives an extension from the running model and a new configuration. Pure."""
 
+import json
 from collections.abc import Mapping
 
 from pydantic import JsonValue
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.adapters import ADAPTERS_KEY, merge_adapter_metadata
 from blockfed.model.config import FederationConfig, OptimizerSettings, Settings, list_modalities
+from blockfed.model.lookup_tables import METADATA_KEY, LookupTables, detect_tables
 from blockfed.model.schema import Schema, SchemaExtension, TensorHeader, build_schema, format_names
 
 APPEND_ONLY = "a running model can only gain new blocks"
@@ -20,18 +23,26 @@ def build_extension(
 ) -> SchemaExtension:
     """Return the blocks of `config` that `schema` lacks, or raise if an existing one differs.
 
-    `headers` describes the model file, which may omit existing blocks as a whole.
+    `headers` describes the model file, which may omit existing blocks as a whole. `schema` alone
+    describes the existing tensors, and the file alone the new ones.
     """
     _validate_existing_blocks(schema, settings, config)
     all_headers = {**schema.tensors, **headers}
-    new = build_schema(config, all_headers, {**schema.file_metadata, **file_metadata})
+    merged_metadata = {**schema.file_metadata, **file_metadata}
+    if METADATA_KEY in merged_metadata:  # it replaces the detection by name for every tensor
+        merged_metadata[METADATA_KEY] = json.dumps(_detect_tables(schema, headers, file_metadata))
+    new = build_schema(config, all_headers, merged_metadata)
     _validate_existing_tensors(schema, new, headers)
     existing_names = {block.name for block in schema.blocks}
     if not (blocks := tuple(b for b in config.blocks if b.name not in existing_names)):
         raise ConfigurationError("the running model already has every block of the configuration")
     tensors = {name: value for name, value in new.tensors.items() if name not in schema.tensors}
     metadata = {k: v for k, v in new.file_metadata.items() if schema.file_metadata.get(k) != v}
-    if len(headers) < len(all_headers) and (keys := metadata.keys() & schema.file_metadata.keys()):
+    if text := metadata.get(ADAPTERS_KEY):
+        earlier_text = schema.file_metadata.get(ADAPTERS_KEY)
+        metadata[ADAPTERS_KEY] = merge_adapter_metadata(earlier_text, text, tensors)
+    keys = (metadata.keys() & schema.file_metadata.keys()) - {METADATA_KEY, ADAPTERS_KEY}
+    if keys and len(headers) < len(all_headers):
         raise ConfigurationError(
             f"the model file omits existing blocks and changes the metadata {format_names(keys)}; "
             "write the file from the whole module"
@@ -55,6 +66,15 @@ def select_new_settings(schema: Schema, config: FederationConfig) -> dict[str, J
         table = getattr(config, section)
         values |= {f"{section}.{name}": table[name] for name in sorted(table.keys() - blocks)}
     return values
+
+
+def _detect_tables(
+    schema: Schema, headers: Mapping[str, TensorHeader], file_metadata: Mapping[str, str]
+) -> LookupTables:
+    old_shapes = {name: tensor.shape for name, tensor in schema.tensors.items()}
+    tables = detect_tables({name: header.shape for name, header in headers.items()}, file_metadata)
+    new_tables = {name: source for name, source in tables.items() if name not in old_shapes}
+    return detect_tables(old_shapes, schema.file_metadata) | new_tables
 
 
 def _validate_existing_blocks(schema: Schema, settings: Settings, config: FederationConfig) -> None:
@@ -88,7 +108,7 @@ def _validate_existing_tensors(
     for name, tensor in new.tensors.items():
         if (expected := old.tensors.get(name)) is None:
             fault = tensor.block in existing_blocks and f"is new in block {tensor.block!r}"
-        elif expected != tensor:
+        elif expected != (tensor := tensor.replace(kind=expected.kind)):  # releases differ in kinds
             key = next(key for key, value in tensor if value != getattr(expected, key))
             fault = f"changes its {key} from {getattr(expected, key)} to {getattr(tensor, key)}"
         else:

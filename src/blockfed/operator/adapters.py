@@ -8,7 +8,12 @@ from urllib.parse import quote
 from blockfed.client.version_cache import Version
 from blockfed.client.version_file import build_version_metadata
 from blockfed.errors import ConfigurationError
-from blockfed.model.adapters import ADAPTERS_KEY, AdapterIndex, compute_tensor_digest
+from blockfed.model.adapters import (
+    ADAPTERS_KEY,
+    AdapterIndex,
+    compute_tensor_digest,
+    merge_adapter_metadata,
+)
 from blockfed.model.layout import Layout
 from blockfed.model.schema import Schema, format_names
 from blockfed.storage.files import create_directory, write_file_durably
@@ -24,7 +29,11 @@ ALTERNATIVE = (
 
 def read_adapter_index(layout: Layout) -> AdapterIndex:
     """Raises unless a version has every tensor of every adapter."""
-    if (text := layout.schema.file_metadata.get(ADAPTERS_KEY)) is None:
+    text = layout.initial_schema.file_metadata.get(ADAPTERS_KEY)
+    for extension in layout.extensions:  # release 0.3.0 stored each file's index unmerged
+        if extension_text := extension.file_metadata.get(ADAPTERS_KEY):
+            text = merge_adapter_metadata(text, extension_text, extension.tensors)
+    if text is None:
         raise ConfigurationError(
             "the initial model describes no PEFT adapter, which write_initial_model does from "
             f"release 0.3.0; {ALTERNATIVE}"
@@ -71,8 +80,15 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
             write_tensors(path / ADAPTER_FILE_NAME, changed_names | adapter_names)
             config = json.dumps(adapter.config, indent=2).encode()
             write_file_durably(path / "adapter_config.json", config)
-    prefixes = tuple(index.modules)
-    if other_names := {key: name for key, name in names.items() if not key.startswith(prefixes)}:
+    # An extension's file without an index can add tensors under an adapted module's prefix.
+    prefixes, modules = tuple(index.modules), index.modules.values()
+    indexed_names: set[str | None] = {name for m in modules for name in m.base_digests}
+    indexed_names.update(*(a.tensor_names.values() for m in modules for a in m.adapters.values()))
+    if other_names := {
+        key: name
+        for key, name in names.items()
+        if not key.startswith(prefixes) or name not in indexed_names
+    }:
         write_tensors(directory / OTHER_FILE_NAME, other_names)
 
 
