@@ -11,6 +11,7 @@ from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator import schedule
 from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.masks.rules import Seal
 from blockfed.server.masks.store import SEAL_KEY
 from tests.deterministic.masked import SEAL_STEPS, MaskAuditor, run_masked_schedule
 from tests.deterministic.test_operator_commands import (
@@ -148,10 +149,14 @@ def test_without_both_seals_an_update_is_in_two_sets(monkeypatch, kind):
 
 def test_round_that_the_service_has_sealed_differently_commits_with_held_blocks():
     async def scenario(simulation):
-        number, leader = await pause_complete_round(simulation), simulation.cluster.find_leader()
-        request = masks.SealRequest(round_number=number, envelopes=(), sections=())
-        address = simulation.cluster.mask_nodes[0].address
-        task = leader.loop.create_task(leader.network.call(address, masks.SEAL_ROUND, request, 5))
+        number, node = await pause_complete_round(simulation), simulation.cluster.mask_nodes[0]
+
+        async def store_other_seal(store):
+            seal = await store.read_seal()
+            other_seal = Seal(round_number=number, last_bases=seal.last_bases)
+            assert await store.replace_seal(seal, other_seal)
+
+        task = node.loop.create_task(store_other_seal(node.service.store))
         await simulation.wait_until(task.done, "the service has the seal of an earlier history")
         await set_paused(simulation, False)
 

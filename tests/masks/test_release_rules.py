@@ -78,10 +78,20 @@ def test_one_of_several_concurrent_seals_succeeds(service, number):
 
 
 def test_an_earlier_round_cannot_be_sealed(service, number):
-    service.seal_round(next(service.round_numbers), [])
+    service.seal_round(next(service.round_numbers), service.build_envelopes(1))
 
     with pytest.raises(RequestError, match="precedes the sealed round"):
         service.seal_round(number, service.build_envelopes(3))
+
+
+@pytest.mark.parametrize(
+    ("envelope_count", "changes"), [(0, {}), (3, {}), (3, {"base_number": 10**9, "site": "other"})]
+)
+def test_a_round_number_that_no_site_supports_is_refused(service, number, envelope_count, changes):
+    with pytest.raises(RequestError, match="no valid envelope"):
+        service.seal_round(10**9, service.build_envelopes(envelope_count, **changes))
+
+    assert service.seal_round(number, service.build_envelopes(3)).released == (PARAMETERS.id,)
 
 
 def test_repeating_a_seal_releases_no_further_section(service, number):
@@ -98,7 +108,7 @@ def test_the_sealed_bases_of_a_site_increase(service, number, base_number):
     envelope, *others = service.build_envelopes(3)
     name = envelope.header.site
     service.seal_round(number, [envelope, *others])
-    service.seal_round(next(service.round_numbers), [])
+    service.seal_round(next(service.round_numbers), service.build_envelopes(1))
     if base_number:
         envelope = service.build_envelope(name, base_number=base_number)
 
@@ -264,7 +274,7 @@ def test_the_operator_cannot_administer_the_service(service, tmp_path):
 def test_a_site_reaches_no_endpoint(service):
     site, address = service.cluster.enroll_site("hospital"), service.cluster.mask_nodes[0].address
     paths = [value.path for value in vars(masks).values() if isinstance(value, Endpoint)]
-    assert len(paths) == 5
+    assert len(paths) == 6
 
     for path in paths:
         send = methodcaller("call", address, Call(path, (), Empty, Empty), Empty(), TIMEOUT)

@@ -20,6 +20,7 @@ from blockfed.model.record import (
     compute_digest,
 )
 from blockfed.model.schema import TensorKind
+from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role
 
 MAX_HEADER_LENGTH = 768 << 10
@@ -171,4 +172,7 @@ CHECK_ENVELOPES = Call(
 )
 PREPARE_MASKS = Call("/v1/masks/prepare", _LEADER, PrepareMasks, Empty, max_request_bytes=_LIMIT)
 SEAL_ROUND = Call("/v1/masks/seal", _LEADER, SealRequest, SealReply, max_request_bytes=_LIMIT)
+STORE_REVOCATIONS = Call(  # from release 0.3.1
+    "/v1/masks/revocations", _LEADER, RevocationList, Empty, max_request_bytes=2 << 20
+)
 READ_MASK_SUMS = Download("/v1/masks/sums", {Role.WORKER}, ReadMaskSums, max_request_bytes=_LIMIT)

@@ -13,6 +13,7 @@ from blockfed.protocol.sites import (
     Declaration,
     Grant,
     PollSeconds,
+    RoutingReply,
     SequenceId,
     UploadPlan,
 )
@@ -30,7 +31,7 @@ class PersistRequest(Record):
     poll_seconds: PollSeconds = Field(POLL_SECONDS, exclude_if=lambda value: value == POLL_SECONDS)
 
 
-class PersistStatus(Record):
+class PersistStatus(RoutingReply):
     is_durable: bool = False  # the update is persisted or final, so the site may exit
     plan: UploadPlan | None = None  # if the site must send the chunks now
     is_waiting: bool = False  # for admission or for the workers' listings; poll again at once

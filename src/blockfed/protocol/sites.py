@@ -220,7 +220,14 @@ class UploadPlan(Record):
         return Frame(chunk_index, payload.content, encoding)
 
 
-class UpdateStatus(Record):
+class RoutingReply(Record):
+    """A reply that can direct its caller to workers."""
+
+    # The caller refuses a server with one of these credentials. Empty before release 0.3.1.
+    revoked_node_ids: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
+
+
+class UpdateStatus(RoutingReply):
     state: UpdateState
     plan: UploadPlan | None = None  # if uploading
     outcome: Outcome | None = None  # if committed
@@ -267,7 +274,7 @@ class VersionRequest(WitnessReport):
     known_digest: Digest | None = None  # of a manifest that the site has
 
 
-class VersionOffer(Record):
+class VersionOffer(RoutingReply):
     """A committed version, and the workers that serve its chunks."""
 
     digest: Digest | None = None  # None: the wait ended without a new version

@@ -32,6 +32,7 @@ from blockfed.transport.body import BodyReader, Head, read_head
 from blockfed.transport.connection_limit import Priority
 from blockfed.transport.connector import open_stream, read_environment_proxy, select_proxy
 from blockfed.transport.pool import ConnectionPool, PollEvictedError
+from blockfed.transport.revoked_servers import RevokedServers
 from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
 from blockfed.transport.stream import ConnectionLostError, TlsStream
 from blockfed.transport.tls import Credentials, get_server_name
@@ -74,6 +75,7 @@ class HttpNetwork:
         use_environment_proxy: bool = False,
     ) -> None:
         self.credentials = credentials
+        self.revoked_servers = RevokedServers()
         self._gateway = gateway
         self._proxy = read_environment_proxy() if use_environment_proxy else None
         is_node = credentials.peer.role in (Role.REPLICA, Role.WORKER)
@@ -228,6 +230,8 @@ class HttpNetwork:
             headers, message = [*headers, ("Content-Length", str(len(content)))], content
         parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
         try:
+            if stream.server:  # for each request, because the connection may precede a revocation
+                self.revoked_servers.check_server(stream.server, stream.label)
             head = parser.send(h11.Request(method="POST", target=target, headers=headers))
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 await stream.write(head, message)

@@ -21,7 +21,12 @@ from blockfed.transport.sockets import (
     select_congestion_control,
 )
 from blockfed.transport.stream import TlsStream
-from blockfed.transport.tls import Credentials, check_server_certificate, get_server_name
+from blockfed.transport.tls import (
+    Credentials,
+    check_server_certificate,
+    get_server_name,
+    parse_subject,
+)
 
 MAX_PROXY_REPLY_BYTES = 16 << 10
 
@@ -86,7 +91,8 @@ async def open_stream(
     stream = TlsStream(connection, session, label, timeout)
     try:
         await stream.perform_handshake()
-        check_server_certificate(session.get_peer_certificate(), address.node)
+        check_server_certificate(certificate := session.get_peer_certificate(), address.node)
+        stream.server = parse_subject(certificate.subject)
     except BaseException as error:
         stream.close()
         if isinstance(error, ValueError):

@@ -11,7 +11,7 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import RELAY
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
-from blockfed.protocol.sites import POLL_SECONDS, SiteProfile, VersionOffer
+from blockfed.protocol.sites import POLL_SECONDS, RoutingReply, SiteProfile, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.transport.client import HttpNetwork, OutgoingRelayRequest
 from blockfed.transport.framing import decode_message
@@ -120,6 +120,8 @@ class LeaderClient:
                 else:
                     self._errors.clear()
                     self._outage_log.record_success()
+                    if isinstance(reply, RoutingReply) and isinstance(self.network, HttpNetwork):
+                        self.network.revoked_servers.credential_ids.update(reply.revoked_node_ids)
                     return reply
             await backoff.sleep()
 

@@ -14,6 +14,7 @@ from selectors import EVENT_READ, EVENT_WRITE
 from cryptography import x509
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.protocol.rpc import Peer
 from blockfed.transport.coalescing import ReadCoalescer
 from blockfed.transport.cpu_budget import CpuBudget
 from blockfed.transport.polling import Attempt, SocketWaiter
@@ -64,6 +65,7 @@ class TlsStream:
         self.is_broken = False
         self.transferred_bytes = 0  # of payload, in both directions
         self.cpu_budget: CpuBudget | None = None  # reads and waits pause while it is exhausted
+        self.server: Peer | None = None  # set by a client after the handshake
         self.idle_since: float | None = None  # set by a server between two requests
         self._socket = connection
         self._session = session

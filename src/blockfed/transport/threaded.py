@@ -103,7 +103,7 @@ class ThreadedNetwork(HttpNetwork):
 
     def _copy_settings(self) -> HttpNetwork:
         copy = _ThreadNetwork(self.credentials, gateway=self._gateway)
-        copy._proxy = self._proxy
+        copy._proxy, copy.revoked_servers = self._proxy, self.revoked_servers
         copy.pool.limiter, copy.pool.path = self.pool.limiter, self.pool.path
         return copy
 

@@ -92,6 +92,7 @@ async def _serve_replica(
             attestation_key,
             supervisor or None,
         )
+        network.revoked_servers.check_peer = replica.router.check_peer
         add_enrollment_routes(replica.router, replica.coordinator, authority)
         leader = LeaderClient(network, config.replicas)
         renewers = build_replica_renewers(config, credentials, partial(report_renewal, leader))

@@ -135,6 +135,7 @@ async def _serve_worker(
             time.process_time,
             foreign_bytes,
         )
+        network.revoked_servers.check_peer = worker.router.check_peer
         monitor_worker(worker, credentials)
         leader, directory = LeaderClient(network, config.replicas), credentials.directory
         renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)

@@ -29,6 +29,7 @@ from blockfed.server.coordinator.history import VersionHistory
 from blockfed.server.coordinator.observations import ObservationTable
 from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.restore import load_restore_point
+from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
 from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.coordinator.state_store import StateStore, encode_votes
 from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
@@ -69,6 +70,7 @@ class Coordinator:
         self._throttle = throttle
         self._loss_guard: LossGuard | None = None  # while this replica leads
         self._term_started = Signal()
+        self._revoked_nodes = RevokedNodeCache()
 
     def add_routes(self, router: Router) -> None:
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
@@ -120,7 +122,12 @@ class Coordinator:
             try:
                 context = await self._get_context()
                 _admit_release(context, peer)
-                return await handler(context, peer, request)
+                reply = await handler(context, peer, request)
+                if isinstance(reply, sites.RoutingReply) and (
+                    node_ids := self._revoked_nodes.list_node_ids(context.state_store)
+                ):
+                    return reply.replace(revoked_node_ids=node_ids)
+                return reply
             except LeadershipLostError as error:
                 raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
@@ -188,6 +195,7 @@ class Coordinator:
             Driver(self.context).run(),
             guard.detect_loss(),
             maintain_feature_level(self.context),
+            *(send_mask_revocations(self.context, node) for node in self._federation.mask_nodes),
             observations.write_checkpoints(self._store, state_store),
         )
 

@@ -4,7 +4,9 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
+from blockfed.model.config import MAX_STALENESS_LIMIT
 from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.mask_administration import MaskSite, ReleaseRules
 from blockfed.protocol.masks import (
     Envelope,
@@ -82,6 +84,13 @@ def build_seal(
     faults = [find_envelope_fault(e, roster, last_seal, decryptor) for e in request.envelopes]
     pairs = list(zip(request.envelopes, faults, strict=True))
     headers = [envelope.header for envelope, fault in pairs if not fault]
+    # Every later seal needs a higher number, so a site's signature must support this one.
+    if not any(request.round_number - h.base_number <= MAX_STALENESS_LIMIT + 1 for h in headers):
+        detail = (
+            f"round {request.round_number} has no valid envelope with a base of at most "
+            f"{MAX_STALENESS_LIMIT} rounds earlier"
+        )
+        raise RequestError(ErrorCode.FORBIDDEN, "; ".join([detail, *filter(None, faults[:3])]))
     site_counts = Counter(header.site for header in headers)
     faults += [f"site {name!r} has {n} envelopes" for name, n in site_counts.items() if n > 1]
     invalid_ids: set[SectionId] = set()

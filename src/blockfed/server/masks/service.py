@@ -22,7 +22,9 @@ from blockfed.protocol.masks import (
     SealReply,
     SealRequest,
 )
+from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.rpc import Empty, Frame, Peer, Router
+from blockfed.security.revocation import check_revocation
 from blockfed.server.masks.rules import (
     Seal,
     build_seal,
@@ -58,7 +60,7 @@ class MaskService:
         thread_count: int = 1,
     ) -> None:
         self.store = MaskStore(store)
-        self.router = Router(lambda peer: None)  # for the federation's servers
+        self.router = Router(self._check_peer)  # for the federation's servers
         self._node_index, self._node_count = node_index, node_count
         self._decryptor = SeedDecryptor(private_key)
         self._rules = rules
@@ -73,12 +75,29 @@ class MaskService:
         self.router.add_call(masks.CHECK_ENVELOPES, self._check_envelopes)
         self.router.add_call(masks.PREPARE_MASKS, self._record_hint)
         self.router.add_call(masks.SEAL_ROUND, self._seal_round)
+        self.router.add_call(masks.STORE_REVOCATIONS, self._store_revocations)
         self.router.add_download(masks.READ_MASK_SUMS, self._read_sums)
 
     async def run(self) -> None:
         await run_until_first(*(self._prepare_sums() for _ in range(self._thread_count)))
 
+    def _check_peer(self, peer: Peer) -> None:
+        check_revocation(peer, self.store.revoked_credentials, age_seconds=0)
+
+    async def _confirm_peer(self, peer: Peer) -> None:
+        """Check `peer` against the revocations of all nodes, which this one may have missed."""
+        with require_quorum():
+            await self.store.read_revocations()
+        self._check_peer(peer)
+
+    async def _store_revocations(self, peer: Peer, request: RevocationList) -> Empty:
+        await self._confirm_peer(peer)
+        with require_quorum():
+            await self.store.add_revocations(request)
+        return Empty()
+
     async def _get_limits(self, peer: Peer, request: Empty) -> MaskLimits:
+        await self._confirm_peer(peer)
         with require_quorum():
             roster = await self.store.read_roster()
         return MaskLimits(
@@ -90,6 +109,7 @@ class MaskService:
         )
 
     async def _check_envelopes(self, peer: Peer, request: Envelopes) -> EnvelopeFaults:
+        await self._confirm_peer(peer)
         with require_quorum():
             roster, seal = await self.store.read_roster(), await self.store.read_seal()
         faults = (find_envelope_fault(e, roster, seal, self._decryptor) for e in request.envelopes)
@@ -114,6 +134,7 @@ class MaskService:
                 await sums.compute_sum(index, value_count)
 
     async def _seal_round(self, peer: Peer, request: SealRequest) -> SealReply:
+        await self._confirm_peer(peer)
         with require_quorum():
             while (seal := await self.store.read_seal()).round_number < request.round_number:
                 roster = await self.store.read_roster()
@@ -132,6 +153,7 @@ class MaskService:
 
     async def _read_sums(self, peer: Peer, request: ReadMaskSums) -> AsyncIterator[Frame]:
         sums = await self._load_sealed_round(request.round_number)
+        self._check_peer(peer)
         if indexes := request.value_counts.keys() - sums.seeds.keys():
             detail = f"round {request.round_number} does not release chunk {min(indexes)}"
             raise RequestError(ErrorCode.FORBIDDEN, detail)
@@ -156,6 +178,7 @@ class MaskService:
             if (sums := self._rounds.get(round_number)) and sums.is_sealed:
                 return sums
             with require_quorum():
+                await self.store.read_revocations()
                 seal = await self.store.read_seal()
             if seal.round_number > round_number:
                 raise _build_superseded_error(round_number, seal)

@@ -1,17 +1,20 @@
-"""The roster and the latest seal, in the mask service's own etcd. Every read needs a quorum."""
+"""The roster, seal and revoked keys in the mask service's own etcd. Every read needs a quorum."""
 
+import time
 from collections.abc import Sequence
 
 from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.record import Digest, Record, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.mask_administration import MaskSite
+from blockfed.protocol.membership import RevocationList
 from blockfed.server.masks.rules import Roster, Seal
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
 ROSTER_REVISION_KEY = "masks/roster-revision"
 SITE_PREFIX = "masks/sites/"
 SEAL_KEY = "masks/seal"
+REVOCATIONS_KEY = "masks/revocations"
 PART_BYTES = 1 << 20  # a seal can exceed the size of an etcd value
 
 
@@ -31,6 +34,26 @@ class MaskStore:
         self._store = store
         self._cached_roster: tuple[bytes | None, Roster] = None, {}
         self._cached_seal: tuple[bytes | None, Seal] = None, Seal()
+        self._cached_revocations: tuple[bytes | None, RevocationList] = None, RevocationList()
+
+    @property
+    def revoked_credentials(self) -> tuple[str, ...]:
+        """As of the last `read_revocations`."""
+        return self._cached_revocations[1].revoked_credentials
+
+    async def read_revocations(self) -> tuple[bytes | None, RevocationList]:
+        value = await self._store.get(REVOCATIONS_KEY)
+        if value is not None and value != self._cached_revocations[0]:
+            self._cached_revocations = value, RevocationList.decode(value)
+        return value, self._cached_revocations[1]
+
+    async def add_revocations(self, revocations: RevocationList) -> None:
+        while True:
+            value, stored = await self.read_revocations()
+            if (merged := stored.merge_list(revocations, time.time())) == stored:
+                return
+            puts = {REVOCATIONS_KEY: merged.encode()}
+            await self._store.transact(Transaction({REVOCATIONS_KEY: value}, puts))
 
     async def read_roster(self) -> Roster:
         return (await self._read_versioned_roster())[1]

@@ -1,0 +1,12 @@
+# `model extend` refused an upgraded federation
+
+Found by an independent test of recovery and upgrades, by a model.
+
+**Symptom.** A federation from 0.1.0 with a token table, or from 0.2.0 with a table of under 256 rows, could not gain a
+block: "tensor ... changes its kind".
+
+**Cause.** The kinds of existing tensors were derived again with the current release's rules, and compared with the stored ones.
+
+**Fix.** An existing tensor keeps its stored kind. Its block, shape and dtype are still compared.
+
+**Test.** `tests/model/test_extension.py`: `test_tensor_keeps_the_kind_that_an_earlier_release_gave_it`.

@@ -1,0 +1,57 @@
+"""Tells the parties that do not read the cluster's state of revoked keys."""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.masks import STORE_REVOCATIONS
+from blockfed.protocol.rpc import Address
+from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
+from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.mask_client import TIMEOUT_SECONDS
+
+RETRY_SECONDS = 1
+
+logger = logging.getLogger(__name__)
+
+
+class RevokedNodeCache:
+    """Leaves out the sites' credentials and the renewed keys, of which there can be thousands."""
+
+    def __init__(self) -> None:
+        self._revoked_credentials: tuple[str, ...] = ()
+        self._node_ids: tuple[str, ...] = ()
+
+    def list_node_ids(self, state_store: StateStore) -> tuple[str, ...]:
+        state = state_store.state
+        if state.revoked_credentials is not self._revoked_credentials:
+            site_ids = {site.credential_id for site in state_store.registry.values()}
+            other_ids = site_ids | state.key_replacements.keys()
+            self._revoked_credentials = state.revoked_credentials
+            self._node_ids = tuple(i for i in state.revoked_credentials if i not in other_ids)
+        return self._node_ids
+
+
+async def send_mask_revocations(context: LeaderContext, node: Address) -> NoReturn:
+    """Send each change of the revocations to the mask node `node`, until it has stored them."""
+    stored_ids: tuple[str, ...] = ()
+    has_failed = False
+    while True:
+        await asyncio.sleep(RETRY_SECONDS if has_failed else TICK_SECONDS)
+        state = context.state_store.state
+        if state.revoked_credentials == stored_ids:
+            continue
+        try:
+            await context.network.call(node, STORE_REVOCATIONS, state.revocations, TIMEOUT_SECONDS)
+        except RequestError as error:
+            if not has_failed:
+                logger.warning(
+                    "mask node %s has not stored the revoked keys; it must run blockfed 0.3.1 or "
+                    "later and reach a majority: %s",
+                    node,
+                    error,
+                )
+            has_failed = True
+        else:
+            stored_ids, has_failed = state.revoked_credentials, False
