@@ -273,10 +273,8 @@ def test_join_federation_offers_a_held_block_again(federation):
     assert federation.operator.get_record(number).ledger.updates[0].step_count == 2
 
 
-@pytest.mark.parametrize(("step_count", "expected_values"), [(None, [0.5, 0.5]), (9, [0, 0.5])])
-def test_join_federation_adds_kept_progress_unless_unseen_steps_repeated_it(
-    federation, step_count, expected_values
-):
+@pytest.mark.parametrize("step_count", [None, 9])
+def test_unseen_steps_replace_the_kept_progress_that_they_repeat(federation, caplog, step_count):
     model = StepModel()
     loop = join_federation(model, federation.enroll_site(), timeout=TIMEOUT)
     for index in range(2):
@@ -287,7 +285,8 @@ def test_join_federation_adds_kept_progress_unless_unseen_steps_repeated_it(
             federation.submit_rare_update()
         federation.commit_updates(index + 1)
 
-    assert federation.fetch_values("rare", 2) == expected_values
+    assert federation.fetch_values("rare", 2) == [0, 0.5]
+    assert "could not observe has replaced it" in caplog.text
 
 
 def test_join_federation_drops_kept_progress_after_a_rollback(federation):

@@ -205,21 +205,37 @@ def test_loop_of_rounds_limits_reported_steps(federation, set_limits, caplog):
     assert "limits only the steps" in caplog.text
 
 
-@pytest.mark.parametrize("step_count", [2, 3])
-def test_limit_keeps_an_edit_after_the_last_step(federation, set_limits, caplog, step_count):
+def train_unskippable_step(model, index):
+    """An optimizer with a step hook does not skip a limited block."""
+    model.zero_grad()
+    model(index).backward()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    optimizer.register_step_post_hook(lambda *_: None)
+    optimizer.step()
+
+
+@pytest.mark.parametrize(
+    ("take_step", "step_count", "counted_step_count"),
+    [(train_step, 2, 2), (train_step, 3, 2), (train_unskippable_step, 3, 3)],
+)
+def test_limit_keeps_an_edit_after_the_last_step(
+    federation, set_limits, caplog, take_step, step_count, counted_step_count
+):
     set_limits(common=1, rare=1)
     model, directory = StepModel(), federation.enroll_site()
     for training_round in join_federation(model, directory, round_count=1, timeout=TIMEOUT):
         for index in range(step_count):
-            train_step(model, index)
+            take_step(model, index)
             training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
         model.common.data.clamp_(max=0.25)
         training_round.submit(COUNTS)
         federation.commit_updates()
 
-    assert federation.fetch_values("common", step_count) == [0.25] * step_count
+    assert federation.fetch_values("common", counted_step_count + 1) == [
+        0.25
+    ] * counted_step_count + [0]
     assert federation.fetch_values("rare", 3) == [1, 1, 0]
-    assert ("'common' was edited" in caplog.text) == (step_count == 3)
+    assert ("'common' was edited" in caplog.text) == (counted_step_count == 3)
 
 
 def test_limit_keeps_a_permutation_after_the_last_step(federation, set_limits):
@@ -233,7 +249,7 @@ def test_limit_keeps_a_permutation_after_the_last_step(federation, set_limits):
         training_round.submit(COUNTS)
         federation.commit_updates()
 
-    assert federation.fetch_values("common", 5) == [0, 1, 1, 1, 0]
+    assert federation.fetch_values("common", 5) == [0, 1, 1, 0, 0]
 
 
 def test_limit_of_a_held_block_lasts_across_loops_of_rounds(federation, set_limits):

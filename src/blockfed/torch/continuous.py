@@ -19,7 +19,7 @@ from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
-from blockfed.torch.session import SiteSession
+from blockfed.torch.session import SAVE_ERRORS, SiteSession
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
 from blockfed.torch.termination import termination
@@ -199,6 +199,7 @@ class ContinuousSite:
             parameter_blocks.update(find_parameter_blocks(session.binding))
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
+            self._resources.callback(termination.defer_exit()(self._merger.save_snapshot))
             self._resources.callback(session.save_after_interruption)
 
         self._resources.callback(setattr, self, "_is_ready", False)
@@ -247,7 +248,7 @@ class ContinuousSite:
                     self._ranks.wait_on_owner(self._submit_and_close)
                 elif self._ranks.is_owner:
                     self._submit_and_close()
-            except (BlockfedError, OSError, RuntimeError) as exit_error:  # must not replace `error`
+            except SAVE_ERRORS as exit_error:  # must not replace `error`
                 logger.error("the training since the last update may be lost: %s", exit_error)
 
     def _submit_progress(self) -> None:
@@ -263,8 +264,10 @@ class ContinuousSite:
 
     def _save_and_close(self) -> None:
         try:
-            self._merger.save_progress()  # first, because a scheduler may kill the job in the wait
+            # First, because a scheduler may kill the job in the wait.
+            self._merger.save_progress(self._compute_exit_timeout())
         finally:
+            self._merger.save_snapshot()
             self._merger.wait_for_uploads(self._compute_exit_timeout())
         self._resources.close()
 

@@ -64,13 +64,16 @@ class ExampleCounter:
         """Return the examples in the progress of `block` that is in no version."""
         return _add_counts(self.get_block_counts(block), self.snapshot_counts.get(block, {}))
 
+    def list_block_counts(self) -> dict[str, Counts]:
+        return {block.name: self.get_block_counts(block.name) for block in self._schema.blocks}
+
     def stop_counting(self, blocks: Collection[str]) -> None:
         """Until the next merge, further steps add nothing to `blocks`."""
         self.counts |= {block: self.get_block_counts(block) for block in blocks}
         self._stopped_blocks.update(blocks)
 
     def resume_counting(self) -> None:
-        self.counts = {b.name: self.get_block_counts(b.name) for b in self._schema.blocks}
+        self.counts = self.list_block_counts()
         self.step_counts, self._stopped_blocks = {}, set()
 
     def compute_trained_counts(
@@ -106,10 +109,10 @@ class ExampleCounter:
 
     def restore_counts(self, record: ProgressRecord) -> None:
         self.snapshot_counts = dict(record.kept_examples)
-        self.counts = dict(record.trained_examples)
+        self.counts, self.step_counts = dict(record.trained_examples), {}
 
     def record_snapshot(self) -> None:
-        self.snapshot_counts = {b.name: self.get_block_counts(b.name) for b in self._schema.blocks}
+        self.snapshot_counts = self.list_block_counts()
         self.counts, self.step_counts = {}, {}
 
     def record_merge(self, kept_blocks: Collection[str], carried_blocks: Collection[str]) -> None:

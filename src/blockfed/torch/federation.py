@@ -12,42 +12,44 @@ from dataclasses import replace
 from pathlib import Path
 from typing import SupportsFloat
 
-from torch import nn
+from torch import Tensor, nn
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
-from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorKind
-from blockfed.protocol.rounds import RoundStatus
-from blockfed.protocol.sites import Outcome
+from blockfed.site.cancellation import UpdateCancelledError
 from blockfed.site.client import Client, Submission
-from blockfed.site.counts import validate_step_count
+from blockfed.site.counts import list_explicit_blocks, validate_step_count
 from blockfed.site.policy import PolicyError
 from blockfed.site.rounds import UploadTimer
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.deferred_progress import DeferredProgress
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.gradients import is_capturing_graph
-from blockfed.torch.held_blocks import DeferredProgress, KeptBlocks, find_drop_reason
+from blockfed.torch.held_blocks import (
+    add_omitted_blocks,
+    add_trained_blocks,
+    log_drop,
+)
 from blockfed.torch.limits import IterateCopies, TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
-from blockfed.torch.progress import ProgressRecord, SavedProgress
+from blockfed.torch.outbox_write import OutboxWrite
+from blockfed.torch.progress import SavedProgress
 from blockfed.torch.ranks import find_process_group
 from blockfed.torch.rendezvous import run_single_rank, wait_for_ranks
 from blockfed.torch.resume import Resumption
 from blockfed.torch.revert_check import StaleWeightsError
-from blockfed.torch.session import (
-    SiteSession,
-    convert_metrics,
-    log_refusal,
-    wait_for_outcome,
-)
+from blockfed.torch.round_progress import RoundProgress
+from blockfed.torch.session import SAVE_ERRORS, SiteSession, Update, convert_metrics, log_refusal
 from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
-from blockfed.torch.steps import StepCounter, observe_steps
-from blockfed.torch.termination import termination
+from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
+from blockfed.torch.step_tracker import StepTracker
+from blockfed.torch.steps import observe_steps
+from blockfed.torch.termination import defer_interrupt, termination
 from blockfed.torch.unsubmitted import find_changed_blocks, save_unsubmitted_training
 
 logger = logging.getLogger(__name__)
@@ -98,76 +100,69 @@ def _run_rounds(
         resources.callback(session.revert_check.close)
         resources.enter_context(session.progress_store.track_job())
         resources.enter_context(freeze_layers(model, find_frozen_layers(session.binding)))
+        progress = RoundProgress(session)
+        resources.callback(progress.save_progress)
         training_round: TrainingRound | None = None
-        resources.callback(lambda: training_round and training_round._save_after_interruption())
+        resources.callback(lambda: training_round and training_round._end_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):
-            if session.privacy and not session.privacy.has_budget():
+            is_spent = session.privacy is not None and not session.privacy.has_budget()
+            if not is_spent or progress.saved:  # sending earlier steps costs no further budget
+                training_round = TrainingRound(session, progress, previous=training_round)
+            if is_spent and not progress.saved:
                 logger.warning("the privacy budget is spent, so this site starts no further round")
                 break
-            training_round = TrainingRound(session, previous=training_round)
-            yield training_round
+            assert training_round is not None
+            blocks = find_parameter_blocks(session.binding)
+            with mask_steps(model, blocks, training_round._get_masked_blocks):
+                yield training_round
             session.save_private_blocks(is_submitted=False)
             training_round._end_round()
-        for submission in session.resumed_submissions:  # remain only if `round_count` is 0
-            wait_for_outcome(submission, timeout)
-        outcome = training_round._wait_for_outcome() if training_round else None
+        if training_round and training_round._base:
+            training_round._close_round()
+        progress.wait_for_outcomes()
         version = session.fetch_version(None, timeout)
         session.save_private_blocks(is_submitted=False)
-        if training_round:
-            training_round._record_outcome(outcome, version, client.get_round_info(timeout).status)
-            training_round._save_progress(version.id)
+        progress.resume_progress(version, client.get_round_info(timeout).status)
         session.load_version(version)
 
 
 class TrainingRound:
     """One pass of the loop. When it starts, the model holds version `base_version`."""
 
-    def __init__(self, session: SiteSession, previous: "TrainingRound | None") -> None:
+    def __init__(
+        self, session: SiteSession, progress: RoundProgress, previous: "TrainingRound | None"
+    ) -> None:
         """A counted update is in a version above its base, so no base is trained twice."""
         timeout = session.timeout
-        outcome = previous._wait_for_outcome() if previous else None
-        resumption = None if previous else Resumption(session, is_blocking=True)
+        progress.wait_for_outcomes()
         started_at = time.monotonic()
         base = session.fetch_version(previous.base_version if previous else None, timeout)
         self.base_version: int = base.number
         self.frozen_blocks = session.frozen_blocks  # `submit` omits them
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._session = session
-        self._base_id = base.id
+        self._loop_progress = progress
         self._base: Version | None = base  # None once the round has ended
         self._timer: UploadTimer = (
             previous._timer if previous else UploadTimer(time.monotonic() - started_at)
         )
         self._info = session.client.get_round_info(timeout)
-        self._upload: Submission | None = None  # from its encoding until its outcome is recorded
         self._submission: Submission | None = None  # once accepted
+        self._has_upload = False  # an update has entered the outbox, and was not refused
         self._has_offered_training = self._has_completed_submit = False
+        self._example_counts: dict[str, int] = previous._example_counts if previous else {}
         self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
         self._limiter.max_epochs = self._info.status.max_local_epochs
         self._iterates = IterateCopies(session.binding.model)
-        saved_values = {}
-        if resumption:
-            blocks = session.binding.permitted_blocks - session.frozen_blocks
-            saved_values = resumption.compute_values(base, self._info.status, blocks)
-            self._kept_blocks: KeptBlocks = resumption.kept_blocks
-            blocks, self._earlier_step_count = resumption.blocks, resumption.step_count
-            if resumption.saved:
-                self._limiter.examples.restore_counts(resumption.saved.record)
-        else:
-            assert previous is not None
-            previous._record_outcome(outcome, base, self._info.status)
-            self._kept_blocks = previous._kept_blocks
-            blocks, self._earlier_step_count = (
-                set(self._kept_blocks.blocks),
-                self._kept_blocks.step_count,
-            )
         session.save_private_blocks(is_submitted=False)
+        self._resumption: Resumption = progress.resume_progress(base, self._info.status)
         self._limiter.start_round()
-        self._limiter.examples.record_merge(blocks, ())
-        self._progress = DeferredProgress(session, blocks, base.tensors, saved_values)
+        self._resumption.restore_examples(self._limiter.examples)
         session.load_version(base)
-        self._step_counter = StepCounter(session.binding.model)
-        self._reported_step_count = 0  # the counter's value at the last `finish_step`
+        self._steps = StepTracker(session.binding.model)
+        self._progress = DeferredProgress(
+            session, self._resumption, base.tensors, self._limiter.examples, self._steps
+        )
         session.selector.start_round(session.binding)
         self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
         self._training_started_at = time.monotonic()
@@ -191,7 +186,8 @@ class TrainingRound:
         for every modality, or a mapping by modality or block.
         """
         if due_blocks := self._count_step(example_counts, example_count):
-            self._iterates.save_iterates(self._limiter.limit_blocks(due_blocks))
+            self._progress.restore_remainder(due_blocks)  # a scaler may have skipped every step
+            self._iterates.save_iterates(self._limit_blocks(due_blocks))
 
     def submit(
         self,
@@ -213,144 +209,175 @@ class TrainingRound:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
         if session.privacy and step_count is not None:
             raise PolicyError("with differential privacy, submit counts the steps; omit step_count")
-        step_count = self._step_counter.step_count if step_count is None else step_count
+        step_count = self._steps.step_count if step_count is None else step_count
         step_count = validate_step_count(step_count) or 0
         session.client.record_training(started_at - self._training_started_at)
         self._training_started_at = started_at
         self._iterates.restore_iterates(self._restore_limited_blocks())
-        self._progress.restore_progress(skip_changed_blocks=step_count > 0)
-        step_count += self._earlier_step_count
-        kept_blocks = self._kept_blocks.blocks
+        self._progress.restore_remainder()
+        resumption, examples = self._resumption, self._limiter.examples
         update = session.prepare_update(
-            base, example_counts, metrics or {}, step_count, kept_blocks
+            base,
+            example_counts,
+            metrics or {},
+            step_count + resumption.step_count,
+            resumption.blocks,
         )
-        self.declared_counts, examples = update.selection.example_counts, self._limiter.examples
-        if self.limited_blocks:
+        self.declared_counts = update.selection.example_counts
+        self._example_counts = dict(example_counts)
+        if examples.step_counts or (not step_count and any(examples.counts.values())):
             trained_counts = examples.compute_trained_counts(example_counts, self.declared_counts)
             update = replace(update, trained_counts=trained_counts)
-        elif not examples.step_counts:
+        else:
             self._limiter.warn_without_examples()
         if not self.declared_counts:
             self._has_offered_training = self._has_completed_submit = True
             return None
+        omitted = resumption.build_omitted_progress(resumption.blocks - update.parameter_blocks)
+        submission = None
         with log_refusal(base.number):
-            arrays = TrainedArrays(session.binding, self.declared_counts, base.tensors)
-            with termination.defer_exit():
-                session.progress_store.delete_progress()
-                self._has_offered_training = True
-                submission = update.start_upload(session.client, arrays, session.timeout)
-                self._upload = submission
-                self._kept_blocks.record_offer(update)
+            submission = self._write_update(update, omitted)
             submission.wait_until_accepted(session.timeout)
             self._timer.record_upload(
                 time.monotonic() - started_at, self._info, submission.size_ratios
             )
             self._submission, self._has_completed_submit = submission, True
-        if not self._submission:
-            self._upload = None
-        return self._submission
+            return submission
+        if submission:  # otherwise it was never sent, and the earlier progress remains valid
+            self._has_upload = False
+            log_drop(resumption.blocks & update.parameter_blocks, "the update was refused")
+            self._loop_progress.record_refusal(omitted)
+        self._has_offered_training = True
+        return None
 
     def report_evaluation(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
-        self._session.report_evaluation(self._get_base(), convert_metrics(metrics), example_count)
+        session, values = self._session, convert_metrics(metrics)
+        session.report_evaluation(self._get_base(), values, example_count, session.timeout)
 
     def _count_step(
         self, example_counts: Mapping[str, int], example_count: StepExamples
     ) -> dict[str, str]:
-        self._get_base()  # raises after the round
+        base = self._get_base()
         step_counts = convert_step_examples(example_count, example_counts)
         self._limiter.count_step(example_counts, step_counts)
         self._limiter.record_checksums()
-        self._reported_step_count = self._step_counter.step_count
-        return self._limiter.find_due_blocks(self._kept_blocks.count_held_rounds(self.base_version))
+        self._steps.stepped_paths.clear()
+        self._example_counts = dict(example_counts)
+        return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
+
+    def _limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
+        self._limiter.record_limit_checksums(due_blocks)
+        return self._limiter.limit_blocks(due_blocks)
+
+    def _get_masked_blocks(self) -> frozenset[str]:
+        """A rank that skipped steps alone would diverge from the others."""
+        is_training = not (self._has_offered_training or self._progress.is_ignoring_steps)
+        return self.limited_blocks if is_training else frozenset()
 
     def _restore_limited_blocks(self) -> set[str]:
-        if self._step_counter.step_count == self._reported_step_count:
-            self._limiter.release_edited_blocks()
+        self._limiter.release_edited_blocks(self._steps.stepped_paths)
         return self._limiter.restore_blocks()
 
+    def _write_update(self, update: Update, omitted: SavedProgress | None) -> Submission:
+        """Return once the update is in the outbox, and the loop has a copy of its values."""
+        session, base = self._session, self._get_base()
+        arrays = TrainedArrays(session.binding, self.declared_counts, base.tensors)
+        offer = self._resumption.kept_blocks.build_offer(update)
+        values = select_tensors(session.binding, offer.blocks, TensorKind.PARAMETER)
+        offered = offer.build_progress(base.id, values, self._limiter.examples.list_block_counts())
+        with termination.defer_exit(), defer_interrupt() as is_interrupted:
+            write = OutboxWrite(session, update, arrays, offered, omitted)
+            if submission := write.wait_until_done(session.timeout, is_interrupted):
+                self._has_offered_training = self._has_upload = True
+                self._progress.discard_progress()
+                self._loop_progress.record_offer(submission, offered, omitted)
+        try:
+            return write.result.result()
+        except UpdateCancelledError as error:
+            raise TimeoutError(f"the leader did not reply in time: {error}") from None
+
     def _end_round(self) -> None:
-        session, base, self._base = self._session, self._get_base(), None
-        if not self._progress.values:  # the resumed progress is in the module
-            session.progress_store.delete_progress()
-        session.progress_store.release_progress()
-        self._progress.discard_progress()
-        self._private_steps = None
-        if not self._upload:
-            self._kept_blocks.record_offer(None)
-        if not (self._has_completed_submit or self._upload):
-            try:
-                session.revert_check.verify(session.binding)  # `blockfed submit` could not tell
-            except StaleWeightsError as error:
-                logger.warning("the round's training is dropped: %s", error)
-            else:
-                save_unsubmitted_training(session.binding, base, session.client.directory)
+        try:
+            if not (self._has_completed_submit or self._has_upload):
+                self._session.revert_check.verify(self._session.binding)  # a file cannot show that
+                self._save_unsubmitted_training(self._progress.subtract_progress())
+        except StaleWeightsError as error:
+            logger.warning("the round's training is dropped: %s", error)
+        finally:
+            self._close_round()
 
-    def _wait_for_outcome(self) -> Outcome | None:
-        return (
-            wait_for_outcome(self._submission, self._session.timeout) if self._submission else None
-        )
-
-    def _record_outcome(
-        self, outcome: Outcome | None, version: Version, status: RoundStatus
-    ) -> None:
-        drop_reason = find_drop_reason(self.base_version, outcome is None, version, status)
-        self._kept_blocks.record_outcome(outcome, drop_reason, version, status)
-        self._kept_blocks.discard_blocks(self._session.frozen_blocks)
-        self._upload = self._submission = None  # closes its file
+    def _close_round(self) -> None:
+        self._base = self._private_steps = self._submission = None
+        self._steps.close()
+        self._progress.close()
+        self._loop_progress.release_version()
+        del self._resumption
 
     @termination.defer_exit()
-    def _save_after_interruption(self) -> None:
+    def _end_after_interruption(self) -> None:
         """After `break`, an exception or SIGTERM. It does not raise over another error."""
-        session, base = self._session, self._base
-        if sys.is_finalizing() or not (base or self._upload):
+        if sys.is_finalizing():
             return
-        session.save_after_interruption()
+        self._session.save_after_interruption()
+        if self._base is None:
+            return
         try:
-            if self._upload:  # a block of the update may be held
-                self._save_progress(self._base_id)
-            elif base and termination.is_requested and not self._has_offered_training:
-                self._limiter.restore_blocks()
-                self._progress.restore_progress(skip_changed_blocks=True)
-                self._save_progress(self._base_id, trained_base=base)
-            elif base and self._progress.values and not find_changed_blocks(session.binding, base):
-                if not session.progress_store.is_claimed():
-                    self._save_progress(self._base_id)
+            if not self._has_upload:
+                self._session.bind_module()
+            if termination.is_requested and not self._has_offered_training:
+                self._keep_interrupted_training(self._base)
+                self._close_round()
             else:
                 self._end_round()
-        except (BlockfedError, OSError, RuntimeError) as error:
-            logger.error("the training that has not counted yet was not saved: %s", error)
-        finally:
-            self._base = self._private_steps = None
-            self._progress.discard_progress()
+        except SAVE_ERRORS as error:
+            logger.error("the round's training was not saved: %s", error)
 
-    def _save_progress(self, base_id: VersionId, trained_base: Version | None = None) -> None:
-        """Save the kept blocks for the site's next job, and any training since `trained_base`."""
-        session, kept, kind = self._session, self._kept_blocks, TensorKind.PARAMETER
-        trained_blocks, snapshot, step_count = set(), {}, 0
-        if trained_base:
-            trained_blocks = find_changed_blocks(session.binding, trained_base)
-            names = select_tensors(session.binding, trained_blocks, kind)
-            snapshot = {name: convert_to_tensor(trained_base.tensors[name]) for name in names}
-            step_count = self._earlier_step_count - kept.step_count + self._step_counter.step_count
-        if not (blocks := trained_blocks.union(kept.blocks)):
+    def _keep_interrupted_training(self, base: Version) -> None:
+        """Leave the blocks that `submit` would have declared to the site's next job."""
+        session, resumption = self._session, self._resumption
+        if not find_changed_blocks(session.binding, base):
             return
+        self._restore_limited_blocks()
+        self._progress.restore_remainder()
         session.revert_check.verify(session.binding)
-        record = ProgressRecord(
-            base=base_id,
-            update_id=self._upload.update_id if self._upload else None,
-            kept_blocks=kept.blocks,
-            kept_step_count=kept.step_count,
-            trained_blocks=frozenset(trained_blocks),
-            step_count=step_count,
-            trained_examples={
-                name: self._limiter.examples.get_total_counts(name) for name in blocks
-            },
+        counts = dict.fromkeys(session.trainable_blocks, 1)
+        if self._example_counts:
+            counts = session.compute_block_counts(self._example_counts)
+        explicit_blocks = list_explicit_blocks(session.binding.schema, self._example_counts)
+        blocks, ambiguous_blocks = session.select_trained_blocks(
+            lambda name: convert_to_tensor(base.tensors[name]),
+            counts,
+            explicit_blocks | resumption.blocks,
         )
-        values = self._progress.values or select_tensors(session.binding, blocks, kind)
-        session.save_progress(SavedProgress(record, values, snapshot))
+        omitted = resumption.build_omitted_progress(resumption.blocks - blocks)
+        kept = replace(resumption.kept_blocks)
+        kept.discard_blocks(resumption.blocks - blocks)
+        values = select_tensors(session.binding, blocks, TensorKind.PARAMETER)
+        progress = add_trained_blocks(
+            kept.build_progress(base.id, values, {}),
+            blocks,
+            {name: convert_to_tensor(base.tensors[name]) for name in values},
+            self._limiter.examples.list_block_counts(),
+            resumption.step_count - kept.step_count + self._steps.step_count,
+        )
+        schema = session.binding.schema
+        self._loop_progress.replace_progress(add_omitted_blocks(progress, omitted, schema))
+        if ambiguous_blocks:
+            names = session.binding.get_tensors(session.binding.shared_blocks - ambiguous_blocks)
+            self._save_unsubmitted_training({x: convert_to_tensor(base.tensors[x]) for x in names})
+
+    def _save_unsubmitted_training(self, replacements: Mapping[str, Tensor]) -> None:
+        save_unsubmitted_training(
+            self._session.binding,
+            self._get_base(),
+            self._session.client.directory,
+            replacements,
+            self._steps.step_count,
+            self._info.status.max_staleness,
+        )
 
     def _get_base(self) -> Version:
         if self._base is None:

@@ -4,21 +4,16 @@ import logging
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
-import torch
-from torch.optim.optimizer import Optimizer
+from torch import Tensor
 
 from blockfed.client.version_cache import Version
-from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.manifest import VersionId
+from blockfed.model.schema import Schema, format_names
 from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
-from blockfed.torch.arrays import convert_to_tensor
-from blockfed.torch.binding import Arrays
-from blockfed.torch.gradients import is_capturing_graph
-from blockfed.torch.progress import KeptBlock
-from blockfed.torch.session import SiteSession, Update
-from blockfed.torch.snapshot import Snapshot, add_change, select_tensors
-from blockfed.torch.steps import list_parameters, observe_steps
-from blockfed.torch.weight_copies import copy_tensors
+from blockfed.torch.examples import Counts
+from blockfed.torch.progress import KeptBlock, ProgressRecord, SavedProgress, select_blocks
+from blockfed.torch.session import Update
 
 CARRY_FACTOR = 0.5  # of the training after a snapshot, when it moves to the next version
 
@@ -35,17 +30,17 @@ class KeptBlocks:
     blocks: dict[str, KeptBlock] = field(default_factory=dict)
     step_count: int = 0  # of that progress
 
-    def record_offer(self, update: Update | None) -> None:
-        previous_blocks, self.blocks, self.step_count = self.blocks, {}, 0
-        if update:
-            selection, base, self.step_count = update.selection, update.base, update.step_count
-            for name in selection.example_counts.keys() - selection.buffer_only_blocks:
-                previous = previous_blocks.get(name)
-                self.blocks[name] = KeptBlock(
-                    first_base=previous.first_base if previous else base.number,
-                    revision=base.block_revisions[name],
-                )
-        log_drop(previous_blocks.keys() - self.blocks, "no update offers it again")
+    def build_offer(self, update: Update) -> "KeptBlocks":
+        """Return the kept blocks for the time in which `update` is pending."""
+        blocks = {name: self.build_block(name, update.base) for name in update.parameter_blocks}
+        return KeptBlocks(blocks, update.step_count)
+
+    def build_block(self, name: str, base: Version) -> KeptBlock:
+        return KeptBlock(
+            first_base=self.blocks[name].first_base if name in self.blocks else base.number,
+            revision=base.block_revisions[name],
+            parameter_digest=base.parameter_digests.get(name),
+        )
 
     def record_outcome(
         self,
@@ -53,35 +48,91 @@ class KeptBlocks:
         drop_reason: str | None,
         version: Version,
         status: RoundStatus,
+        is_held: bool = False,
     ) -> None:
-        """Call it once the offer is final. If another client got `outcome`, revisions decide."""
-        changed, expired = set(), set()
-        names = self.blocks.keys() & (outcome.held_blocks if outcome else self.blocks)
-        for name in names:
-            if version.block_revisions.get(name) != self.blocks[name].revision:
-                changed.add(name)
-            elif version.number - self.blocks[name].first_base > status.max_staleness:
-                expired.add(name)
-        if drop_reason:
-            log_drop(names, drop_reason)
-            names = set()
-        log_drop(names & expired, f"it was held for over {status.max_staleness} rounds")
-        if outcome:
-            log_drop(names & changed, "it was held, and these blocks have changed since")
-        self.blocks = {name: self.blocks[name] for name in names - changed - expired}
-        self.step_count = self.step_count if self.blocks else 0
+        """Call it once the offer is final. If another client got `outcome`, digests decide.
+
+        `is_held` says that an earlier outcome has held the blocks.
+        """
+        blocks = {}
+        dropped_blocks: dict[str, list[str]] = {}  # by reason
+        for name, block in self.blocks.items():
+            if outcome and name not in outcome.held_blocks and not block.is_omitted:
+                continue
+            reason = drop_reason
+            if not reason and _has_changed(name, block, version):
+                if not (outcome or is_held or block.is_omitted):
+                    continue  # it has probably counted
+                reason = "it was held, and these blocks have changed since"
+            if reason := reason or _find_expiry(block, version, status):
+                dropped_blocks.setdefault(reason, []).append(name)
+            else:
+                blocks[name] = block
+        for reason, names in dropped_blocks.items():
+            log_drop(names, reason)
+        self.blocks, self.step_count = blocks, self.step_count if blocks else 0
 
     def discard_blocks(self, names: Collection[str]) -> None:
         self.blocks = {name: block for name, block in self.blocks.items() if name not in names}
         self.step_count = self.step_count if self.blocks else 0
 
-    def count_held_rounds(self, base_number: int) -> dict[str, int]:
-        return {name: base_number - block.first_base for name, block in self.blocks.items()}
+    def count_held_rounds(self, base: Version) -> dict[str, int]:
+        return {name: base.count_rounds_since(x.first_base) for name, x in self.blocks.items()}
 
     def count_steps(self, carried_blocks: Collection[str], later_step_count: int) -> int:
         """Return the steps of the progress after a merge, given those since the snapshot."""
         factor = 1 if self.blocks else CARRY_FACTOR if carried_blocks else 0
         return self.step_count + round(factor * later_step_count)
+
+    def build_progress(
+        self,
+        base: VersionId,
+        values: Mapping[str, Tensor],
+        examples: Mapping[str, Counts],
+        update_id: str | None = None,
+    ) -> SavedProgress:
+        """`values` and `examples`, which is by block, are those of the kept blocks."""
+        record = ProgressRecord(
+            base=base,
+            update_id=update_id,
+            kept_blocks=self.blocks,
+            kept_step_count=self.step_count,
+            kept_examples={name: examples.get(name, {}) for name in self.blocks},
+        )
+        return SavedProgress(record, dict(values), {})
+
+
+def add_trained_blocks(
+    progress: SavedProgress,
+    blocks: Collection[str],
+    snapshot: Mapping[str, Tensor],
+    examples: Mapping[str, Counts],
+    step_count: int,
+) -> SavedProgress:
+    """Record that the values of `blocks` have training since `snapshot`, which is in no update."""
+    record = progress.record.replace(
+        trained_blocks=frozenset(blocks),
+        step_count=step_count,
+        trained_examples={name: examples.get(name, {}) for name in progress.blocks.union(blocks)},
+    )
+    return SavedProgress(record, progress.values, dict(snapshot))
+
+
+def add_omitted_blocks(
+    progress: SavedProgress | None, omitted: SavedProgress | None, schema: Schema
+) -> SavedProgress | None:
+    """Add the earlier progress of blocks that the job's last update did not declare."""
+    if not (progress and progress.blocks and omitted):
+        return progress if progress and progress.blocks else omitted
+    log_drop(omitted.blocks & progress.blocks, "the job has trained them from the version again")
+    if not (omitted := select_blocks(omitted, omitted.blocks - progress.blocks, schema)):
+        return progress
+    record = progress.record.replace(
+        kept_blocks=progress.record.kept_blocks | omitted.record.kept_blocks,
+        kept_step_count=max(progress.record.kept_step_count, omitted.record.kept_step_count),
+        kept_examples=progress.record.kept_examples | omitted.record.kept_examples,
+    )
+    return SavedProgress(record, progress.values | omitted.values, progress.snapshot)
 
 
 def find_drop_reason(
@@ -93,7 +144,7 @@ def find_drop_reason(
     """
     if status.min_base_version > base_number:
         return f"it precedes the rollback at version {status.min_base_version}"
-    if version.number - base_number > status.max_staleness + 1:
+    if version.count_rounds_since(base_number) > status.max_staleness + 1:
         return f"it started from version {base_number}, and the latest is {version.number}"
     return "the update was refused" if is_refused else None
 
@@ -104,77 +155,15 @@ def log_drop(blocks: Collection[str], reason: str) -> None:
         logger.warning(message, format_names(blocks), reason)
 
 
-class DeferredProgress:
-    """Kept parameters, which return to the module after its first optimizer step of a round.
-
-    Until then the module holds the whole version, which the round may evaluate.
-    """
-
-    def __init__(
-        self,
-        session: SiteSession,
-        blocks: Collection[str],
-        base: Arrays,
-        saved_values: Mapping[str, torch.Tensor],
-    ) -> None:
-        binding, self._revert_check = session.binding, session.revert_check
-        self._parameters = select_tensors(binding, blocks, TensorKind.PARAMETER)
-        self._blocks = {name: binding.schema.tensors[name].block for name in self._parameters}
-        self._model = binding.model
-        self._parameter_ids = set(map(id, binding.model.parameters()))
-        self._base = {name: convert_to_tensor(base[name]) for name in self._parameters}
-        self._snapshot = Snapshot()
-        self._is_resumed = bool(saved_values)  # otherwise the module still holds the progress
-        sources = saved_values or self._parameters
-        self._snapshot.capture_tensors({name: sources[name] for name in self._parameters})
-        if self._parameters:
-            observe_steps(self)
-
-    @property
-    def values(self) -> dict[str, torch.Tensor]:
-        """Empty once the progress is restored or discarded."""
-        return self._snapshot.tensors
-
-    def record_step(self, optimizer: Optimizer) -> None:
-        if is_capturing_graph():
-            return  # each replay would add the progress again
-        parameters = list_parameters(optimizer)
-        if self._snapshot.tensors and not self._parameter_ids.isdisjoint(map(id, parameters)):
-            self._revert_check.record_step(optimizer)  # observers run in any order
-            self.restore_progress(skip_changed_blocks=False)
-
-    def ignore_steps(self) -> None:
-        """Leave the progress to an explicit `restore_progress`."""
-        self._parameter_ids = set()
-
-    def restore_progress(self, skip_changed_blocks: bool) -> None:
-        """Add the progress to the module. A second call has no effect.
-
-        A whole round of steps from the version repeats the progress, so their sum would overshoot.
-        """
-        values, base, live = self._snapshot.tensors, self._base, self._parameters
-        self.discard_progress()
-        skipped_blocks = {
-            self._blocks[name]
-            for name in values
-            if skip_changed_blocks and not torch.equal(live[name], base[name].to(live[name]))
-        }
-        log_drop(skipped_blocks, "steps that blockfed could not observe have replaced it")
-        if self._is_resumed and _measure_distance(live, values) < _measure_distance(live, base):
-            return  # the program has restored the same progress from its own checkpoint
-        values = {name: values[name] for name in values if self._blocks[name] not in skipped_blocks}
-        for name, value in values.items():
-            value.copy_(add_change(value, live[name], base[name], 1))
-        if values:
-            copy_tensors(values, live, self._model)
-            self._revert_check.record_progress({self._blocks[name] for name in values})
-
-    def discard_progress(self) -> None:
-        self._snapshot, self._base = Snapshot(), {}
+def _has_changed(name: str, block: KeptBlock, version: Version) -> bool:
+    if block.parameter_digest is None:  # in a file of release 0.3.0
+        return version.block_revisions.get(name) != block.revision
+    return version.parameter_digests.get(name) != block.parameter_digest
 
 
-def _measure_distance(
-    live: Mapping[str, torch.Tensor], values: Mapping[str, torch.Tensor]
-) -> float:
-    differences = (live[name].detach().cpu().float() - value for name, value in values.items())
-    return sum(float(difference.square().sum()) for difference in differences)
+def _find_expiry(block: KeptBlock, version: Version, status: RoundStatus) -> str | None:
+    if status.min_base_version > block.first_base:
+        return f"it precedes the rollback at version {status.min_base_version}"
+    if version.count_rounds_since(block.first_base) > status.max_staleness:
+        return f"it was held for over {status.max_staleness} rounds"
+    return None

@@ -40,7 +40,7 @@ class TrainingLimiter:
         self.is_complete = False  # every block that may train is limited
         self.missed_round_count = 0  # whole rounds without a new version
         self._session = session
-        self._example_counts: Counts = {}
+        self.example_counts: Counts = {}  # as of the last step
         self._block_counts: Counts = {}
         self._sizes: Counts = {}  # by modality
         self._count_arguments: object = None  # from which those two were computed
@@ -48,6 +48,7 @@ class TrainingLimiter:
         self._snapshot: Snapshot | None = None  # has the copies that are not in the file
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
         self._checksums: dict[str, list[Tensor]] = {}  # of those blocks, after the last step
+        self._limit_checksums: dict[str, list[Tensor]] = {}  # by block, at its limit
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
         self._has_warned_without_examples = False
 
@@ -57,7 +58,7 @@ class TrainingLimiter:
             step_counts = privacy.validate_step_counts(step_counts)
         self.examples.count_step(step_counts)
         self._exceeded_blocks.update(self.limited_blocks)
-        self._example_counts = dict(example_counts)
+        self.example_counts = dict(example_counts)
         if not step_counts:
             self.warn_without_examples()
 
@@ -79,10 +80,10 @@ class TrainingLimiter:
         if not (self.max_epochs or reached_step_limit):
             return {}
         session, due_blocks = self._session, {}
-        arguments = self._example_counts, session.binding, session.frozen_blocks
+        arguments = self.example_counts, session.binding, session.frozen_blocks
         if arguments != self._count_arguments:
-            self._block_counts = session.compute_block_counts(self._example_counts)
-            self._sizes = add_modality_counts(session.binding.schema, self._example_counts)
+            self._block_counts = session.compute_block_counts(self.example_counts)
+            self._sizes = add_modality_counts(session.binding.schema, self.example_counts)
             self._count_arguments = arguments
         for block in session.binding.schema.blocks:
             if block.name in self._block_counts and block.name not in self.limited_blocks:
@@ -109,15 +110,26 @@ class TrainingLimiter:
         self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
         return self._list_paths(due_blocks)
 
+    def record_limit_checksums(self, blocks: Collection[str]) -> None:
+        """Call it after `limit_blocks`, for `release_edited_blocks`."""
+        self._limit_checksums |= {block: self._compute_checksums(block) for block in blocks}
+
     def record_checksums(self) -> None:
         """Call it after each step, for `release_edited_blocks`."""
         self._checksums = {block: self._compute_checksums(block) for block in self._exceeded_blocks}
 
-    def release_edited_blocks(self) -> None:
-        """Keep what the program did after its last step, such as adding noise or an adapter."""
+    def release_edited_blocks(self, stepped_paths: Collection[str]) -> None:
+        """Keep what the program did after its last step, such as adding noise or an adapter.
+
+        `stepped_paths` have had an optimizer step since `record_checksums`.
+        """
         for block in sorted(self._exceeded_blocks):
-            if self._checksums[block] != self._compute_checksums(block):
-                self._exceeded_blocks.remove(block)
+            if not self._list_paths([block]).isdisjoint(stepped_paths):
+                continue
+            if self._checksums[block] == self._compute_checksums(block):
+                continue
+            self._exceeded_blocks.remove(block)
+            if self._checksums[block] != self._limit_checksums[block]:  # steps were not skipped
                 logger.warning(
                     "block %r was edited after its last step, so it is submitted as it is, with "
                     "its training beyond %s; a loop can skip the blocks in limited_blocks",
@@ -156,9 +168,9 @@ class TrainingLimiter:
     def _select_storage(
         self, tensors: Mapping[str, Tensor], snapshot: Snapshot | None
     ) -> Snapshot | TensorFile:
-        if snapshot and not self._snapshot:
-            snapshot.allocate_tensors(self._select_tensors(self._block_counts))
-            self._snapshot = snapshot
+        if snapshot and not snapshot.tensors:  # otherwise it has the last merge's values
+            snapshot.allocate_tensors(self._select_tensors(self._session.trainable_blocks))
+        self._snapshot = snapshot or self._snapshot
         if snapshot and all(snapshot.is_allocated(*item) for item in tensors.items()):
             return snapshot
         if self._file is None:

@@ -8,27 +8,41 @@ The caller restores the limiter's blocks before each snapshot, merge, extension 
 """
 
 import logging
+import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from concurrent.futures import Future, wait
 from dataclasses import replace
-from typing import SupportsFloat
+from typing import NamedTuple, SupportsFloat
+
+from torch import Tensor
 
 from blockfed.model.schema import TensorKind
+from blockfed.site.cancellation import UpdateCancelledError
 from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.background import run_in_background
 from blockfed.torch.binding import Arrays
-from blockfed.torch.declaration import AmbiguousTrainingError
-from blockfed.torch.held_blocks import CARRY_FACTOR, KeptBlocks, find_drop_reason
+from blockfed.torch.examples import Counts
+from blockfed.torch.held_blocks import (
+    CARRY_FACTOR,
+    KeptBlocks,
+    add_omitted_blocks,
+    add_trained_blocks,
+    find_drop_reason,
+    log_drop,
+)
 from blockfed.torch.limits import TrainingLimiter
-from blockfed.torch.progress import ProgressRecord, SavedProgress
-from blockfed.torch.resume import Resumption
-from blockfed.torch.session import SiteSession, convert_metrics
+from blockfed.torch.outbox_write import EXIT_REPLY_SECONDS, OutboxWrite
+from blockfed.torch.progress import ProgressRecord, SavedProgress, select_blocks
+from blockfed.torch.quantized import UnchangedArrays
+from blockfed.torch.resume import Resumption, wait_for_resumed_updates
+from blockfed.torch.revert_check import StaleWeightsError
+from blockfed.torch.session import SAVE_ERRORS, SiteSession, convert_metrics
 from blockfed.torch.snapshot import Snapshot, carry_change, select_tensors
-from blockfed.torch.termination import termination
+from blockfed.torch.termination import defer_interrupt, termination
 from blockfed.torch.transfer import BackgroundTransfer
 
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
@@ -39,12 +53,22 @@ EXIT_EARLY_CLOSE_SECONDS = 10  # the exit's wait for a round that closes once al
 logger = logging.getLogger(__name__)
 
 
+class _UnsentProgress(NamedTuple):
+    """Describes the training since the base that the snapshot's buffer holds."""
+
+    kept_blocks: KeptBlocks
+    trained_blocks: set[str]
+    examples: dict[str, Counts]  # by block
+    step_count: int  # including those of `kept_blocks`
+
+
 class Merger:
     """Only the constructor and the `wait_for` methods wait for the network."""
 
     def __init__(self, session: SiteSession, example_counts: Mapping[str, int]) -> None:
         compute_block_counts(session.binding.schema, example_counts)  # fails before any training
-        resumption = Resumption(session, is_blocking=False)
+        saved = session.progress_store.read_progress(is_claimed=True)
+        outcomes = wait_for_resumed_updates(session, is_blocking=False)
         started_at = time.monotonic()
         self.base = session.fetch_version(None, session.timeout)  # B; without tensors in a transfer
         self._download_seconds = time.monotonic() - started_at
@@ -57,7 +81,8 @@ class Merger:
         self.limiter.max_epochs = self._info.status.max_local_epochs
         self._example_counter = self.limiter.examples
         self._snapshot = Snapshot()
-        self._snapshot_counts: dict[str, int] = {}  # by block in the snapshot
+        self._snapshot_counts: dict[str, int] = {}  # by block, as of the snapshot
+        self._snapshot_blocks: set[str] = set()  # also those without a count
         self._transfer: BackgroundTransfer | None = None
         self._kept_blocks = KeptBlocks()
         self._progress_blocks: set[str] = set()  # kept or carried
@@ -67,7 +92,12 @@ class Merger:
         self._reports: list[Future[None]] = []
         self._resumed_blocks: set[str] = set()  # an earlier job trained them after the snapshot
         self._saved_progress: SavedProgress | None = None  # until `await_resumed_updates`
-        self._resume_progress(resumption)
+        self._omitted_progress: SavedProgress | None = None  # of blocks without a count
+        self._unsent_progress: _UnsentProgress | None = None  # from the first snapshot or merge
+        self._copied_blocks: set[str] = set()  # a limit has overwritten their merged values
+        self._paused_seconds = 0.0  # after the deadline of the base's round
+        self._is_saved = False
+        self._resume_progress(Resumption(session, saved, outcomes, self.base, self._info.status))
 
     @property
     def has_unsubmitted_progress(self) -> bool:
@@ -97,12 +127,15 @@ class Merger:
 
     def find_due_blocks(self, steps_per_round: int | None) -> dict[str, str]:
         step_limit = steps_per_round if self._is_at_step_limit(steps_per_round) else None
-        held_round_counts = self._kept_blocks.count_held_rounds(self.base.number)
+        held_round_counts = self._kept_blocks.count_held_rounds(self.base)
         return self.limiter.find_due_blocks(held_round_counts, step_limit)
 
     def limit_due_blocks(self, steps_per_round: int | None) -> set[str]:
-        unused_snapshot = None if self._transfer else self._snapshot
-        return self.limiter.limit_blocks(self.find_due_blocks(steps_per_round), unused_snapshot)
+        due_blocks = self.find_due_blocks(steps_per_round)
+        if self._transfer:
+            return self.limiter.limit_blocks(due_blocks)
+        self._copied_blocks.update(due_blocks)
+        return self.limiter.limit_blocks(due_blocks, self._snapshot)
 
     def is_extension_due(self, steps_per_round: int | None) -> bool:
         """Return whether `max_local_epochs` permits more steps, because a round was missed."""
@@ -136,11 +169,23 @@ class Merger:
         trained_counts = self._example_counter.compute_trained_counts(example_counts, weights)
         update = replace(update, trained_counts=trained_counts)
         self._example_counts = dict(example_counts)
-        self._take_snapshot()
-        arrays = {name: convert_to_array(value) for name, value in self._snapshot.tensors.items()}
-        self._kept_blocks.record_offer(update)
-        self._session.progress_store.delete_progress()
-        self._transfer = BackgroundTransfer(self._session, self.base.id, update, arrays)
+        with defer_interrupt():
+            self._unsent_progress = None  # if the copy fails, the buffer has neither state
+            self._take_snapshot()
+            kept, offer = self._kept_blocks, self._kept_blocks.build_offer(update)
+            log_drop(kept.blocks.keys() - offer.blocks, "no update offers it again")
+            kept.discard_blocks(kept.blocks.keys() - offer.blocks)
+            examples, self._kept_blocks = self._example_counter.snapshot_counts, offer
+            self._unsent_progress = _UnsentProgress(kept, set(offer.blocks), examples, step_count)
+            write, session, omitted = None, self._session, self._omitted_progress
+            if weights:
+                arrays = {name: convert_to_array(x) for name, x in self._snapshot.tensors.items()}
+                values = self._select_values(offer.blocks, is_live=False)
+                offered = offer.build_progress(self.base.id, values, examples)
+                write = OutboxWrite(session, update, arrays, offered, omitted)
+            else:
+                session.progress_store.delete_progress(omitted)
+            self._transfer = BackgroundTransfer(session, self.base.id, write)
 
     def await_resumed_updates(self) -> None:
         """Train on while an earlier process's update is pending. Call it after the first load."""
@@ -155,15 +200,20 @@ class Merger:
                 self._snapshot.replace_tensor(name, saved.snapshot[name])
             self._step_count = record.step_count
             self._example_counter.restore_counts(record)
-        self._transfer = BackgroundTransfer(self._session, record.base, None, {}, record.update_id)
+        self._transfer = BackgroundTransfer(
+            self._session, record.base, None, record.update_id, is_resumed=True
+        )
 
+    @defer_interrupt()
     def prepare_merge(self) -> int | None:
         """Compute the merged values, and return the next version's number if there is one."""
         assert self._transfer is not None
         transfer, result = self._transfer, self._transfer.result.result()
+        self._session.save_private_blocks(is_submitted=False)
+        self._session.revert_check.verify(self._session.binding)
         base_number, self.base, self._transfer = transfer.base.number, result.version, None
         self._record_info(result.info)
-        self._base_info = self._info
+        self._base_info, self._paused_seconds, self._unsent_progress = self._info, 0, None
         self.limiter.start_round()
         if transfer.upload_seconds is not None:
             self._timer.record_upload(
@@ -172,18 +222,16 @@ class Merger:
         if self.base.number == base_number:  # the base already contained the resumed update
             self._example_counter.record_merge((), self._snapshot_counts)
             return None
-        self._session.save_private_blocks(is_submitted=False)
-        self._session.revert_check.verify(self._session.binding)
         status = result.info.status
         drop_reason = find_drop_reason(base_number, transfer.is_refused, self.base, status)
         self._kept_blocks.record_outcome(result.outcome, drop_reason, self.base, status)
         if drop_reason:
-            self._session.progress_store.delete_progress()
+            self._session.progress_store.delete_progress(self._omitted_progress)
             self.log_dropped_steps(drop_reason)
         carried_blocks = set() if drop_reason else self._find_carried_blocks()
-        frozen_blocks = self._session.frozen_blocks
-        self._kept_blocks.discard_blocks(frozen_blocks)
-        self._merge_blocks(carried_blocks.difference(self._kept_blocks.blocks, frozen_blocks))
+        trainable_blocks = self._session.trainable_blocks
+        self._kept_blocks.discard_blocks(self._kept_blocks.blocks.keys() - trainable_blocks)
+        self._merge_blocks((carried_blocks & trainable_blocks).difference(self._kept_blocks.blocks))
         return self.base.number
 
     def load_base(self, with_progress: bool) -> None:
@@ -202,7 +250,7 @@ class Merger:
             build_evaluation_request(version.id, values, example_count)  # raises for bad input
             self._reports.append(
                 run_in_background(
-                    lambda: self._session.report_evaluation(version, values, example_count)
+                    lambda: self._session.report_evaluation(version, values, example_count, None)
                 )
             )
 
@@ -210,30 +258,32 @@ class Merger:
         if self._step_count:
             logger.warning("the last %d steps are dropped: %s", self._step_count, reason)
 
-    def save_progress(self) -> None:
+    def save_progress(self, timeout: float | None) -> None:
         """Leave what the next merge would need to the site's next job."""
-        session, transfer, counter = self._session, self._transfer, self._example_counter
+        session = self._session
         session.save_after_interruption()
-        if transfer is None:
-            return
-        transfer.encoded.wait()
-        session.revert_check.verify(session.binding)
-        trained_blocks = self._find_carried_blocks()
-        blocks = trained_blocks.union(self._kept_blocks.blocks)
-        record = ProgressRecord(
-            base=transfer.base,
-            update_id=transfer.update_id,
-            kept_blocks=self._kept_blocks.blocks,
-            kept_step_count=self._kept_blocks.step_count,
-            trained_blocks=frozenset(trained_blocks),
-            step_count=self._step_count,
-            kept_examples=counter.snapshot_counts,
-            trained_examples={block: counter.get_block_counts(block) for block in blocks},
-        )
-        values = select_tensors(session.binding, blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
-        names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
-        snapshot = {name: self._snapshot.tensors[name] for name in names}
-        session.save_progress(SavedProgress(record, values, snapshot))
+        if self._transfer:
+            session.revert_check.verify(session.binding)
+            seconds = (
+                EXIT_SILENCE_SECONDS if timeout is None else min(timeout, EXIT_SILENCE_SECONDS)
+            )
+            self._save_blocks(self._build_progress(seconds, is_live=True))
+        elif self._unsent_progress:  # the last merge left nothing
+            self._save_blocks(None)
+        self._is_saved = True
+
+    def save_snapshot(self) -> None:
+        """Unless `save_progress` has succeeded, save the state of the last snapshot or merge.
+
+        The module may be anywhere in a step. It does not raise over another error.
+        """
+        if self._is_saved or sys.is_finalizing() or not self._unsent_progress:
+            return  # a resumed file is still unchanged
+        self._is_saved = True
+        try:
+            self._save_blocks(self._build_progress(EXIT_REPLY_SECONDS, is_live=False))
+        except SAVE_ERRORS as error:
+            logger.error("the training that has not counted yet was not saved: %s", error)
 
     def wait_for_version(self, timeout: float | None) -> None:
         """Wait for a round that is about to close, if steps follow the pending update."""
@@ -263,6 +313,7 @@ class Merger:
 
         try:
             while transfer and not transfer.accepted.wait(limit_wait(EXIT_POLL_SECONDS)):
+                termination.call_deferred_handler()
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"the last update was not accepted in {timeout:.0f} s")
                 self._session.client.get_round_info(limit_wait(EXIT_SILENCE_SECONDS))
@@ -270,21 +321,84 @@ class Merger:
                 report.result(limit_wait(EXIT_SILENCE_SECONDS))
         except TimeoutError as error:
             logger.warning("%s; the next start resends an update from the outbox", error)
-        if transfer and (transfer.error or transfer.is_refused):
-            self._session.progress_store.delete_progress()
+        if transfer and transfer.is_refused and self._session.progress_store.claim_progress():
+            self._session.progress_store.delete_progress(self._omitted_progress)
             self.log_dropped_steps("the update before them failed")
-        if transfer and transfer.error:
+        if transfer and transfer.error and not isinstance(transfer.error, UpdateCancelledError):
             raise transfer.error
 
     def _resume_progress(self, resumption: Resumption) -> None:
-        values = resumption.compute_values(self.base, self._info.status, self._compute_counts())
+        omitted_blocks = resumption.blocks.difference(self._compute_counts())
+        self._omitted_progress = resumption.build_omitted_progress(omitted_blocks)
+        resumption.discard_blocks(omitted_blocks)
+        values = resumption.compute_values()
         self._merged_arrays = {name: convert_to_array(value) for name, value in values.items()}
         self._saved_progress, self._kept_blocks = resumption.saved, resumption.kept_blocks
         self._progress_blocks = resumption.blocks
         self._earlier_step_count = resumption.step_count
-        if resumption.saved:
-            self._example_counter.restore_counts(resumption.saved.record)
-            self._example_counter.record_merge(self._kept_blocks.blocks, resumption.blocks)
+        resumption.restore_examples(self._example_counter)
+
+    def _save_blocks(self, progress: SavedProgress | None) -> None:
+        schema = self._session.binding.schema
+        self._session.save_progress(add_omitted_blocks(progress, self._omitted_progress, schema))
+
+    def _build_progress(self, timeout: float, is_live: bool) -> SavedProgress | None:
+        """Take the values from the module if `is_live`, and otherwise from the snapshot."""
+        transfer, counter = self._transfer, self._example_counter
+        if transfer is None:
+            return self._build_unsent_progress(is_live)
+        update_id = transfer.resumed_update_id
+        if transfer.write and (submission := transfer.write.wait_until_done(timeout)):
+            update_id = submission.update_id
+        elif transfer.write:
+            transfer.accepted.wait()
+            if not transfer.is_refused:
+                return self._build_unsent_progress(is_live)
+        if transfer.is_refused:
+            log_drop(self._kept_blocks.blocks, "the update was refused")
+            return None
+        trained_blocks = self._find_carried_blocks() if is_live else set()
+        values = self._select_values(trained_blocks.union(self._kept_blocks.blocks), is_live)
+        progress = self._kept_blocks.build_progress(
+            transfer.base, values, counter.snapshot_counts, update_id
+        )
+        if not is_live:
+            return progress
+        names = select_tensors(self._session.binding, trained_blocks, TensorKind.PARAMETER)
+        snapshot = {name: self._snapshot.tensors[name] for name in names}
+        examples = counter.list_block_counts()
+        return add_trained_blocks(progress, trained_blocks, snapshot, examples, self._step_count)
+
+    def _build_unsent_progress(self, is_live: bool) -> SavedProgress | None:
+        """No update has the snapshot, so all of the training since the base can be carried."""
+        assert self._unsent_progress is not None
+        session, (kept, trained_blocks, examples, step_count) = self._session, self._unsent_progress
+        if is_live:
+            trained_blocks = trained_blocks | self._find_carried_blocks()
+            examples = {x: self._example_counter.get_total_counts(x) for x in trained_blocks}
+            step_count += self._step_count
+        blocks = trained_blocks.union(kept.blocks)
+        names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
+        base = self.base.tensors or UnchangedArrays(session.binding.schema, self.base, names)
+        progress = add_trained_blocks(
+            kept.build_progress(self.base.id, self._select_values(blocks, is_live), {}),
+            trained_blocks,
+            {name: convert_to_tensor(base[name]) for name in names},
+            examples,
+            step_count - kept.step_count,
+        )
+        if self._copied_blocks & blocks:
+            try:
+                session.revert_check.verify(session.binding)
+            except StaleWeightsError as error:
+                log_drop(self._copied_blocks.intersection(blocks, error.blocks), str(error))
+                blocks -= self._copied_blocks.intersection(error.blocks)
+        return select_blocks(progress, blocks, session.binding.schema)
+
+    def _select_values(self, blocks: Collection[str], is_live: bool) -> dict[str, Tensor]:
+        kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)
+        tensors = select_tensors(self._session.binding, blocks, *kinds)
+        return tensors if is_live else {name: self._snapshot.tensors[name] for name in tensors}
 
     def _is_at_step_limit(self, steps_per_round: int | None) -> bool:
         """`steps_per_round` also limits the steps after a snapshot, which the merge carries."""
@@ -294,14 +408,19 @@ class Merger:
     def _count_missed_rounds(self) -> int:
         """Count the whole rounds since the deadline of the base's round, by the site's clock."""
         status = self._info.status
-        round_count = int(-self._base_info.seconds_to_deadline / status.duration_seconds)
+        overdue_seconds = -self._base_info.seconds_to_deadline - self._paused_seconds
+        round_count = int(overdue_seconds / status.duration_seconds)
         return 0 if status.is_paused else max(0, min(round_count, status.max_staleness))
 
     def _compute_counts(self) -> dict[str, int]:
         return self._session.compute_block_counts(self._example_counts)
 
     def _record_info(self, info: RoundInfo) -> None:
-        self._info = max(self._info, info, key=lambda i: (i.status.latest_version, i.received_at))
+        previous = self._info
+        self._info = max(previous, info, key=lambda i: (i.status.latest_version, i.received_at))
+        if previous.status.is_paused:
+            seconds = self._info.received_at - previous.received_at
+            self._paused_seconds += max(0, min(seconds, -self._base_info.seconds_to_deadline))
         if self._info.status.latest_version == self.base.number:  # the deadline may have moved
             self._base_info = self._info
         self.limiter.max_epochs = self._info.status.max_local_epochs
@@ -310,7 +429,9 @@ class Merger:
         """Copy every block that may train, and release B, whose memory G will need."""
         binding = self._session.binding
         self._snapshot_counts, self._resumed_blocks = self._compute_counts(), set()
-        blocks = [*self._snapshot_counts, *self.limiter.limited_blocks]
+        # A block without a count may get one before the merge.
+        blocks = self._session.trainable_blocks.union(self.limiter.limited_blocks)
+        self._snapshot_blocks, self._copied_blocks = blocks, set()
         self._snapshot.capture_tensors(
             select_tensors(binding, blocks, TensorKind.PARAMETER, TensorKind.BUFFER)
         )
@@ -320,25 +441,20 @@ class Merger:
 
     def _find_carried_blocks(self) -> set[str]:
         """Return the blocks whose parameters have trained since the snapshot."""
-        session, counts = self._session, self._snapshot_counts
-        explicit_blocks = list_explicit_blocks(session.binding.schema, self._example_counts)
-        explicit_blocks |= self._resumed_blocks
+        session = self._session
+        example_counts = self.limiter.example_counts or self._example_counts  # of the last step
+        counts = session.compute_block_counts(example_counts) | self._snapshot_counts
+        counts = {block: counts[block] for block in counts if block in self._snapshot_blocks}
+        explicit_blocks = self._resumed_blocks | list_explicit_blocks(
+            session.binding.schema, self._example_counts | example_counts
+        )
         # The snapshot omits constants, such as a lookup table, so those compare as unchanged.
         references = session.binding.tensors | {
             name: values
             for name, values in self._snapshot.tensors.items()
             if not self._snapshot.is_frozen(name, session.binding.tensors[name])
         }
-        while True:
-            try:
-                selection = session.selector.select_blocks(
-                    session.binding, references.__getitem__, counts, explicit_blocks
-                )
-            except AmbiguousTrainingError as error:
-                logger.warning("the changes of blocks %s are not carried", error.blocks)
-                counts = counts | dict.fromkeys(error.blocks, 0)
-            else:
-                return selection.example_counts.keys() - selection.buffer_only_blocks
+        return session.select_trained_blocks(references.__getitem__, counts, explicit_blocks)[0]
 
     def _merge_blocks(self, carried_blocks: set[str]) -> None:
         """Overwrite the snapshot, not the module, in which a tied tensor would merge twice."""
@@ -348,6 +464,9 @@ class Merger:
         carried = select_tensors(binding, carried_blocks, TensorKind.PARAMETER)
         is_frozen = self._snapshot.is_frozen
         carried = {name: live for name, live in carried.items() if not is_frozen(name, live)}
+        other_names = select_tensors(
+            binding, carried_blocks, TensorKind.PARAMETER, TensorKind.BUFFER
+        )
         for name, live in kept.items():
             if not is_frozen(name, live):
                 values[name].copy_(live.detach())
@@ -359,3 +478,9 @@ class Merger:
         self._example_counter.record_merge(kept_blocks, carried_blocks)
         self._earlier_step_count = self._kept_blocks.count_steps(carried_blocks, self._step_count)
         self._step_count = 0
+        for name in other_names.keys() - carried.keys():  # for `save_snapshot`
+            self._snapshot.replace_tensor(name, convert_to_tensor(self.base.tensors[name]))
+        examples, step_count = dict(self._example_counter.counts), self._earlier_step_count
+        self._unsent_progress = _UnsentProgress(
+            self._kept_blocks, set(carried_blocks), examples, step_count
+        )

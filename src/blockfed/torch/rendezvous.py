@@ -13,7 +13,7 @@ from torch.nn.parallel import DistributedDataParallel
 from blockfed.errors import ConfigurationError
 from blockfed.site.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.calls import observe_calls
-from blockfed.torch.held_blocks import DeferredProgress
+from blockfed.torch.deferred_progress import DeferredProgress
 
 RENDEZVOUS_SECONDS = 20
 POLL_SECONDS = 0.05

@@ -5,10 +5,11 @@ import logging
 import math
 import sys
 from collections import ChainMap
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any, SupportsFloat
 
+from safetensors import SafetensorError
 from torch import Tensor, nn
 
 from blockfed.client.version_cache import Version
@@ -22,8 +23,9 @@ from blockfed.site.outbox import CorruptOutboxError
 from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
-from blockfed.torch.declaration import BlockSelection, BlockSelector
+from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelection, BlockSelector
 from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
+from blockfed.torch.evidence import ReferenceReader
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.private_history import PrivateHistory
@@ -32,6 +34,8 @@ from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.statistics import validate_frozen_statistics
 from blockfed.torch.storage import PrivateStore
+
+SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
 
 logger = logging.getLogger(__name__)
 
@@ -48,8 +52,14 @@ class Update:
     trained_counts: dict[str, int]  # for the example threshold
     unchanged_arrays: Arrays = field(default_factory=dict)  # of quantized parameters
 
-    def start_upload(self, client: Client, arrays: Arrays, timeout: float | None) -> Submission:
-        return client.start_update(**self.build_arguments(arrays), timeout=timeout)
+    @property
+    def parameter_blocks(self) -> set[str]:
+        return self.selection.example_counts.keys() - self.selection.buffer_only_blocks
+
+    def start_upload(
+        self, client: Client, arrays: Arrays, is_cancelled: Callable[[], bool]
+    ) -> Submission:
+        return client.start_update(**self.build_arguments(arrays), is_cancelled=is_cancelled)
 
     def build_arguments(self, arrays: Arrays) -> dict[str, Any]:
         """Return the arguments of `Client.start_update` and of `DryRun.preview_update`."""
@@ -82,7 +92,7 @@ class SiteSession:
         self.selector = selector
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
-        self.binding = ModelBinding(model, schema, modalities)
+        self.binding, self._modalities = ModelBinding(model, schema, modalities), modalities
         if names := [
             block.name
             for block in schema.blocks
@@ -100,15 +110,22 @@ class SiteSession:
         self.progress_store = ProgressStore(state_directory, build_metadata)
         self._restore_private_blocks()
 
+    @property
+    def trainable_blocks(self) -> set[str]:
+        return (self.binding.shared_blocks & self.binding.permitted_blocks) - self.frozen_blocks
+
     def record_private_step(self) -> None:
         self._private_history.record_step(self.binding.private_tensors.values())
 
     def save_private_blocks(self, is_submitted: bool) -> None:
         """Also loads what another process has saved. Does not use the network."""
-        # A move to another device replaces buffers, and an operator can change modalities.
-        modalities = self.client.get_modalities(self.timeout)
-        self.binding = ModelBinding(self.binding.model, self.binding.schema, modalities)
+        self._modalities = self.client.get_modalities(self.timeout)  # an operator can change them
+        self.bind_module()
         self._save_private_tensors(self.binding, is_submitted)
+
+    def bind_module(self) -> None:
+        """The program may have replaced tensors, as a move to another device replaces buffers."""
+        self.binding = ModelBinding(self.binding.model, self.binding.schema, self._modalities)
 
     def save_after_interruption(self) -> None:
         """Save the private blocks without the client, and without raising over another error."""
@@ -117,12 +134,48 @@ class SiteSession:
         try:
             binding = ModelBinding(self.binding.model, self.binding.schema, ())
             self._save_private_tensors(binding, is_submitted=False)
-        except (BlockfedError, OSError, RuntimeError) as error:
+        except SAVE_ERRORS as error:
             logger.error("the private blocks were not saved: %s", error)
 
-    def save_progress(self, progress: SavedProgress) -> None:
+    def save_progress(self, progress: SavedProgress | None) -> None:
+        """Leave `progress` to the site's next job."""
+        store = self.progress_store
+        if progress is None:
+            store.delete_progress()
+            return
         self._verify_privacy()
-        self.progress_store.save_progress(progress)
+        if any(value.isnan().any() for value in progress.values.values()):
+            logger.warning("the training that has not counted yet is dropped: it has NaN values")
+            return
+        store.save_progress(progress)
+        store.unlock_progress()
+        if progress.record.trained_blocks:
+            logger.warning(
+                "the last %d steps are in no update yet; the site's next job resumes them from %s",
+                progress.record.step_count,
+                store.path,
+            )
+
+    def select_trained_blocks(
+        self,
+        read_reference: ReferenceReader,
+        block_counts: dict[str, int],
+        explicit_blocks: Collection[str],
+    ) -> tuple[set[str], set[str]]:
+        """Return the blocks whose parameters an update would declare, and the ambiguous ones."""
+        ambiguous_blocks: set[str] = set()
+        while True:
+            counts = block_counts | dict.fromkeys(ambiguous_blocks, 0)
+            try:
+                selection = self.selector.select_blocks(
+                    self.binding, read_reference, counts, explicit_blocks
+                )
+            except AmbiguousTrainingError as error:
+                logger.warning("the changes of blocks %s are not carried", error.blocks)
+                ambiguous_blocks.update(error.blocks)
+            else:
+                blocks = selection.example_counts.keys() - selection.buffer_only_blocks
+                return blocks, ambiguous_blocks
 
     def fetch_version(self, after: int | None, timeout: float | None) -> Version:
         """Return the latest version above `after`, with every shared block of the module."""
@@ -187,12 +240,16 @@ class SiteSession:
         )
 
     def report_evaluation(
-        self, version: Version, metrics: dict[str, float], example_count: int | Mapping[str, int]
+        self,
+        version: Version,
+        metrics: dict[str, float],
+        example_count: int | Mapping[str, int],
+        timeout: float | None,
     ) -> None:
         """Log every refusal: the limits on names and counts depend on other sites' reports."""
         try:
             if metrics:
-                self.client.report_evaluation(version, metrics, example_count, timeout=self.timeout)
+                self.client.report_evaluation(version, metrics, example_count, timeout=timeout)
         except (UpdateRefusedError, TooFewExamplesError) as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
 

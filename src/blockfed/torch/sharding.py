@@ -9,15 +9,15 @@ from collections.abc import Callable, Generator, Mapping
 from typing import Any, SupportsFloat
 
 from torch import nn
-from torch.optim import Optimizer
 
 from blockfed.site.client import Submission
+from blockfed.torch.deferred_progress import DeferredProgress, RestoreSchedule
 from blockfed.torch.examples import StepExamples
-from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
-from blockfed.torch.steps import StepCounter, list_parameters, observe_steps
+from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
+from blockfed.torch.step_tracker import StepTracker
 from blockfed.torch.termination import termination
 
 
@@ -26,7 +26,6 @@ def run_sharded_rounds(
 ) -> Generator[Any, None, None]:
     """Yield a `ShardedRound` on every rank for each round that `run_rounds` yields on rank 0."""
     ranks = RankGroup(model, has_long_waits=True)
-    progress_broadcast = _ProgressBroadcast(ranks, model)
     owner_round: Any = None
 
     def start_round() -> int | None:
@@ -34,8 +33,9 @@ def run_sharded_rounds(
         owner_round = next(rounds, None)
         return owner_round.base_version if owner_round else None
 
-    def find_frozen_paths() -> list[str]:
-        return find_frozen_layers(owner_round._session.binding)
+    def describe_module() -> tuple[list[str], dict[str, str]]:
+        binding = owner_round._session.binding
+        return find_frozen_layers(binding), find_parameter_blocks(binding)
 
     # Rank 0's own loop saves its state, but every rank must survive SIGTERM until it is gathered.
     with (
@@ -44,9 +44,14 @@ def run_sharded_rounds(
     ):
         while (base_version := _run_and_scatter(ranks, start_round)) is not None:
             try:
-                paths = ranks.run_on_owner(find_frozen_paths)
-                with progress_broadcast.watch_round(owner_round), freeze_layers(model, paths):
-                    yield ShardedRound(ranks, owner_round, base_version, model)
+                paths, blocks = ranks.run_on_owner(describe_module)
+                sharded_round = ShardedRound(ranks, owner_round, base_version, model)
+                with (
+                    contextlib.closing(sharded_round._steps),
+                    freeze_layers(model, paths),
+                    mask_steps(model, blocks, sharded_round._get_masked_blocks),
+                ):
+                    yield sharded_round
             except GeneratorExit:
                 ranks.gather_after_interruption()
                 raise
@@ -65,8 +70,18 @@ class ShardedRound:
         self.frozen_blocks: frozenset[str] = ranks.run_on_owner(lambda: owner_round.frozen_blocks)
         self._ranks = ranks
         self._round = owner_round  # None on the other ranks
-        self._step_counter = StepCounter(model)
+        self._steps = StepTracker(model)
         self._iterates = IterateCopies(model)
+        self._has_submitted = False
+        self._schedule: RestoreSchedule | None = None  # while the owner has progress to restore
+        if owner_round:
+            owner_round._steps.close()
+            owner_round._steps = self._steps  # under FSDP2, no optimizer has the owner's module
+            owner_round._progress.ignore_steps()
+        if ranks.run_on_owner(lambda: owner_round._progress.has_values):
+            self._schedule = RestoreSchedule(
+                self._steps, self._restore_before_step, watches_writes=False
+            )
 
     @property
     def seconds_left(self) -> float:
@@ -80,7 +95,9 @@ class ShardedRound:
         due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
         if due:
             ranks.gather_state()
-            paths = ranks.run_on_owner(lambda: self._round._limiter.limit_blocks(due))
+            if self._schedule:
+                self._restore_progress(lambda progress: progress.restore_remainder(due))
+            paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
             self._iterates.save_iterates(paths)
             self.limited_blocks = self.limited_blocks.union(due)
 
@@ -93,8 +110,6 @@ class ShardedRound:
     ) -> Submission | None:
         """Return the result of `TrainingRound.submit` on rank 0, and None on the other ranks."""
         submission: Submission | None = None
-        if step_count is None:
-            step_count = self._step_counter.step_count
 
         def submit_update() -> Any:
             nonlocal submission
@@ -106,6 +121,7 @@ class ShardedRound:
             paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
             self._iterates.restore_iterates(paths)
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
+        self._has_submitted, self._schedule = True, None
         return submission
 
     def report_evaluation(
@@ -113,32 +129,19 @@ class ShardedRound:
     ) -> None:
         self._ranks.run_on_owner(lambda: self._round.report_evaluation(metrics, example_count))
 
+    def _get_masked_blocks(self) -> frozenset[str]:
+        return frozenset() if self._has_submitted else self.limited_blocks
 
-class _ProgressBroadcast:
-    """Held blocks return to the owner's replica after the first step, so the others need them."""
+    def _restore_before_step(self, paths: frozenset[str]) -> None:
+        self._ranks.gather_state()
+        self._restore_progress(lambda progress: progress.restore_before_step(paths))
 
-    def __init__(self, ranks: RankGroup, model: nn.Module) -> None:
-        self._ranks, self._is_replicated = ranks, ranks.module is model
-        self._round: Any = None
-        self._parameter_ids: set[int] = set()  # empty unless a broadcast is pending
-        observe_steps(self)
-
-    @contextlib.contextmanager
-    def watch_round(self, owner_round: Any) -> Generator[None, None, None]:
-        ranks, self._round = self._ranks, owner_round
-        if self._is_replicated and ranks.run_on_owner(lambda: bool(owner_round._progress.values)):
-            self._parameter_ids = set(map(id, ranks.module.parameters()))
-        try:
-            yield
-        finally:
-            self._round, self._parameter_ids = None, set()
-
-    def record_step(self, optimizer: Optimizer) -> None:
-        is_due = not self._parameter_ids.isdisjoint(map(id, list_parameters(optimizer)))
-        if is_due and not is_capturing_graph():
-            self._parameter_ids = set()
-            # Observers run in any order.
-            _run_and_scatter(self._ranks, lambda: self._round._progress.record_step(optimizer))
+    def _restore_progress(self, restore: Callable[[DeferredProgress], set[str]]) -> None:
+        """Write no other tensor, which a graph or a stepped master copy may still need."""
+        ranks = self._ranks
+        if paths := ranks.run_on_owner(lambda: restore(self._round._progress)):
+            ranks.broadcast_state(paths)
+            ranks.run_on_owner(lambda: self._round._progress.record_restore())
 
 
 def _run_and_scatter(ranks: RankGroup, function: Callable[[], Any]) -> Any:

@@ -27,7 +27,7 @@ class StepStartObserver(Protocol):
 
 observer_lock = threading.RLock()  # held while any observer runs
 _observers: weakref.WeakSet[StepObserver] = weakref.WeakSet()
-_start_observers: weakref.WeakSet[StepStartObserver] = weakref.WeakSet()
+_start_observers: weakref.WeakKeyDictionary[StepStartObserver, None] = weakref.WeakKeyDictionary()
 
 
 class StepCounter:
@@ -53,14 +53,15 @@ def observe_steps(observer: StepObserver) -> None:
 
 
 def observe_step_starts(observer: StepStartObserver) -> None:
+    """Unlike those of `observe_steps`, these observers run in the order of their registration."""
     with observer_lock:
-        _start_observers.add(observer)
+        _start_observers[observer] = None
 
 
 def _report_step_start(optimizer: Optimizer, *_: object) -> None:
     if not torch.compiler.is_compiling():
         with observer_lock:
-            for observer in _start_observers:
+            for observer in list(_start_observers):
                 observer.record_step_start(optimizer)
 
 

@@ -30,8 +30,10 @@ class TensorFile(Mapping[str, Tensor]):
         for name, tensor in tensors.items():
             self._size = self._file.seek(self._size + -self._size % mmap.ALLOCATIONGRANULARITY)
             self._entries[name] = self._size, tensor.dtype, tensor.shape
-            values = buffer[: tensor.nbytes].view(tensor.dtype).view(tensor.shape)
-            content = _view_bytes(values.copy_(tensor.detach()))
+            values = tensor.detach()
+            if not (values.is_cpu and values.is_contiguous()):
+                values = buffer[: tensor.nbytes].view(tensor.dtype).view(tensor.shape).copy_(values)
+            content = _view_bytes(values)
             for start in range(0, len(content), WRITE_BYTES):
                 self._size += self._file.write(content[start : start + WRITE_BYTES])
         self._file.flush()
@@ -42,6 +44,19 @@ class TensorFile(Mapping[str, Tensor]):
             return torch.empty(shape, dtype=dtype, device="cpu")
         memory = mmap.mmap(self._file.fileno(), size, access=mmap.ACCESS_COPY, offset=offset)
         return torch.frombuffer(memory, dtype=dtype).view(shape)
+
+    def map_tensors(self) -> dict[str, Tensor]:
+        """Return every tensor as a view of one mapping, which uses one file descriptor."""
+        if not any(shape.numel() for _, _, shape in self._entries.values()):
+            return dict(self)
+        memory = mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY)
+        content = torch.frombuffer(memory, dtype=torch.uint8)
+        return {
+            name: content[offset : offset + shape.numel() * dtype.itemsize].view(dtype).view(shape)
+            if shape.numel()
+            else self[name]
+            for name, (offset, dtype, shape) in self._entries.items()
+        }
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._entries)

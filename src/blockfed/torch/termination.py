@@ -1,10 +1,12 @@
 """Lets a training loop end in order at SIGTERM, and when the interpreter exits inside it."""
 
 import contextlib
+import functools
 import logging
 import os
 import signal
 import threading
+import traceback
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NoReturn
@@ -28,6 +30,7 @@ class Termination:
         self._wait_seconds: float = STEP_WAIT_SECONDS
         self._timer: threading.Timer | None = None  # exists once an exit is due
         self._is_deferred = self._is_overdue = self._has_raised = False
+        self._deferred_call: Callable[[], object] | None = None  # of the program's own handler
         self.is_requested = False
 
     @property
@@ -36,7 +39,14 @@ class Termination:
 
     def is_orderly(self, error: BaseException) -> bool:
         """After SIGTERM, any exception may be its effect, such as a dead DataLoader worker."""
-        return self.is_requested or (isinstance(error, SystemExit) and not error.code)
+        if self.is_requested or (isinstance(error, SystemExit) and not error.code):
+            return True
+        # A handler that the program installs inside a loop replaces the one that sets the flag.
+        handler = signal.getsignal(signal.SIGTERM)
+        code = getattr(getattr(handler, "func", handler), "__code__", None)
+        frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
+        is_exit = isinstance(error, SystemExit)
+        return is_exit and any(frame.f_code is code for frame in frames)
 
     def raise_exit(self) -> NoReturn:
         self.is_requested = self._has_raised = True
@@ -67,17 +77,26 @@ class Termination:
 
     @contextlib.contextmanager
     def defer_exit(self, is_deferred: bool = True) -> Iterator[None]:
-        """Raise no `SystemExit` in the block, or with `is_deferred=False`, allow it again."""
+        """Delay `SystemExit` and the program's handler. `is_deferred=False` allows them again."""
         if not _is_main_thread():
             yield
             return
         was_deferred, self._is_deferred = self._is_deferred, is_deferred
         try:
+            if not is_deferred:
+                self.call_deferred_handler()
             self._raise_if_overdue()
             yield
         finally:
             self._is_deferred = was_deferred
+            if not was_deferred:
+                self.call_deferred_handler()
         self._raise_if_overdue()
+
+    def call_deferred_handler(self) -> None:
+        if _is_main_thread() and (call := self._deferred_call):
+            self._deferred_call = None
+            call()
 
     def end_loops(self) -> None:
         for end_loop in self._exit_callbacks[::-1]:
@@ -93,7 +112,7 @@ class Termination:
                 signal.signal(number, handler)
         if self._timer:
             self._timer.cancel()
-        self._exit_callbacks, self._timer = [], None
+        self._exit_callbacks, self._timer, self._deferred_call = [], None, None
         self.is_requested = self._is_overdue = self._has_raised = False
 
     def _replace_handler(self, number: int, handler: Callable[[int, Any], None]) -> None:
@@ -106,12 +125,10 @@ class Termination:
         # A scheduler signals DataLoader workers too, and PyTorch's handler would raise at any line.
         if self.is_requested and callable(signal.getsignal(signal.SIGCHLD)):
             self._replace_handler(signal.SIGCHLD, _ignore_signal)
-        if callable(previous_handler := self._previous_handlers[number]):
-            self._previous_handlers[number] = _ignore_signal  # it may call this handler in turn
-            try:
-                previous_handler(number, frame)
-            finally:
-                self._previous_handlers[number] = previous_handler
+        if callable(self._previous_handlers[number]):
+            self._deferred_call = functools.partial(self._call_previous_handler, number, frame)
+            if not self._is_deferred or self._previous_handlers[number] is _ignore_signal:
+                self.call_deferred_handler()
         elif signal.getsignal(number) != self._handle_signal:
             pass  # the program's newer handler has called this one, and ends the job itself
         elif not self.is_requested:  # the last loop ended on another thread
@@ -124,6 +141,14 @@ class Termination:
         else:
             self._raise_if_overdue()
 
+    def _call_previous_handler(self, number: int, frame: FrameType | None) -> None:
+        handler = self._previous_handlers[number]
+        self._previous_handlers[number] = _ignore_signal  # it may call `_handle_signal` in turn
+        try:
+            handler(number, frame)
+        finally:
+            self._previous_handlers[number] = handler
+
     def _interrupt_main_thread(self) -> None:
         self._is_overdue = True
         signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGTERM)
@@ -131,6 +156,22 @@ class Termination:
     def _raise_if_overdue(self) -> None:
         if self._is_overdue and not (self._is_deferred or self._has_raised):
             self.raise_exit()
+
+
+@contextlib.contextmanager
+def defer_interrupt() -> Iterator[Callable[[], bool]]:
+    """Raise `KeyboardInterrupt` only after the block. The yielded function tells if one is due."""
+    numbers: list[int] = []
+    if not _is_main_thread() or signal.getsignal(signal.SIGINT) is not signal.default_int_handler:
+        yield lambda: False
+        return
+    signal.signal(signal.SIGINT, lambda number, _: numbers.append(number))
+    try:
+        yield lambda: bool(numbers)
+    finally:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        if numbers:
+            raise KeyboardInterrupt
 
 
 def _is_main_thread() -> bool:

@@ -9,8 +9,8 @@ from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Outcome
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch.background import run_in_background
-from blockfed.torch.binding import Arrays
-from blockfed.torch.session import SiteSession, Update, log_refusal, wait_for_outcome
+from blockfed.torch.outbox_write import OutboxWrite
+from blockfed.torch.session import SiteSession, log_refusal, wait_for_outcome
 
 
 class TransferResult(NamedTuple):
@@ -20,37 +20,40 @@ class TransferResult(NamedTuple):
 
 
 class BackgroundTransfer:
-    """Sends `update`, or else awaits the resumed ones, and then fetches the latest version."""
+    """Sends the update of `write`, and then fetches the next version.
+
+    With `is_resumed`, it awaits earlier jobs' updates, of which `resumed_update_id` may be one.
+    """
 
     def __init__(
         self,
         session: SiteSession,
         base: VersionId,
-        update: Update | None,
-        arrays: Arrays,
+        write: OutboxWrite | None,
         resumed_update_id: str | None = None,
+        is_resumed: bool = False,
     ) -> None:
         self.base = base  # from which the snapshot was trained
-        self.update_id = resumed_update_id  # of the snapshot's update; set before `encoded`
+        self.write = write
+        self.is_resumed = is_resumed
+        self.resumed_update_id = resumed_update_id
         self.is_refused = False
         self.upload_seconds: float | None = None
         self.size_ratios: tuple[float, ...] = ()  # the submission's
-        self.error: BaseException | None = None  # of the upload; set before the events
-        self.encoded = threading.Event()  # in the outbox, or never to be sent
-        self.accepted = threading.Event()  # likewise
+        self.error: BaseException | None = None  # of the upload; set before `accepted`
+        self.accepted = threading.Event()  # or never to be sent
         self._session = session
         self.result = run_in_background(
-            lambda: self._send_update(update, arrays) if update else self._await_resumed_updates()
+            self._await_resumed_updates if is_resumed else self._send_update
         )
 
-    def _send_update(self, update: Update, arrays: Arrays) -> TransferResult:
+    def _send_update(self) -> TransferResult:
         started_at, outcome = time.monotonic(), None
         try:
-            if update.selection.example_counts:
-                with log_refusal(update.base.number):
-                    submission = update.start_upload(self._session.client, arrays, None)
-                    self.update_id, self.size_ratios = submission.update_id, submission.size_ratios
-                    self.encoded.set()
+            if self.write:  # otherwise no block has trained
+                with log_refusal(self.base.number):
+                    submission = self.write.result.result()
+                    self.size_ratios = submission.size_ratios
                     submission.wait_until_accepted()
                     self.upload_seconds = time.monotonic() - started_at
                     self.accepted.set()
@@ -60,17 +63,15 @@ class BackgroundTransfer:
             self.error = error
             raise
         finally:
-            self.encoded.set()
             self.accepted.set()
         return self._fetch_version(after=self.base.number)._replace(outcome=outcome)
 
     def _await_resumed_updates(self) -> TransferResult:
-        self.encoded.set()
         self.accepted.set()  # closing the client persists them
         after = outcome = None
         for submission in self._session.resumed_submissions:
             result = wait_for_outcome(submission, None)
-            if submission.update_id == self.update_id:
+            if submission.update_id == self.resumed_update_id:
                 after, outcome, self.is_refused = self.base.number, result, result is None
         return self._fetch_version(after)._replace(outcome=outcome)
 

@@ -1,24 +1,36 @@
 """Keeps the training of a round that ends without `submit`, which the next load would overwrite."""
 
+import contextlib
 import logging
+import uuid
+from collections.abc import Mapping
 from pathlib import Path
+
+from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.client.version_file import BASE_VERSION_KEY
+from blockfed.errors import ConfigurationError
+from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
+from blockfed.storage.model_file import ModelFile
 from blockfed.torch.arrays import convert_to_array
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.progress import write_tensors
 
 UNSUBMITTED_FILE_NAME = "unsubmitted.safetensors"
+STEP_COUNT_KEY = "blockfed.step_count"
+MAX_EARLIER_FILE_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
 
-def find_changed_blocks(binding: ModelBinding, base: Version) -> set[str]:
+def find_changed_blocks(
+    binding: ModelBinding, base: Version, replacements: Mapping[str, Tensor] | None = None
+) -> set[str]:
     """Compare the parameters only, because forward passes alone change buffers."""
-    tensors, schema = binding.shared_tensors, binding.schema
+    tensors, schema = {**binding.shared_tensors, **(replacements or {})}, binding.schema
     return {
         schema.tensors[name].block
         for name, tensor in tensors.items()
@@ -27,12 +39,26 @@ def find_changed_blocks(binding: ModelBinding, base: Version) -> set[str]:
     }
 
 
-def save_unsubmitted_training(binding: ModelBinding, base: Version, site_directory: Path) -> None:
-    """Write the shared tensors as a file for `blockfed submit`, if a parameter has changed."""
-    if not (changed_blocks := find_changed_blocks(binding, base)):
+def save_unsubmitted_training(
+    binding: ModelBinding,
+    base: Version,
+    site_directory: Path,
+    replacements: Mapping[str, Tensor],
+    step_count: int,
+    max_staleness: int,
+) -> None:
+    """Write the shared tensors as a file for `blockfed submit`, if a parameter has changed.
+
+    `replacements` lack the training that a later update offers, so that it never counts twice.
+    """
+    if not (changed_blocks := find_changed_blocks(binding, base, replacements)):
         return
     path = site_directory / UNSUBMITTED_FILE_NAME
-    write_tensors(path, binding.shared_tensors, {BASE_VERSION_KEY: base.id.model_dump_json()})
+    with contextlib.suppress(FileNotFoundError):
+        earlier_path = path.rename(path.with_stem(f"{path.stem}-{uuid.uuid4().hex[:8]}"))
+        logger.warning("an earlier round's %s is now %s", path.name, earlier_path)
+    metadata = {BASE_VERSION_KEY: base.id.model_dump_json(), STEP_COUNT_KEY: str(step_count)}
+    write_tensors(path, {**binding.shared_tensors, **replacements}, metadata)
     logger.warning(
         "blocks %s changed from version %d, but the round ended without an accepted update; "
         "their values are in %s, which `blockfed submit` accepts",
@@ -40,3 +66,20 @@ def save_unsubmitted_training(binding: ModelBinding, base: Version, site_directo
         base.number,
         path,
     )
+    _delete_earlier_files(path, base, max_staleness)
+
+
+def _delete_earlier_files(path: Path, version: Version, max_staleness: int) -> None:
+    """Keep the files with the most steps among those whose base is not stale."""
+    ranks = {}
+    for other_path in path.parent.glob(f"{path.stem}-{'[0-9a-f]' * 8}{path.suffix}"):
+        with contextlib.suppress(ConfigurationError, KeyError, OSError, ValueError):
+            metadata = ModelFile(other_path).metadata
+            number = VersionId.decode(metadata[BASE_VERSION_KEY]).number
+            is_usable = version.count_rounds_since(number) <= max_staleness
+            step_count = int(metadata.get(STEP_COUNT_KEY, 0))
+            ranks[other_path] = is_usable, step_count, other_path.stat().st_mtime_ns
+    for other_path in sorted(ranks, key=ranks.__getitem__)[:-MAX_EARLIER_FILE_COUNT]:
+        other_path.unlink(missing_ok=True)
+        message = "%s is deleted, because at most %d earlier unsubmitted rounds are kept"
+        logger.warning(message, other_path, MAX_EARLIER_FILE_COUNT)
