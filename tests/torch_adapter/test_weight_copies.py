@@ -1,14 +1,18 @@
 """A load survives the trainer's copies of the weights, or the check raises. No cluster runs."""
 
+import contextlib
 import copy
 import pickle
+from types import SimpleNamespace
 
 import pytest
 import torch
+from prodigyopt import Prodigy
 from torch import nn
 from torch.testing import assert_close
 
 from blockfed.client.version_cache import Version
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.torch import StaleWeightsError, register_load_hook
@@ -31,9 +35,9 @@ DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 class Site:
     """Loads versions as a session does. With `is_continuous`, it calls `finish_step`."""
 
-    def __init__(self, is_continuous):
+    def __init__(self, is_continuous, model=None):
         layers = [nn.Linear(16, 16), nn.LayerNorm(16), nn.Linear(16, 16), nn.LayerNorm(16)]
-        self.model = nn.Sequential(*layers).to(DEVICE)
+        self.model = (model or nn.Sequential(*layers)).to(DEVICE)
         self.inputs, self.targets = torch.randn(2, 64, 16, device=DEVICE)
         state = self.model.state_dict()
         headers = {
@@ -328,3 +332,113 @@ def test_schedule_free_may_load_in_evaluation_mode(site):
         optimizer.train()  # rewrites every parameter before the first gradient
         site.train(optimizer, 20)
     site.verify()
+
+
+@pytest.mark.parametrize("name", ["0.weight", "2.weight"])
+@pytest.mark.parametrize(("steps_before", "steps_after"), [(0, 3), (4, 0), (4, 3)])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_checkpoint_of_one_tensor_raises(site, name, steps_before, steps_after, is_frozen):
+    optimizer = torch.optim.Adam(site.model.parameters(), lr=1e-3)
+    site.model.get_parameter(name).requires_grad_(not is_frozen)
+    site.load_version(0.02)
+    site.train(optimizer, 4)
+    checkpoint = site.copy_state()  # of no load, and not of the round's end
+    site.train(optimizer, 1)
+    site.load_version(0.02)
+    site.train(optimizer, steps_before)
+    site.model.load_state_dict({name: checkpoint[name]}, strict=False)
+    site.train(optimizer, steps_after)
+
+    with pytest.raises(StaleWeightsError, match="before a load"):
+        site.verify()
+
+
+@pytest.mark.parametrize("memory_format", [torch.contiguous_format, torch.channels_last])
+def test_each_tensor_of_a_large_block_is_checked_across_jobs(tmp_path, memory_format):
+    site = Site(False, nn.Sequential(*(nn.Conv2d(4, 4, 3) for _ in range(12))))
+    site.model.to(memory_format=memory_format)
+    optimizer = torch.optim.SGD(site.model.parameters(), lr=1e-4)
+
+    def compute_loss():
+        return sum(parameter.sum() for parameter in site.model.parameters())
+
+    for name in (f"{index}.weight" for index in range(12)):
+        site.check = RevertCheck(tmp_path)
+        checkpoint = site.load_version(0.02)
+        site.verify()
+        version = site.load_version(0.02)
+        site.check = RevertCheck(tmp_path)
+        site.load_state(version)
+        site.train(optimizer, 2, compute_loss)
+        site.verify()
+        site.model.load_state_dict({name: checkpoint[name]}, strict=False)
+        with pytest.raises(StaleWeightsError, match=name):
+            site.verify()
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_only_a_fresh_copy_may_train_back_to_the_local_optimum(is_stale):
+    site = Site(is_continuous=False)
+    optimum, trained_model = site.copy_state(), copy.deepcopy(site.model)
+    site.load_version()
+    trained_model = trained_model if is_stale else copy.deepcopy(site.model)
+    optimizer = torch.optim.SGD(trained_model.parameters(), lr=0.25)
+    for _ in range(30):
+        optimizer.zero_grad()
+        sum((x - optimum[n]).square().sum() for n, x in trained_model.named_parameters()).backward()
+        optimizer.step()
+    site.model.load_state_dict(trained_model.state_dict())
+
+    with pytest.raises(StaleWeightsError) if is_stale else contextlib.nullcontext():
+        site.verify()
+
+
+@pytest.mark.parametrize("slice_p", [1, 3])
+def test_prodigy_keeps_its_distance_from_the_initial_weights(slice_p):
+    site = Site(is_continuous=False)  # its layer norms have zero biases
+    optimizer = Prodigy(site.model.parameters(), slice_p=slice_p)
+    site.train(optimizer, 5)
+
+    def measure_distances():
+        return [x.flatten()[::slice_p] - state["p0"] for x, state in optimizer.state.items()]
+
+    expected = measure_distances()
+    for _ in range(2):
+        site.load_version()
+        assert_close(measure_distances(), expected)
+    site.train(optimizer, 1)
+
+
+def test_zero_tensor_is_no_flat_master_of_a_smaller_zero_bias():
+    site = Site(is_continuous=False)
+    other_parameter = nn.Parameter(torch.zeros(40, device=DEVICE))
+    optimizer = torch.optim.SGD([other_parameter])
+
+    site.load_version()
+
+    assert not optimizer.param_groups[0]["params"][0].any()
+
+
+@pytest.mark.parametrize("is_round_robin", [False, True])
+def test_partition_in_another_order_is_refused_before_a_load(is_round_robin):
+    """The attributes are those of DeepSpeed ZeRO, on a rank that has the whole partition."""
+    site = Site(is_continuous=False)
+    parameters = list(site.model.parameters())
+    flat_order = parameters[::2] + parameters[1::2] if is_round_robin else parameters
+    flat_buffer = nn.utils.parameters_to_vector(flat_order).detach()
+    nn.utils.vector_to_parameters(flat_buffer, flat_order)
+    partition = flat_buffer.clone()
+    for parameter, fragment in zip(
+        parameters, partition.split([x.numel() for x in parameters]), strict=True
+    ):
+        parameter._hp_mapping = SimpleNamespace(
+            lp_fragment_address=SimpleNamespace(start=0), hp_fragment=fragment, optim_fragment=None
+        )
+    initial = flat_buffer.clone()
+
+    refusal = pytest.raises(ConfigurationError, match="round_robin_gradients")
+    with refusal if is_round_robin else contextlib.nullcontext():
+        site.load_version()
+
+    assert torch.equal(partition, flat_buffer)
+    assert torch.equal(flat_buffer, initial) == is_round_robin

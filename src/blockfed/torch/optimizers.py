@@ -2,7 +2,7 @@
 
 import gc
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -10,6 +10,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
 
+from blockfed.errors import ConfigurationError
 from blockfed.torch.arrays import get_local_values
 from blockfed.torch.steps import list_parameters, observe_step_starts, observer_lock
 
@@ -27,10 +28,11 @@ class WeightCopy(NamedTuple):
     values: Tensor  # of the flattened parameter, from `offset`
     is_shifted: bool = False  # a load preserves its distance from the parameter
     offset: int = 0
+    stride: int = 1
 
     def select_elements(self, tensor: Tensor) -> Tensor:
         """Return the elements of a parameter-shaped `tensor` that correspond to `values`."""
-        elements = tensor.reshape(-1)[self.offset : self.offset + self.values.numel()]
+        elements = tensor.reshape(-1)[self.offset :: self.stride][: self.values.numel()]
         return elements.reshape(self.values.shape).to(self.values.device)
 
 
@@ -58,15 +60,35 @@ def find_iterate(parameter: Tensor) -> Tensor | None:
     )
 
 
+def find_mode_switches(model: nn.Module) -> list[Any]:
+    """Return the schedule-free optimizers of `model`, whose `train` and `eval` move its weights."""
+    switches: list[Any] = []
+    for optimizer in _registry.list_optimizers():
+        state = getattr(optimizer, "state", {})
+        if not any("z" in state.get(parameter, ()) for parameter in model.parameters()):
+            continue
+        if "train_mode" in optimizer.param_groups[0]:
+            switches.append(optimizer)
+        else:  # ScheduleFreeWrapper, which is no Optimizer
+            owners = gc.get_referrers(optimizer)
+            owners += gc.get_referrers(*(x for x in owners if isinstance(x, dict)))
+            switches += [x for x in owners if "train_mode" in getattr(x, "__dict__", ())]
+    return switches
+
+
 def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterator[WeightCopy]:
     parameters = {id(parameter): parameter for parameter in model.parameters()}
+    _validate_deepspeed_layout(parameters.values())
     for parameter in parameters.values():
         yield from _find_deepspeed_copies(parameter)
     masters = match_master_weights(model) if with_master_weights else {}
     for matches in masters.values():
         yield from matches
     for optimizer in _registry.list_optimizers():
-        for owner, values, is_shifted in _find_state_copies(optimizer, {*parameters, *masters}):
+        state_copies = list(_find_state_copies(optimizer, {*parameters, *masters}))
+        # After them, because it may give `p0` the shape of its parameter.
+        yield from _find_prodigy_copies(optimizer, parameters, masters)
+        for owner, values, is_shifted in state_copies:
             if id(owner) in parameters:
                 yield WeightCopy(owner, values, is_shifted)
             start = 0
@@ -153,7 +175,9 @@ class _ParameterMatcher:
         ):
             matches.append(match)
             start += match.values.numel()
-        return matches
+        # A constant prefix, as of two zero biases with different sizes, matches by chance.
+        is_constant_prefix = 0 < start < master.numel() and (master[:start] == master[0]).all()
+        return [] if is_constant_prefix else matches
 
     def _pop_match(
         self, master: Tensor, start: int, shape: torch.Size | None = None
@@ -189,6 +213,43 @@ def _is_module_parameter(tensor: Tensor) -> bool:
     owners = gc.get_referrers(*dictionaries.values()) if dictionaries else []
     attributes = (vars(owner) if isinstance(owner, nn.Module) else owner for owner in owners)
     return any(isinstance(x, dict) and id(x.get("_parameters")) in dictionaries for x in attributes)
+
+
+def _validate_deepspeed_layout(parameters: Iterable[Tensor]) -> None:
+    """A partition is one slice of a flat buffer, so its fragments must agree on where it starts."""
+    partition_starts: dict[int, int] = {}  # by the buffer's address
+    for parameter in parameters:
+        if (mapping := getattr(parameter, "_hp_mapping", None)) is not None:
+            start = parameter.storage_offset() + mapping.lp_fragment_address.start
+            start -= mapping.hp_fragment.storage_offset()
+            if partition_starts.setdefault(_get_storage_address(parameter), start) != start:
+                raise ConfigurationError(
+                    "DeepSpeed maps parameters to the master weights of other parameters, so a "
+                    "load would permute the weights; set zero_optimization.round_robin_gradients "
+                    "to false"
+                )
+
+
+def _find_prodigy_copies(
+    optimizer: Optimizer, parameters: Mapping[int, Tensor], masters: Mapping[int, list[WeightCopy]]
+) -> Iterator[WeightCopy]:
+    """`prodigyopt` flattens `p0`, slices it by `slice_p`, and stores zeros as a scalar."""
+    for group in optimizer.param_groups:
+        for owner in (x for x in group["params"] if id(x) in parameters or id(x) in masters):
+            state, stride = getattr(optimizer, "state", {}).get(owner, {}), group.get("slice_p", 1)
+            if "p0" not in state or state["p0"].shape == owner.shape:
+                continue
+            elements = get_local_values(owner).reshape(-1)[::stride]
+            if state["p0"].dim() == 0 and not state["p0"].any():
+                state["p0"] = torch.zeros_like(elements)
+            trained = [copy.parameter for copy in masters.get(id(owner), [])] or [owner]
+            if state["p0"].shape != elements.shape or len(trained) > 1:
+                raise ConfigurationError(
+                    f"a load cannot move the optimizer's state 'p0' of shape "
+                    f"{tuple(state['p0'].shape)} with its parameter of shape {tuple(owner.shape)}; "
+                    "create a new optimizer in each round"
+                )
+            yield WeightCopy(trained[0], get_local_values(state["p0"]), True, 0, stride)
 
 
 def _find_deepspeed_copies(parameter: Tensor) -> Iterator[WeightCopy]:

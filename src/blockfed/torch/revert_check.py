@@ -16,7 +16,7 @@ from torch.utils.hooks import unserializable_hook
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
-from blockfed.model.schema import TensorKind
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.torch.arrays import convert_to_tensor, get_local_values
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.gradients import is_capturing_graph
@@ -31,6 +31,7 @@ from blockfed.torch.optimizers import (
 from blockfed.torch.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
 from blockfed.torch.snapshot import select_tensors
 from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
+from blockfed.torch.tensor_jumps import RunSampler, TensorJumpCheck
 from blockfed.torch.trajectory import Interval, Trajectory
 from blockfed.torch.weight_copies import has_load_hook
 
@@ -63,6 +64,10 @@ class RevertCheck:
         self._samplers: dict[str, _BlockSampler] = {}
         self._masters: dict[int, list[WeightCopy]] = {}  # as of the last load
         self._stepped_master_ids: set[int] = set()  # the others may belong to an earlier run
+        self._tensor_check: TensorJumpCheck | None = None
+        self._initial_runs: dict[str, Tensor] = {}  # before the first load, by the sampler's key
+        self._parameter_ids: set[int] = set()  # that train the module, as of the last load
+        self._other_optimizer_ids: set[int] = set()  # that have started a step since then
         self._version_number = 0
         self._has_optimizer_step = False  # since the last `finish_step`
         observe_steps(self)
@@ -71,6 +76,7 @@ class RevertCheck:
     def close(self) -> None:
         """Stop sampling. Freeing a sampler removes its gradient hook."""
         self._samplers, self._masters, self._stepped_master_ids = {}, {}, set()
+        self._tensor_check = None
 
     @contextlib.contextmanager
     def record_load(self, binding: ModelBinding, version: Version) -> Iterator[None]:
@@ -82,13 +88,25 @@ class RevertCheck:
             if tensors := {name: tensor for name, tensor in tensors.items() if tensor.numel()}:
                 samplers[block] = self._samplers.get(block) or _BlockSampler(tensors, len(blocks))
         before = {block: value.read_sample(binding.tensors) for block, value in samplers.items()}
+        parameters = select_tensors(binding, blocks, TensorKind.PARAMETER)
+        run_sampler, previous_check = RunSampler(parameters), self._tensor_check
+        last_runs = run_sampler.read_values(parameters) if run_sampler.names else None
         yield
         if version.number != self._version_number or not self._samplers:
-            self._record_history({block: before[block] for block in blocks & self._samplers.keys()})
+            is_comparable = previous_check and previous_check.sampler.key == run_sampler.key
+            self._record_history(
+                {block: before[block] for block in blocks & self._samplers.keys()},
+                last_runs if is_comparable else None,
+            )
             self._history.start_load()
         for sampler in samplers.values():
             history = self._history.list_samples(sampler.key)
             sampler.record_load(binding.tensors, version, history)
+        self._tensor_check = None
+        if last_runs is not None:
+            self._start_tensor_check(run_sampler, parameters, version, last_runs)
+        self._parameter_ids = {id(get_trained_tensor(x)) for x in binding.model.parameters()}
+        self._other_optimizer_ids = set()
         self._samplers, self._version_number = samplers, version.number
         masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
         self._masters, self._stepped_master_ids = masters, set()
@@ -98,17 +116,30 @@ class RevertCheck:
         """The body returns `blocks` to values that they had since the last load."""
         self.verify(binding)
         yield
+        if self._tensor_check:
+            self._tensor_check.expect_write()
         for block in blocks.intersection(self._samplers):
             sampler = self._samplers[block]
             sampler.trajectory.record_restore(sampler.read_sample(binding.tensors).cpu())
 
     def record_step_start(self, optimizer: Optimizer) -> None:
         self.record_step(optimizer, is_finished=False)
+        if id(optimizer) not in self._other_optimizer_ids and not is_capturing_graph():
+            parameters = list_parameters(optimizer)
+            if self._parameter_ids.isdisjoint(map(id, parameters)):
+                self._other_optimizer_ids.add(id(optimizer))
+                for sampler in self._samplers.values():
+                    sampler.find_trained_copy(parameters)
 
     def record_step(self, optimizer: Optimizer, is_finished: bool = True) -> None:
         parameter_ids = set(map(id, list_parameters(optimizer)))
         self._stepped_master_ids |= self._masters.keys() & parameter_ids
         self._has_optimizer_step = True
+        if self._tensor_check and not parameter_ids.isdisjoint(self._parameter_ids):
+            if is_capturing_graph():  # its replays call no hook
+                self._tensor_check.ignore_steps()
+            else:
+                self._tensor_check.take_sample(follows_step=is_finished)
         has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
         is_gradient_step = is_builtin_optimizer(optimizer) and not has_hooks
         for sampler in self._samplers.values():
@@ -120,6 +151,8 @@ class RevertCheck:
 
     def record_progress(self, blocks: set[str]) -> None:
         """The site's own uncounted training has returned to `blocks`, which undoes no version."""
+        if self._tensor_check:
+            self._tensor_check.expect_write()
         for block in blocks.intersection(self._samplers):
             self._samplers[block].record_step(is_gradient_step=True)
 
@@ -141,6 +174,12 @@ class RevertCheck:
                 reasons[block] = "moved toward its values before a load between optimizer steps"
             elif self._version_number and sampler.trajectory.is_replaced_before_training:
                 reasons[block] = "was overwritten before its first gradient"
+        if self._tensor_check:
+            self._tensor_check.sampler.select_tensors(binding.tensors)
+            names = self._tensor_check.find_reverted_tensors()
+            for block in {binding.schema.tensors[name].block for name in names}:
+                own_names = format_names(binding.block_tensors[block].keys() & names)
+                reasons.setdefault(block, f"jumped back in {own_names} to values before a load")
         masters = [copy for key in self._stepped_master_ids for copy in self._masters[key]]
         mismatched_ids = {id(copy.parameter) for copy in masters}
         mismatched_ids -= {id(copy.parameter) for copy in masters if _is_current(copy)}
@@ -153,9 +192,25 @@ class RevertCheck:
         samplers = self._samplers.items()
         self._record_history({block: x.read_sample(binding.tensors) for block, x in samplers})
 
-    def _record_history(self, samples: Mapping[str, Tensor]) -> None:
+    def _start_tensor_check(
+        self,
+        sampler: RunSampler,
+        parameters: Mapping[str, Tensor],
+        version: Version,
+        last_runs: Tensor,
+    ) -> None:
+        initial = self._initial_runs.setdefault(sampler.key, last_runs)
+        history = [torch.stack([initial, initial]), *self._history.list_samples(sampler.key)]
+        values = {name: convert_to_tensor(version.tensors[name]) for name in sampler.names}
+        loaded, version_runs = sampler.read_values(parameters), sampler.read_values(values)
+        self._tensor_check = TensorJumpCheck(sampler, loaded, version_runs, history)
+
+    def _record_history(self, samples: Mapping[str, Tensor], runs: Tensor | None = None) -> None:
         pairs = ((self._samplers[block], sample.cpu()) for block, sample in samples.items())
-        self._history.record_samples({x.key: x.trajectory.stack_states(last) for x, last in pairs})
+        stacks = {sampler.key: sampler.trajectory.stack_states(last) for sampler, last in pairs}
+        if self._tensor_check:
+            stacks[self._tensor_check.sampler.key] = self._tensor_check.stack_states(runs)
+        self._history.record_samples(stacks)
 
 
 class _BlockSampler:
@@ -183,6 +238,7 @@ class _BlockSampler:
         self._are_steps_visible = False
         self._pending: list[tuple[Tensor, Interval, Tensor | None]] = []
         self._gradient: Tensor | None = None  # the last one of the first tensor
+        self._trained_copies: list[Tensor] = []  # of the first tensor, since the load
         self._write_count = 0  # at the last sample
         self._lock = threading.Lock()  # autograd has its own threads
         self._hook = contextlib.ExitStack()
@@ -204,7 +260,7 @@ class _BlockSampler:
         self.trajectory.record_load(after, self.read_sample(values), history)
         self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
         self.may_have_trained = self._are_steps_visible = self.follows_gradient_step = False
-        self._write_count = self._count_writes()
+        self._write_count, self._trained_copies = self._count_writes(), []
         self._hook.close()
         reference, tensor = weakref.WeakMethod(self._record_gradient), self._get_first_tensor()
 
@@ -230,9 +286,14 @@ class _BlockSampler:
             self._take_sample(Interval.GRADIENT_STEP if is_gradient_step else interval)
         self.may_have_trained = True
 
+    def find_trained_copy(self, parameters: list[Tensor]) -> None:
+        """`parameters` start their first step since the load. A fresh copy equals the module."""
+        self._trained_copies = list(filter(self._is_copy, parameters)) or self._trained_copies
+
     def record_final_values(self, tensors: Mapping[str, Tensor]) -> None:
         self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
         is_assigned = self._count_writes() - self._write_count in (1, 2)
+        is_assigned = is_assigned and not any(map(self._is_copy, self._trained_copies))
         interval = Interval.ASSIGNMENT if is_assigned else Interval.UNKNOWN
         self._take_sample(Interval.SINGLE_STEP if self._are_steps_visible else interval)
         self._read_pending_samples()
@@ -246,6 +307,13 @@ class _BlockSampler:
             return  # only those are compared with the gradient
         if self._are_steps_visible and gradient is not None and not gradient.is_sparse:
             self._gradient = self._sample_first_tensor(gradient)
+
+    def _is_copy(self, tensor: Tensor) -> bool:
+        first = self._get_first_tensor()
+        if type(tensor) is not type(first) or tensor.shape != first.shape or tensor.is_meta:
+            return False
+        sample, other = self._sample_first_tensor(first), self._sample_first_tensor(tensor)
+        return torch.equal(sample, other.to(sample))
 
     def _sample_first_tensor(self, tensor: Tensor) -> Tensor:
         return next(iter(self._samplers.values())).read_elements(tensor)

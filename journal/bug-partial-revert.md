@@ -1,0 +1,21 @@
+# A stale checkpoint of a part of a block undid other sites' training
+
+**Found by** an independent test of the site, by a model. Restoring any one of 24 layers, or half of them, raised nothing.
+Another test found the opposite fault: a copy that trained back to the site's optimum raised `StaleWeightsError`.
+
+**Cause.** A block was judged from 8 tensors as one vector, of which a jump had to cover 56%. And one assignment near an
+earlier state was always a checkpoint.
+
+**Fix.** `TensorJumpCheck` reads 32 adjacent elements of every tensor with one `torch.cat` of views, before and after each
+optimizer step. A tensor has jumped if a change between steps halves its least distance from an earlier state, measured
+from the range of its values since the load. Unobserved steps could do that too, so another trained tensor must be
+unchanged in the same interval, or the tensor must be frozen and return to within 5%. A comparison at `submit` alone cannot
+tell a jump from training back to the optimum, and version counters miss writes through `.data`.
+
+An assignment is training if it equals a tensor that equaled the module when its optimizer took its first step.
+A tighter tolerance could not work: converged training repeats its result to the last bit.
+
+**Tests.** `test_checkpoint_of_one_tensor_raises` and the next two in `tests/torch_adapter/test_weight_copies.py`.
+
+**Cost.** CPU time of an SGD step over 300 small tensors, alternately on a loaded machine: 4.2, 3.5 and 3.3 ms against 2.0, 2.3
+and 2.4 ms in 0.3.0. Over 4 tensors: 0.33, 0.41 and 0.34 ms against 0.21, 0.27 and 0.35 ms. It does not depend on their size.

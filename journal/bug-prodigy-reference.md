@@ -1,0 +1,12 @@
+# Prodigy's copy of the initial weights did not move with a load
+
+**Found by** an independent test of the trainers' integration, by a model. After a peer's change of 0.01, the site's next
+update was 0.504 instead of 0.011.
+
+**Cause.** `prodigyopt` stores `p0` flattened, sliced by `slice_p`, or as a scalar for zero weights. Only state of the
+parameter's shape was found, so other sites' training counted as this site's distance.
+
+**Fix.** A copy has a stride, and the scalar is expanded to zeros. Refusing the scalar would have refused every model with
+a zero bias. A `p0` of any other shape is refused before the load.
+
+**Test.** `test_prodigy_keeps_its_distance_from_the_initial_weights` in `tests/torch_adapter/test_weight_copies.py`.

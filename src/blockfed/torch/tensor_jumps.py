@@ -1,0 +1,177 @@
+"""Finds single tensors that a stale checkpoint has replaced between optimizer steps.
+
+A `Trajectory` judges a block as a whole, from a few of its tensors. This check reads one short run
+of every tensor, in one operation. See journal/bug-partial-revert.md.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from blake3 import blake3
+from torch import Tensor
+
+from blockfed.torch.arrays import get_local_values
+from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.trajectory import (
+    MAX_EXACT_RATIO,
+    MIN_ELEMENT_COUNT,
+    MIN_JUMP_FACTOR,
+    MIN_REVERTED_SHARE,
+)
+
+RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
+MAX_DISTANCE_RATIO = 0.5  # to a state after a jump, over the least distance since the load
+MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
+
+
+class RunSampler:
+    """A sample has one row for each tensor: the elements in the middle of its memory."""
+
+    def __init__(self, tensors: Mapping[str, Tensor]) -> None:
+        self._indexes: dict[str, tuple[Tensor, ...]] = {}
+        for name, tensor in sorted(tensors.items()):
+            values = get_local_values(get_trained_tensor(tensor))  # the first shard, under FSDP2
+            if type(values) is Tensor and values.numel() >= RUN_LENGTH and values.itemsize > 1:
+                order = _order_dimensions(values)
+                start = (values.numel() - RUN_LENGTH) // 2
+                shape = [values.shape[axis] for axis in order]
+                indexes = np.unravel_index(start + np.arange(RUN_LENGTH), shape)
+                self._indexes[name] = tuple(torch.tensor(indexes[i]) for i in np.argsort(order))
+        self.names = list(self._indexes)
+        elements = [(name, [int(x[0]) for x in self._indexes[name]]) for name in self.names]
+        self.key = blake3(repr(elements).encode()).hexdigest(16)  # equal for the same elements
+        self.select_tensors(tensors)
+
+    def select_tensors(self, tensors: Mapping[str, Tensor]) -> None:
+        self.tensors = [get_trained_tensor(tensors[name]) for name in self.names]
+        self._addresses: list[int] = []
+        self._runs: list[Tensor] = []  # views, which are slow to create
+
+    def read_values(self, tensors: Mapping[str, Tensor]) -> Tensor:
+        """Return the sample of any full tensors, in host memory."""
+        runs = (tensors[name].detach()[indexes] for name, indexes in self._indexes.items())
+        return torch.stack([run.float().cpu() for run in runs])
+
+    def read_sample(self) -> Tensor:
+        """Return the sample of the training tensors, without synchronizing their device."""
+        if (addresses := [tensor.data_ptr() for tensor in self.tensors]) != self._addresses:
+            runs = list(map(self._select_run, self.names, self.tensors))
+            device = runs[0].device
+            self._runs = [run.to(device) for run in runs]
+            are_views = all(run._is_view() for run in self._runs)
+            self._addresses = addresses if are_views else []
+        return torch.cat(self._runs).view(-1, RUN_LENGTH)
+
+    def _select_run(self, name: str, tensor: Tensor) -> Tensor:
+        values, indexes = get_local_values(tensor), self._indexes[name]
+        offsets = sum(
+            index * stride for index, stride in zip(indexes, values.stride(), strict=True)
+        )
+        assert isinstance(offsets, Tensor)
+        if bool((offsets.diff() == 1).all()):
+            return values.as_strided((RUN_LENGTH,), (1,), values.storage_offset() + int(offsets[0]))
+        return values[indexes]  # the memory layout has changed, or is not dense
+
+
+class _Jump(NamedTuple):
+    state: Tensor  # the run that it approached
+    is_exact: bool
+    is_unchanged: Tensor  # by tensor, in the same interval
+
+
+class TensorJumpCheck:
+    """Follows the samples of one load."""
+
+    def __init__(
+        self, sampler: RunSampler, loaded: Tensor, version: Tensor, history: list[Tensor]
+    ) -> None:
+        """`history` has results of `stack_states`. A tensor's state is stale if its version is."""
+        self.sampler, self._loaded, self._version = sampler, loaded, version
+        states = [
+            state.where((stack[0] != version).any(1, keepdim=True), loaded)
+            for stack in history
+            for state in stack[1:]
+        ]
+        self._states = torch.stack(states, dim=1)  # by tensor and state
+        self._minimum, self._maximum, self._current = loaded.clone(), loaded.clone(), loaded
+        self._step_start = self._step_end = loaded  # of the last step
+        self._is_stepped = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
+        self._is_write_expected, self._are_steps_observed = False, True
+        self._pending: list[tuple[Tensor, bool, bool]] = []
+        self._jumps: dict[int, _Jump] = {}  # the last one of each tensor
+
+    def stack_states(self, last_sample: Tensor | None = None) -> Tensor:
+        """Return the loaded version, followed by the states that the module had with it."""
+        last_sample = self._current if last_sample is None else last_sample
+        return torch.stack([self._version, self._loaded, last_sample])
+
+    def expect_write(self) -> None:
+        """blockfed has written the site's own training, which is no jump."""
+        self._is_write_expected = True
+
+    def ignore_steps(self) -> None:
+        """Later steps are not observed, so only frozen tensors can be judged."""
+        self._are_steps_observed = False
+
+    def take_sample(self, follows_step: bool) -> None:
+        sample = self.sampler.read_sample()
+        self._pending.append((sample, follows_step, self._is_write_expected))
+        self._is_write_expected = False
+        if sample.is_cpu or len(self._pending) >= MAX_PENDING_SAMPLES:
+            self._read_pending_samples()
+
+    def find_reverted_tensors(self) -> list[str]:
+        self.take_sample(follows_step=False)
+        self._read_pending_samples()
+        names = []
+        for index, jump in self._jumps.items():
+            # Steps that are not observed would also have changed every other trained tensor.
+            is_isolated = self._is_stepped[index] and (self._is_stepped & jump.is_unchanged).any()
+            is_frozen = not self.sampler.tensors[index].requires_grad
+            direction = jump.state - self._loaded[index]
+            progress = (self._current[index] - self._loaded[index]) @ direction
+            is_reverted = progress >= MIN_REVERTED_SHARE * (direction @ direction)
+            if is_reverted and (
+                (is_isolated and self._are_steps_observed) or (is_frozen and jump.is_exact)
+            ):
+                names.append(self.sampler.names[index])
+        return names
+
+    def _read_pending_samples(self) -> None:
+        for sample, follows_step, is_expected in self._pending:
+            previous, self._current = self._current, sample.float().cpu()
+            if torch.equal(previous, self._current):
+                continue
+            if follows_step:
+                self._is_stepped |= (previous != self._current).any(1)
+                self._step_start, self._step_end = previous, self._current
+            elif not is_expected:
+                self._find_jumps(previous, self._current)
+            self._minimum.clamp_max_(self._current)
+            self._maximum.clamp_min_(self._current)
+        self._pending = []
+
+    def _find_jumps(self, previous: Tensor, sample: Tensor) -> None:
+        """A checkpoint or an average of the steps since the load stays within their range."""
+        step_norms = (self._step_end - self._step_start).norm(dim=1)
+        is_candidate = (sample - previous).norm(dim=1) > MIN_JUMP_FACTOR * step_norms
+        is_candidate &= ((sample < self._minimum) | (sample > self._maximum)).any(1)
+        # Pruning, clipping and decay enlarge no element, and a reset leaves equal elements.
+        is_candidate &= (sample.abs() > previous.abs()).any(1) & (sample != sample[:, :1]).any(1)
+        if not len(indexes := is_candidate.nonzero()[:, 0]):
+            return
+        states, is_unchanged = self._states[indexes], (sample == previous).all(1)
+        excess = states - states.clamp(self._minimum[indexes, None], self._maximum[indexes, None])
+        ratios = (states - sample[indexes, None]).norm(dim=2) / excess.norm(dim=2)
+        ratios[(excess.count_nonzero(2) < MIN_ELEMENT_COUNT) | ratios.isnan()] = torch.inf
+        least_ratios, state_indexes = ratios.min(1)
+        for row in (least_ratios <= MAX_DISTANCE_RATIO).nonzero()[:, 0].tolist():
+            is_exact = bool(least_ratios[row] <= MAX_EXACT_RATIO)
+            state = states[row, state_indexes[row]].clone()
+            self._jumps[int(indexes[row])] = _Jump(state, is_exact, is_unchanged)
+
+
+def _order_dimensions(tensor: Tensor) -> list[int]:
+    return sorted(range(tensor.dim()), key=lambda axis: -tensor.stride()[axis])
