@@ -15,6 +15,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
+from blockfed.torch.evaluation_state import preserve_training_state
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.merger import Merger
@@ -325,18 +326,12 @@ class ContinuousSite:
         self.base_version = number
         self.frozen_blocks = self._ranks.run_on_owner(lambda: self._merger.frozen_blocks)
         if self._on_version:
-            self._load_base(with_progress=False)
-            training_modes = [(module, module.training) for module in self._model.modules()]
-            self._holds_whole_version = True
-            try:
-                with termination.defer_exit(
-                    False
-                ):  # an evaluation may outlast the scheduler's wait
+            with preserve_training_state(self._model):
+                self._load_base(with_progress=False)
+                self._holds_whole_version = True
+                with termination.defer_exit(False):  # it may outlast the scheduler's wait
                     self._on_version(self)
-                self._holds_whole_version = False
-            finally:
-                for module, is_training in training_modes:
-                    module.training = is_training
+            self._holds_whole_version = False
         self._load_base(with_progress=True)
 
     def _load_base(self, with_progress: bool) -> None:

@@ -34,6 +34,12 @@ def list_frozen_buffers(model: nn.Module) -> list[tuple[nn.Module, str, Tensor]]
     return [(layer, *item) for layer in layers for item in layer.named_buffers(recurse=False)]
 
 
+def get_requested_mode(module: nn.Module) -> bool:
+    """Return the mode of the last `train` call, which a frozen layer's `training` does not show."""
+    is_frozen = isinstance(module.train, _TrainOverride)
+    return vars(module)["train"].requested_mode if is_frozen else module.training
+
+
 def validate_frozen_statistics(changed_constants: Collection[str]) -> None:
     if names := [name for name in changed_constants if name.split(".")[-1] == "running_var"]:
         raise ConfigurationError(

@@ -1,0 +1,149 @@
+"""An evaluation in `on_version` leaves training as it would be without it."""
+
+import contextlib
+import uuid
+
+import pytest
+import torch
+from schedulefree import ScheduleFreeWrapper, SGDScheduleFree
+from torch import distributed, nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.testing import assert_close
+
+from blockfed.testing import LocalCluster
+from blockfed.torch import join_continuously, write_initial_model
+from tests.torch_adapter.models import copy_state
+from tests.torch_adapter.step_model import TIMEOUT, wait_for_merge
+from tests.torch_adapter.test_federation import fetch_state
+
+CONFIG = """
+name = "evaluation"
+model = { frozen_statistics = ["*"] }
+rounds = { min_contributors = 1, max_norm_ratio = inf }
+blocks = [{ name = "all", tensors = ["*"] }]
+"""
+STEP_COUNT = 4
+
+
+class MergingLinear(nn.Linear):
+    """Like `loralib.Linear`, it adds its adapter to the frozen weight in evaluation mode."""
+
+    def __init__(self):
+        super().__init__(4, 8)
+        self.adapter = nn.Parameter(torch.full_like(self.weight, 0.5))
+        self.weight.requires_grad_(False)
+        self.is_merged = False
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            self.weight.data += -self.adapter.data if mode else self.adapter.data
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, inputs):
+        return super().forward(inputs) + (0 if self.is_merged else inputs @ self.adapter.T)
+
+
+def build_model():
+    torch.manual_seed(0)
+    model = nn.Sequential(MergingLinear(), nn.BatchNorm1d(8), nn.Linear(8, 1))
+    model(3 * torch.randn(16, 4))  # pretrained statistics
+    model.register_buffer("scale", torch.rand(4), persistent=False)
+    return model
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("evaluation")
+    paths = directory / "federation.toml", directory / "model.safetensors"
+    paths[0].write_text(CONFIG)
+    write_initial_model(build_model(), paths[1], paths[0])
+    with LocalCluster(*paths, directory / "cluster", replica_count=1, worker_count=1) as cluster:
+        yield cluster
+
+
+def train_two_versions(cluster, create_optimizer, evaluate_model):
+    """Return the last version, and the module's values in its evaluation."""
+    cluster.close_round(TIMEOUT)
+    cluster.operator.roll_back(0, TIMEOUT)
+    model, inputs, evaluated = build_model(), torch.randn(16, 4), {}
+    optimizer, directory = create_optimizer(model), cluster.enroll_site(uuid.uuid4().hex)
+
+    def evaluate_version(site):
+        evaluate_model(model, optimizer)
+        evaluated.update(copy_state(model))
+
+    with join_continuously(
+        model,
+        directory,
+        {"all": 16},
+        steps_per_round=STEP_COUNT,
+        on_version=evaluate_version if evaluate_model else None,
+        timeout=TIMEOUT,
+    ) as site:
+        for _ in range(2):
+            for _ in range(STEP_COUNT):
+                getattr(optimizer, "train", model.train)()  # as the Hugging Face Trainer does
+                optimizer.zero_grad()
+                model(inputs * model.scale).square().mean().backward()
+                optimizer.step()
+                site.finish_step()
+            site.wait_for_upload()
+            wait_for_merge(site, cluster.close_round(TIMEOUT))
+    assert model[1].training
+    return fetch_state(cluster.enroll_site(uuid.uuid4().hex)), evaluated
+
+
+def create_sgd(model):
+    return torch.optim.SGD([x for x in model.parameters() if x.requires_grad], lr=0.1)
+
+
+def evaluate_in_bfloat16(model, optimizer):
+    model.bfloat16().float()
+
+
+@pytest.mark.parametrize(
+    "evaluate_model", [lambda model, _: model.eval(), evaluate_in_bfloat16], ids=["mode", "cast"]
+)
+def test_modes_and_buffers_are_restored(cluster, evaluate_model):
+    expected, _ = train_two_versions(cluster, create_sgd, None)
+
+    actual, _ = train_two_versions(cluster, create_sgd, evaluate_model)
+
+    assert_close(actual, expected)
+
+
+@pytest.mark.parametrize(
+    "create_optimizer",
+    [
+        lambda model: SGDScheduleFree(create_sgd(model).param_groups[0]["params"], lr=0.1),
+        lambda model: ScheduleFreeWrapper(create_sgd(model)),
+    ],
+    ids=["optimizer", "wrapper"],
+)
+def test_schedule_free_optimizer_evaluates_the_version_and_repeats_nothing(
+    cluster, create_optimizer
+):
+    expected, _ = train_two_versions(cluster, create_optimizer, None)
+
+    actual, evaluated = train_two_versions(cluster, create_optimizer, lambda _, x: x.eval())
+
+    assert_close(actual, expected)
+    assert_close(evaluated["2.weight"], actual["2.weight"])
+
+
+def test_forward_pass_leaves_no_module_unsharded(cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+        distributed.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
+        stack.callback(distributed.destroy_process_group)
+        model = fully_shard(build_model(), mesh=init_device_mesh("cpu", (1,)))
+        parameter_ids = list(map(id, model.parameters()))
+
+        @torch.no_grad()
+        def evaluate_version(site):
+            model(torch.randn(16, 4))
+
+        directory = cluster.enroll_site(uuid.uuid4().hex)
+        with join_continuously(model, directory, {"all": 16}, on_version=evaluate_version):
+            assert list(map(id, model.parameters())) == parameter_ids
