@@ -5,6 +5,7 @@ import pytest
 from ml_dtypes import bfloat16
 
 from blockfed import Client
+from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.site.rounding import round_base
 from blockfed.testing import LocalCluster
 from tests.support import write_init_inputs
@@ -86,3 +87,34 @@ def test_exact_float32_values_are_not_taken_as_rounded(replace_values):
     base = np.random.default_rng(0).normal(1, 0.7, 5000).astype(np.float32)
 
     np.testing.assert_array_equal(round_base(base, replace_values(base)), base)
+
+
+@pytest.mark.parametrize("size", [3, 5000])
+@pytest.mark.parametrize("dtypes", [(bfloat16, np.float16), (np.float16, bfloat16)])
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_cast_to_both_half_dtypes_is_no_change(size, dtypes, is_converted):
+    for seed in range(20):
+        base = np.random.default_rng(seed).normal(0, 0.02, size).astype(np.float32)
+        values = base.astype(dtypes[0]).astype(np.float32).astype(dtypes[1])
+        values = values.astype(np.float32) if is_converted else values
+
+        np.testing.assert_array_equal(round_base(base, values), values.astype(np.float32))
+        assert classify_change(base, values).kind is ChangeKind.NONE
+
+
+@pytest.mark.parametrize(("size", "deviation"), [(768, 0.004), (5, 0.5)])
+@pytest.mark.parametrize("trained_count", [1, 768])
+def test_tensor_with_few_distinct_values_loses_its_rounding(size, deviation, trained_count):
+    base = np.random.default_rng(0).normal(1, deviation, size).astype(np.float32)
+    loaded = base.astype(bfloat16)
+    trained = loaded.copy()
+    trained[:trained_count] += bfloat16(2**-7)
+
+    np.testing.assert_array_equal(round_base(base, trained.astype("f4")), loaded.astype("f4"))
+
+
+@pytest.mark.parametrize("value", [259, 2051])  # the next integer is its cast to 16 bits
+def test_float32_increment_is_not_taken_as_rounded(value):
+    base = np.full(1000, value, np.float32)
+
+    np.testing.assert_array_equal(round_base(base, base + 1), base)

@@ -67,3 +67,19 @@ def test_each_modality_gets_its_share_of_a_trainers_batches():
         steps.append(counter.finish_step(example_counts))
 
     assert steps == [{"report": 4, "xray": 36}] * 2 + [{"report": 2, "xray": 18}]
+
+
+@pytest.mark.parametrize(
+    ("example_counts", "expected_counts"),
+    [
+        ({"report": 50, "xray": 100}, {"report": 10, "xray": 60}),  # 40 rows are not drawn
+        ({"report": 30, "xray": 60}, {"report": 30, "xray": 60}),  # of the sampler's rows
+    ],
+)
+def test_sampler_of_a_subset_counts_only_the_rows_that_it_must_draw(
+    example_counts, expected_counts
+):
+    counter = BatchCounter(DataLoader(range(100), 20, sampler=list(range(60))))
+    counter.add_batch(60)
+
+    assert counter.finish_step(example_counts) == expected_counts

@@ -6,6 +6,7 @@ from blockfed import ConfigurationError
 from blockfed.testing import LocalCluster
 from blockfed.torch import write_initial_model
 from tests.torch_adapter.models import copy_state
+from tests.torch_adapter.step_model import StepModel
 from tests.torch_adapter.test_federation import TIMEOUT, fetch_state
 
 transformers = pytest.importorskip("transformers")
@@ -71,3 +72,33 @@ def test_trainer_submits_its_lora_adapters(tmp_path):
     changed_names = {name for name in state if not torch.equal(state[name], initial_state[name])}
     assert changed_names
     assert all("lora_" in name for name in changed_names)
+
+
+def test_batches_count_with_the_size_that_the_trainer_has_found(federation):
+    from blockfed.torch.hugging_face import FederationCallback
+
+    class SmallMemoryModel(StepModel):
+        example_count = 0
+
+        def forward(self, labels):
+            if len(labels) > 8:
+                raise RuntimeError("CUDA out of memory.")
+            self.example_count += len(labels)
+            return {"loss": super().forward(labels).sum()}
+
+    model, site_directory = SmallMemoryModel(), federation.enroll_site()
+    arguments = transformers.TrainingArguments(
+        site_directory / "trainer",
+        per_device_train_batch_size=10,
+        auto_find_batch_size=True,
+        max_steps=3,
+        save_strategy="no",
+        use_cpu=True,
+        report_to=[],
+    )
+    callback = FederationCallback(site_directory, {"rare": 100}, timeout=TIMEOUT)
+    examples = [{"labels": index} for index in range(100)]
+    transformers.Trainer(model, arguments, train_dataset=examples, callbacks=[callback]).train()
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": model.example_count}

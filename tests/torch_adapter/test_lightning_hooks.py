@@ -8,7 +8,7 @@ import signal
 import pytest
 import torch
 
-from blockfed import BlockfedError
+from blockfed import BlockfedError, Client
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT
 from tests.torch_adapter.test_lightning import StepModule, lightning
 
@@ -42,13 +42,13 @@ class TerminatedModule(StepModule):
             signal.raise_signal(signal.SIGTERM)  # Lightning's handler receives it
 
 
-def build_trainer(site_directory=None, **options):
+def build_trainer(site_directory=None, counts=COUNTS, **options):
     from blockfed.torch.lightning import FederationCallback
 
     options |= {"select_module": operator.attrgetter("network"), "timeout": TIMEOUT}
     return lightning.Trainer(
         accelerator="cpu",
-        callbacks=[FederationCallback(site_directory, COUNTS, **options)] if site_directory else [],
+        callbacks=[FederationCallback(site_directory, counts, **options)] if site_directory else [],
         logger=False,
         enable_checkpointing=False,
         enable_progress_bar=False,
@@ -113,3 +113,41 @@ def test_sigterm_submits_the_progress_and_restores_the_handler(federation, loade
 
     assert federation.fetch_values("common", 3) == [1, 1, 0]
     assert signal.getsignal(signal.SIGTERM) == handler
+
+
+class ImageListModule(StepModule):
+    def training_step(self, batch, batch_index):
+        return self.network(batch_index)
+
+
+@pytest.mark.parametrize(
+    ("count_examples", "expected_count"), [(None, 20), (lambda batch: {"rare": 2}, 6)]
+)
+def test_list_of_images_counts_each_image(federation, count_examples, expected_count):
+    images = [torch.zeros(1, 5, 5)] * 20
+    loader = torch.utils.data.DataLoader(images, 8, collate_fn=lambda rows: {"images": rows})
+    options = {"count_examples": count_examples} if count_examples else {}
+    trainer = build_trainer(federation.enroll_site(), {"rare": 20}, **options)
+    trainer.fit(ImageListModule(), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": expected_count}
+
+
+class CommonModule(StepModule):
+    def training_step(self, batch, batch_index):
+        return -self.network.common[batch_index]  # the loss omits the other blocks
+
+
+def test_rounding_of_an_average_declares_no_untrained_block(federation):
+    with Client(federation.enroll_site()) as first, Client(federation.enroll_site()) as second:
+        for client in (first, second):
+            base = client.fetch_version(timeout=TIMEOUT)
+            client.submit_update(base, {"rare": torch.randn(4096).numpy()}, COUNTS)
+        federation.commit_updates(2)
+    trainer = build_trainer(federation.enroll_site())
+    trainer.callbacks.insert(0, lightning.pytorch.callbacks.EMAWeightAveraging())
+    trainer.fit(CommonModule(), torch.utils.data.DataLoader(range(50)))
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.example_counts.keys() == {"common"}

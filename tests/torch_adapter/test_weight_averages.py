@@ -7,6 +7,7 @@ import torch
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 
 from blockfed.torch import StaleWeightsError, register_load_hook
+from blockfed.torch.declaration import BlockSelector
 from tests.torch_adapter.test_weight_copies import Site
 
 
@@ -110,3 +111,20 @@ def test_handwritten_momentum_toward_the_local_optimum_passes():
         site.verify()
         state = site.copy_state()
         version = site.load_state({name: x.lerp(state[name], 0.25) for name, x in version.items()})
+
+
+@pytest.mark.parametrize(("scale", "is_declared"), [(0, False), (1e-4, True)])
+def test_frozen_block_is_declared_only_beyond_accumulated_rounding(scale, is_declared):
+    site, selector = Site(is_continuous=False), BlockSelector()
+    version = site.load_version()
+    for value in site.model.requires_grad_(False).parameters():
+        average = value.clone()
+        for _ in range(50):
+            average = 0.999 * average + (1 - 0.999) * value
+        value.copy_(average + scale * torch.randn_like(value))
+
+    with contextlib.closing(selector):
+        selector.start_round(site.binding)
+        selection = selector.select_blocks(site.binding, version.__getitem__, {"all": 1})
+
+    assert bool(selection.example_counts) == is_declared

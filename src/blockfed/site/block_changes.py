@@ -7,6 +7,7 @@ from enum import Enum, auto
 from blockfed.model.dtypes import is_bfloat16
 from blockfed.model.schema import Schema, TensorKind
 from blockfed.site.changes import Array, Change, ChangeKind, classify_change, combine_changes
+from blockfed.site.rounding import is_accumulated_rounding
 
 MIN_DECAY_BITS = 16  # with less evidence, a change counts as training
 MIN_PENALTY_BITS = 64  # likewise, if the parameter had a gradient
@@ -43,10 +44,11 @@ class BlockClassifier:
         read_reference: ArrayReader,
         read_current: ArrayReader,
         get_gradient: Callable[[str], Gradient] = lambda _: Gradient.UNKNOWN,
+        is_frozen: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self._schema = schema
         self._read_reference, self._read_current = read_reference, read_current
-        self._get_gradient = get_gradient
+        self._get_gradient, self._is_frozen = get_gradient, is_frozen
         self._changes: dict[str, Change] = {}
         self._names: dict[tuple[str, TensorKind], list[str]] = defaultdict(list)
         for name, tensor in schema.tensors.items():
@@ -75,6 +77,8 @@ class BlockClassifier:
                 continue
             if (change := self.get_change(name)).kind is ChangeKind.NONE:
                 continue
+            if gradient is not Gradient.NONZERO and self._has_only_drifted(name):
+                continue
             if gradient is Gradient.NONZERO or change.kind is ChangeKind.TRAINED:
                 return True
             if gradient is Gradient.UNCALLED:
@@ -88,6 +92,11 @@ class BlockClassifier:
         if name not in self._changes:
             self._changes[name] = self._compare_tensor(name)
         return self._changes[name]
+
+    def _has_only_drifted(self, name: str) -> bool:
+        return self._is_frozen(name) and is_accumulated_rounding(
+            self._read_reference(name), self._read_current(name)
+        )
 
     def _compare_tensor(self, name: str) -> Change:
         try:

@@ -11,6 +11,7 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.model.dtypes import TRAINABLE_DTYPES
 from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
+from blockfed.site.rounding import is_accumulated_rounding
 from blockfed.site.tensor_names import match_names, normalize_name
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.buffers import recompute_buffers
@@ -110,6 +111,7 @@ class ModelBinding:
             if self.schema.tensors[name].kind is TensorKind.CONSTANT
             and not (isinstance(tensor, nn.Parameter) or name.endswith("num_batches_tracked"))
             and not torch.equal(tensor.cpu(), convert_to_tensor(base[name]).to(tensor.dtype))
+            and not is_accumulated_rounding(base[name], convert_to_array(tensor))
         }
 
     def get_tensors(self, blocks: Iterable[str]) -> dict[str, torch.Tensor]:

@@ -10,7 +10,7 @@ from torch import nn
 
 from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
 from blockfed.torch.continuous import ContinuousSite, join_continuously
-from blockfed.torch.examples import BatchCounter
+from blockfed.torch.examples import BatchCounter, StepExamples
 
 # By site directory. A trainer without an exception hook leaves its block open when it raises.
 _open_callbacks: dict[Path, "ContinuousCallback"] = {}
@@ -43,11 +43,13 @@ class ContinuousCallback:
         self._is_in_site_call = False  # which may run `on_version`
         self._block = contextlib.ExitStack()
 
-    def start_training(self, model: nn.Module, data_loader: object = None) -> None:
+    def start_training(
+        self, model: nn.Module, data_loader: object = None, rank_count: int = 1
+    ) -> None:
         """Call it after the trainer has restored its checkpoint, which the version replaces."""
         if previous := _open_callbacks.get(self._site_directory):
             previous.end_training(InterruptedError("the previous training run did not end"))
-        self.batch_counter = BatchCounter(data_loader)
+        self.batch_counter = BatchCounter(data_loader, rank_count)
         module = self._select_module(model) if self._select_module else model
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
@@ -68,9 +70,11 @@ class ContinuousCallback:
                 self._reported_names.add(name)
                 self.site.record_metrics({name: value})
 
-    def finish_step(self) -> None:
+    def finish_step(self, example_count: StepExamples = None) -> None:
+        """Without `example_count`, it is estimated from the batches in `batch_counter`."""
         assert self.site is not None, "start_training was not called"
-        example_count = self.batch_counter.finish_step(self.site.example_counts)
+        if example_count is None:
+            example_count = self.batch_counter.finish_step(self.site.example_counts)
         with self._enter_site_call():
             self.site.finish_step(example_count=example_count)
 

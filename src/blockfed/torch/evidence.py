@@ -52,6 +52,7 @@ class RoundEvidence:
             lambda name: convert_to_array(read_reference(name)),
             lambda name: convert_to_array(binding.tensors[name]),
             get_gradient,
+            lambda name: not binding.tensors[name].requires_grad,
         )
         self._binding, self._read_reference = binding, read_reference
         self._gradient_log, self._input_log = gradient_log, input_log

@@ -6,6 +6,9 @@ They never change an update's weight, which is the count that the site declared.
 import logging
 import sys
 from collections.abc import Collection, Mapping
+from typing import Any
+
+from torch.utils.data import BatchSampler
 
 from blockfed.site.counts import (
     add_modality_counts,
@@ -18,6 +21,14 @@ from blockfed.torch.progress import ProgressRecord
 
 StepExamples = int | Mapping[str, int] | None
 Counts = dict[str, int]  # by the keys of `example_counts`
+
+UNIFORM_SAMPLER_NAMES = {
+    "SequentialSampler",
+    "RandomSampler",
+    "DistributedSampler",
+    "SeedableRandomSampler",  # Accelerate's
+    "LengthGroupedSampler",  # Transformers'
+}
 
 logger = logging.getLogger(__name__)
 
@@ -124,20 +135,24 @@ class ExampleCounter:
 class BatchCounter:
     """Converts the batch sizes that a trainer knows into each step's counts by key.
 
-    Each key gets the share of the rows that its declared count has of the data set.
+    Each key gets the share of the rows that its declared count has of the data set. If a sampler
+    draws only a part of the data set, a key gets the share that this part is certain to have.
     """
 
-    def __init__(self, data_loader: object) -> None:
-        try:
-            self._data_set_size = len(getattr(data_loader, "dataset", ()))
-        except (TypeError, NotImplementedError):  # an iterable data set
-            self._data_set_size = 0
+    def __init__(self, data_loader: object, rank_count: int = 1) -> None:
+        """Each of `rank_count` ranks draws the rows of the loader's sampler."""
+        self._data_set_size = get_length(getattr(data_loader, "dataset", ()))
+        sampler = find_sampler(data_loader)
+        self._epoch_size = get_length(sampler) * getattr(sampler, "num_replicas", rank_count)
+        self._is_uniform = sampler is None or type(sampler).__name__ in UNIFORM_SAMPLER_NAMES
         self._row_count = self._reported_row_count = 0
         self._max_row_count = sys.maxsize
+        self._has_warned = False
 
     def start_epoch(self) -> None:
-        """Limit the next batches to the data set, for a trainer that gives their nominal size."""
-        self._max_row_count = self._row_count + (self._data_set_size or sys.maxsize)
+        """Limit the next batches to one epoch, for a trainer that gives their nominal size."""
+        size = self._epoch_size or self._data_set_size or sys.maxsize
+        self._max_row_count = self._row_count + size
 
     def add_batch(self, row_count: int) -> None:
         """`row_count` is the total of all ranks."""
@@ -146,9 +161,45 @@ class BatchCounter:
     def finish_step(self, example_counts: Mapping[str, int]) -> StepExamples:
         start, stop = self._reported_row_count, self._row_count
         self._reported_row_count = stop
-        size = max(1, self._data_set_size, *example_counts.values())
-        counts = {key: stop * n // size - start * n // size for key, n in example_counts.items()}
+        size, drawn_counts = self._compute_drawn_counts(example_counts)
+        counts = {key: stop * n // size - start * n // size for key, n in drawn_counts.items()}
         return counts if stop else None
+
+    def _compute_drawn_counts(self, counts: Mapping[str, int]) -> tuple[int, Mapping[str, int]]:
+        """Return a number of rows, and how many of them have each key."""
+        largest_count = max(counts.values(), default=0)
+        size = max(1, self._data_set_size, largest_count)
+        if self._is_uniform or not self._epoch_size:
+            return size, counts
+        if largest_count == self._epoch_size:  # the counts describe the sampler's rows
+            return largest_count, counts
+        if not self._has_warned and any(0 < count < size for count in counts.values()):
+            self._has_warned = True
+            logger.warning(
+                "the sampler draws %d of %d rows in an unknown way, so the examples of each "
+                "modality are estimated for the example threshold and max_local_epochs; use a "
+                "data set of only those rows, or pass count_examples to Lightning's callback",
+                self._epoch_size,
+                size,
+            )
+        omitted_count = max(0, size - self._epoch_size)
+        return size - omitted_count, {k: max(0, n - omitted_count) for k, n in counts.items()}
+
+
+def find_sampler(data_loader: object) -> object:
+    """Return the sampler of single rows, if the loader batches those."""
+    sampler = data_loader
+    while (batch_sampler := getattr(sampler, "batch_sampler", None)) is not None:
+        sampler = batch_sampler  # Accelerate wraps it
+    return getattr(sampler, "sampler", None) if isinstance(sampler, BatchSampler) else None
+
+
+def get_length(values: Any) -> int:
+    """Return 0 for an iterable without a length."""
+    try:
+        return len(values)
+    except (TypeError, NotImplementedError):
+        return 0
 
 
 def _add_counts(first: Counts, second: Counts) -> Counts:

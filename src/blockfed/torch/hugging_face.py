@@ -3,7 +3,7 @@
 from typing import Any
 
 from torch import nn
-from transformers import TrainerCallback, TrainingArguments
+from transformers import TrainerCallback, TrainerState, TrainingArguments
 
 from blockfed.errors import ConfigurationError
 from blockfed.torch.callback import ContinuousCallback
@@ -25,16 +25,24 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
                 "load_best_model_at_end=True would submit a checkpoint whose progress may have "
                 "counted already; set it to False, and load the checkpoint after training"
             )
+        # `auto_find_batch_size`, `split_batches` and tensor parallelism all change it.
+        try:
+            self._batch_size = getattr(train_dataloader, "total_batch_size", None)
+        except TypeError:  # its batch sampler has no size
+            self._batch_size = None
         self.start_training(model, train_dataloader)
 
-    def on_substep_end(self, args: TrainingArguments, *_: Any, **__: Any) -> None:
-        self.batch_counter.add_batch(args.train_batch_size * args.world_size)
+    def on_substep_end(
+        self, args: TrainingArguments, state: TrainerState, *_: Any, **__: Any
+    ) -> None:
+        rank_batch_size = state.train_batch_size or args.train_batch_size
+        self.batch_counter.add_batch(self._batch_size or rank_batch_size * args.world_size)
 
     def on_epoch_begin(self, *_: Any, **__: Any) -> None:
         self.batch_counter.start_epoch()
 
-    def on_step_end(self, args: TrainingArguments, *_: Any, **__: Any) -> None:
-        self.on_substep_end(args)  # the Trainer omits it for a step's last batch
+    def on_step_end(self, args: TrainingArguments, state: TrainerState, *_: Any, **__: Any) -> None:
+        self.on_substep_end(args, state)  # the Trainer omits it for a step's last batch
         self.finish_step()
 
     def on_log(self, *_: Any, logs: dict[str, Any], **__: Any) -> None:

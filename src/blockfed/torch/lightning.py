@@ -1,17 +1,22 @@
 """Continuous training under a Lightning `Trainer`."""
 
 import contextlib
+from collections import Counter
+from collections.abc import Callable, Mapping
 from typing import Any
 
+import torch
 from lightning.pytorch import Callback, LightningModule, Trainer
 from lightning.pytorch.utilities.data import extract_batch_size
 from lightning.pytorch.utilities.exceptions import MisconfigurationException
+from torch import Tensor
 
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
+from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
 from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
-from blockfed.torch.weight_copies import link_average
+from blockfed.torch.weight_copies import link_average, reset_untrained_averages
 
 NESTED_RUN_MESSAGE = (
     "a Lightning Trainer cannot run validate, test or predict on a module during its fit; in "
@@ -20,9 +25,23 @@ NESTED_RUN_MESSAGE = (
 
 
 class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
-    """Takes the arguments of `join_continuously`, without the model."""
+    """Takes the arguments of `join_continuously`, without the model.
+
+    `count_examples(batch)` returns the examples in one rank's batch, by key of `example_counts`.
+    It replaces the estimate from the batch size.
+    """
 
     _step_count = 0
+
+    def __init__(
+        self,
+        *arguments: Any,
+        count_examples: Callable[[Any], Mapping[str, int]] | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(*arguments, **options)
+        self._count_examples = count_examples
+        self._step_examples: Counter[str] = Counter()  # of this rank
 
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
         if self._is_in_site_call:
@@ -33,13 +52,17 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         for callback in trainer.callbacks:  # StochasticWeightAveraging and WeightAveraging
             if (average := getattr(callback, "_average_model", None)) is not None:
                 link_average(pl_module, average)
-        self.start_training(pl_module, trainer.train_dataloader)
+        self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
 
     def on_train_batch_start(
-        self, trainer: Trainer, pl_module: LightningModule, batch: Any, *_: Any
+        self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_index: int, *_: Any
     ) -> None:
-        self.batch_counter.add_batch(_get_batch_size(trainer, batch) * trainer.world_size)
+        if self._count_examples:
+            self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
+        else:
+            batch_size = _get_batch_size(trainer.train_dataloader, batch, batch_index)
+            self.batch_counter.add_batch(batch_size * trainer.world_size)
         for layer, name, buffer in self._frozen_buffers:
             layer._buffers[name] = buffer  # StochasticWeightAveraging replaces it in its last epoch
         if pl_module.trainer is not trainer:
@@ -52,7 +75,10 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if step_count != self._step_count or not has_visible_steps:  # else gradients accumulate
             self._step_count = step_count
             self.record_metrics(trainer.callback_metrics)
-            self.finish_step()
+            self.finish_step(self._sum_step_examples(trainer) if self._count_examples else None)
+
+    def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        reset_untrained_averages(pl_module)  # before a callback copies them into the module
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self.record_metrics(trainer.callback_metrics)
@@ -64,10 +90,35 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if not self._is_in_site_call:  # else a nested run failed, and on_version has not returned
             self.end_training(exception)
 
+    def _sum_step_examples(self, trainer: Trainer) -> dict[str, int]:
+        assert self.site is not None
+        counts, self._step_examples = self._step_examples, Counter()
+        keys = sorted(self.site.example_counts)
+        if unknown_keys := counts.keys() - keys:
+            raise ValueError(f"count_examples returned {sorted(unknown_keys)}; expected {keys}")
+        totals = torch.tensor([counts[key] for key in keys])
+        if trainer.world_size > 1:
+            totals = trainer.strategy.reduce(totals.to(trainer.strategy.root_device), None, "sum")
+        return dict(zip(keys, totals.tolist(), strict=True))
 
-def _get_batch_size(trainer: Trainer, batch: Any) -> int:
-    """A last batch is smaller than the loader's size, and a first dimension may count tokens."""
-    sizes = [getattr(getattr(trainer.train_dataloader, "batch_sampler", None), "batch_size", 0)]
+
+def _get_batch_size(data_loader: object, batch: Any, batch_index: int) -> int:
+    """A first dimension may count tokens or channels, and a collate function may drop examples."""
+    size = getattr(getattr(data_loader, "batch_sampler", None), "batch_size", None) or 0
+    if (remaining_count := get_length(find_sampler(data_loader)) - batch_index * size) > 0:
+        size = min(size, remaining_count)
+    if size and _has_length(batch, size):
+        return size
+    sizes = [size]
     with contextlib.suppress(MisconfigurationException):  # the batch has no tensor
         sizes.append(extract_batch_size(batch))
     return int(min(filter(None, sizes), default=0))
+
+
+def _has_length(value: Any, length: int) -> bool:
+    """Return whether a batch has a list or a tensor with `length` rows."""
+    if isinstance(value, Mapping):
+        return any(_has_length(item, length) for item in value.values())
+    if isinstance(value, list | tuple):
+        return len(value) == length or any(_has_length(item, length) for item in value)
+    return isinstance(value, Tensor) and value.shape[:1] == (length,)

@@ -4,16 +4,18 @@ See journal/weight-copies.md.
 """
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
+from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 from torch import Tensor, nn
 from torch.optim.swa_utils import AveragedModel
 from torch.utils.hooks import RemovableHandle
+from torch.utils.weak import WeakTensorKeyDictionary
 
-from blockfed.torch.arrays import get_local_values
+from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.optimizers import WeightCopy, find_optimizer_copies
 
@@ -21,6 +23,8 @@ LoadHook = Callable[[str, Tensor], object]
 
 _hooks: WeakKeyDictionary[nn.Module, OrderedDict[int, LoadHook]] = WeakKeyDictionary()
 _averages: WeakKeyDictionary[nn.Module, WeakSet[nn.Module]] = WeakKeyDictionary()
+# Of the tensors that linked averages follow, when those last restarted.
+_restart_checksums: Any = WeakTensorKeyDictionary()
 
 
 def register_load_hook(module: nn.Module, hook: LoadHook) -> RemovableHandle:
@@ -42,6 +46,17 @@ def link_average(module: nn.Module, average: nn.Module) -> None:
     _averages.setdefault(module, WeakSet()).add(average)
 
 
+@torch.no_grad()
+def reset_untrained_averages(model: nn.Module) -> None:
+    """Remove the rounding error that linked averages have accumulated in unchanged tensors."""
+    tensor_ids = set(map(id, _get_named_tensors(model).values()))
+    for copy in _find_average_copies():
+        if id(copy.parameter) in tensor_ids and copy.parameter in _restart_checksums:
+            values = get_local_values(copy.parameter)
+            if int(compute_checksum(values)) == int(_restart_checksums[copy.parameter]):
+                copy.values.copy_(values)
+
+
 class TensorWriter:
     """Valid for one load: it finds the copies while they still agree with `model`."""
 
@@ -53,13 +68,10 @@ class TensorWriter:
             for name, tensor in _get_named_tensors(module).items():
                 self._hooks[id(tensor)] += [partial(hook, name) for hook in hooks.values()]
         copies = list(find_optimizer_copies(model, with_master_weights=not has_load_hook(model)))
-        for module, averages in list(_averages.items()):
-            tensors = _get_named_tensors(module)
-            for average in map(_get_named_tensors, averages):
-                names = tensors.keys() & average.keys()
-                copies += [WeightCopy(tensors[n], get_local_values(average[n])) for n in names]
+        averages = list(_find_average_copies())
+        self._averaged_ids = {id(copy.parameter) for copy in averages}
         tensor_ids = set(map(id, _get_named_tensors(model).values()))
-        for copy in copies:
+        for copy in copies + averages:
             if id(copy.parameter) in tensor_ids:
                 self._copies[id(copy.parameter)].append(copy)
 
@@ -85,6 +97,7 @@ class TensorWriter:
             hook(change)
         for copy, result in zip(copies, results, strict=True):
             copy.values.copy_(result)
+        self._record_restart(copies)
 
     @torch.no_grad()
     def restart_copies(self) -> None:
@@ -93,6 +106,11 @@ class TensorWriter:
             with allow_changes(self._model):
                 for copy in copies:
                     copy.values.copy_(_compute_restarted_values(copy))
+            self._record_restart(copies)
+
+    def _record_restart(self, copies: list[WeightCopy]) -> None:
+        for tensor in (x.parameter for x in copies if id(x.parameter) in self._averaged_ids):
+            _restart_checksums[tensor] = compute_checksum(get_local_values(tensor))
 
 
 def copy_tensors(
@@ -122,6 +140,14 @@ def has_load_hook(model: nn.Module) -> bool:
         hooks and not parameter_ids.isdisjoint(map(id, module.parameters()))
         for module, hooks in list(_hooks.items())
     )
+
+
+def _find_average_copies() -> Iterator[WeightCopy]:
+    for module, averages in list(_averages.items()):
+        tensors = _get_named_tensors(module)
+        for average in map(_get_named_tensors, averages):
+            for name in tensors.keys() & average.keys():
+                yield WeightCopy(tensors[name], get_local_values(average[name]))
 
 
 def _compute_restarted_values(copy: WeightCopy) -> Tensor:
