@@ -243,7 +243,7 @@ def test_rollback_discards_a_sealed_round_without_the_mask_service():
     run_with_history(scenario)
 
 
-def test_longer_duration_delays_a_sealed_round():
+def test_longer_duration_does_not_delay_a_sealed_round():
     async def scenario(simulation):
         number = await delay_commit(simulation, masks.READ_MASK_SUMS.path)
 
@@ -251,13 +251,13 @@ def test_longer_duration_delays_a_sealed_round():
         await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
         await asyncio.sleep(20)
 
-        assert simulation.auditor.state.latest.number == number - 1
+        assert simulation.auditor.state.latest.number == number
         assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
 
     run_without_history(scenario)
 
 
-def test_pause_delays_a_sealed_round():
+def test_pause_after_the_seal_starts_with_the_next_round():
     async def scenario(simulation):
         MaskAuditor(simulation)
         number = await delay_commit(simulation, masks.READ_MASK_SUMS.path)
@@ -265,11 +265,27 @@ def test_pause_delays_a_sealed_round():
         await set_paused(simulation, True)
         await asyncio.sleep(30)
 
-        assert simulation.auditor.state.latest.number == number - 1
+        assert simulation.auditor.state.latest.number == number
+        assert get_open_round(simulation).updates.keys() == SITES
         await set_paused(simulation, False)
         assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
 
     run_with_history(scenario)
+
+
+def test_enrollment_after_the_seal_does_not_reopen_a_complete_round():
+    async def scenario(simulation):
+        operator = connect_operator(simulation)
+        values = {"rounds.close_when_complete": True, "rounds.duration_seconds": 600}
+        await operator.call(control.CHANGE_SETTINGS, control.SettingsChange(values=values))
+        number = await delay_commit(simulation, masks.READ_MASK_SUMS.path)
+
+        site = membership.SiteRecord(name="new", credential_id="new", modalities=("text",))
+        await operator.call(membership.ADD_SITES, membership.SiteBatch(sites=[site]))
+
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+
+    run_without_history(scenario)
 
 
 @pytest.mark.parametrize("step", [masks.SEAL_ROUND.path, replicas.VOTE.path])

@@ -193,13 +193,17 @@ def _measure_uploads(
             blocks = (
                 b for b in declaration.example_counts if b not in declaration.buffer_only_blocks
             )
-            updates[site.name] = state_store.round.build_accepted_update(
+            update = state_store.round.build_accepted_update(
                 site,
                 declaration,
                 {block: norms.get(block, 0) for block in blocks},
                 buffer_norms,
             )
-            state_store.round.guard.add_update(updates[site.name])
+            if acceptance := state_store.find_acceptance(site.name, declaration):
+                weight_factor = acceptance.compute_weight_factor(state_store.round.number)
+                update = update.replace(weight_factor=weight_factor)
+            updates[site.name] = update
+            state_store.round.guard.add_update(update)
     return updates, faults
 
 

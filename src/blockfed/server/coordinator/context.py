@@ -89,6 +89,8 @@ class LeaderContext:
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
         self.uploads = UploadTable()
+        # By site: the update that a later one waits for, and the round in which that began.
+        self.awaited_updates: dict[str, tuple[str, int]] = {}
         self.completion_limiter = RateLimiter(
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
         )
@@ -274,5 +276,7 @@ class LeaderContext:
         self.uploads.record_progress(report.active_upload_ids, now)
         for grant in report.grants if self.is_recovering else ():
             # Whether the update is already final is checked again before it joins a batch.
-            if grant.site not in self.state_store.round.updates:
+            # Its blocks are unknown if the history has lost an extension.
+            has_known_blocks = grant.declaration.example_counts.keys() <= self.layout.blocks.keys()
+            if has_known_blocks and grant.site not in self.state_store.round.updates:
                 self.uploads.adopt_grant(grant, now)

@@ -212,7 +212,7 @@ class Driver:
 
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
-        accepted_sites = state_store.round.updates
+        accepted_sites, is_paused = state_store.round.updates, state_store.state.is_paused
         is_complete = (
             state_store.state.settings.rounds.close_when_complete
             and 0 < len(state_store.training_sites) <= len(accepted_sites)
@@ -220,8 +220,9 @@ class Driver:
         )
         if members := state_store.round.sealed_updates:  # no other site can be accepted
             self._context.schedule.restrict_extension(members.keys() & state_store.sites.keys())
+            is_paused, is_complete = False, True  # every other update waits for the commit
         return self._context.schedule.get_cutoff(
-            now, accepted_sites, is_paused=state_store.state.is_paused, is_complete=is_complete
+            now, accepted_sites, is_paused=is_paused, is_complete=is_complete
         )
 
     async def _ensure_assignment(self) -> Assignment | None:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import islice
 from typing import NoReturn
 
 from blockfed.model.ledger import HoldReason
@@ -36,24 +35,21 @@ async def find_envelope_faults(
     envelopes = {site: envelope for site, envelope in envelopes_by_site.items() if envelope}
     if context.masks is None or not envelopes:
         return {}
-    last_accepted = dict(islice(reversed(context.state_store.round.envelopes.items()), 1))
+    round_capacity = context.state_store.round.weight_capacity
     try:
         faults = await context.masks.check_envelopes(envelopes)
-        capacities = {
+        # A round starts with the current capacity, and keeps it.
+        if capacities := {
             site: envelope.header.weight_capacity
-            for site, envelope in (last_accepted | envelopes).items()
-            if site not in faults
-        }
-        # A round starts with the current capacity, and keeps it until an update has another one.
-        if not last_accepted or len(set(capacities.values())) > 1:
+            for site, envelope in envelopes.items()
+            if site not in faults and envelope.header.weight_capacity != round_capacity
+        }:
             limits = await context.masks.fetch_limits()
             faults |= find_capacity_faults(capacities, limits.weight_capacity)
     except RequestError as error:  # a site would take a permanent error for its own fault
         raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
     return {
-        site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault)
-        for site, fault in faults.items()
-        if site in envelopes
+        site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault) for site, fault in faults.items()
     }
 
 

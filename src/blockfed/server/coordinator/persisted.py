@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Self
@@ -50,6 +51,10 @@ class Transfer:
 class PersistedTable:
     def __init__(self, leadership: Leadership, updates: Iterable[PersistedUpdate]) -> None:
         self.updates = {update.key: update for update in updates}  # as in etcd
+        self.failed_replay_ids: set[SequenceId] = set()  # of the updates whose last replay failed
+        self._keys_by_site: defaultdict[str, set[str]] = defaultdict(set)
+        for key, update in self.updates.items():
+            self._keys_by_site[update.site].add(key)
         self.transfers: dict[str, Transfer] = {}  # by key
         self.transfer_slots = asyncio.Semaphore(MAX_FAST_TRANSFERS)
         self.listing_slots = asyncio.Semaphore(MAX_PARALLEL_LISTINGS)
@@ -66,6 +71,9 @@ class PersistedTable:
         """Return every update whose files the workers must keep."""
         return [*self.updates.values(), *(transfer.update for transfer in self.transfers.values())]
 
+    def list_site_updates(self, site: str) -> list[PersistedUpdate]:
+        return [self.updates[key] for key in sorted(self._keys_by_site.get(site, ()))]
+
     def list_ids(self) -> tuple[SequenceId, ...]:
         return tuple(update.persisted_id for update in self.list_updates())
 
@@ -80,7 +88,9 @@ class PersistedTable:
             async with self._lock:
                 await self._leadership.write_transaction(Transaction(deletes=part))
                 for key in part:
-                    self.updates.pop(key, None)
+                    if update := self.updates.pop(key, None):
+                        self._keys_by_site[update.site].discard(key)
+                        self.failed_replay_ids.discard(update.persisted_id)
                     self._unsaved_updates.pop(key, None)
                     if transfer := self.transfers.get(key):
                         transfer.task.cancel()
@@ -92,3 +102,5 @@ class PersistedTable:
                 puts = {key: self._unsaved_updates.pop(key).encode() for key in batch}
                 await self._leadership.write_transaction(Transaction(puts=puts))
                 self.updates |= batch
+                for key, update in batch.items():
+                    self._keys_by_site[update.site].add(key)

@@ -10,7 +10,7 @@ import random
 from collections import defaultdict
 from typing import NoReturn
 
-from blockfed.concurrency import run_all
+from blockfed.concurrency import run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import RESTAGE, PersistedSource, ReadPersisted, Restage
 from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
@@ -19,10 +19,12 @@ from blockfed.server.coordinator.api.updates import advance_update
 from blockfed.server.coordinator.context import (
     COMMAND_TIMEOUT_SECONDS,
     MIN_COMMAND_BYTES_PER_SECOND,
+    Assignment,
     LeaderContext,
 )
 from blockfed.server.coordinator.inventory import Inventory, locate_chunks
 from blockfed.server.coordinator.persisted import PersistedUpdate
+from blockfed.server.coordinator.precedence import has_earlier_update
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -79,6 +81,7 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
         and site.credential_id == update.credential_id
         and update.site not in context.state_store.round.updates
         and context.assignment is not None
+        and not has_earlier_update(context, site, update.declaration)
     )
 
 
@@ -87,6 +90,7 @@ async def _replay_with_retries(
 ) -> None:
     backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
     while _is_replayable(context, update):
+        assignment = context.assignment
         try:
             async with slots:
                 await _replay_update(context, update)
@@ -96,9 +100,16 @@ async def _replay_with_retries(
             if error.code is not last_error:
                 logger.warning("cannot replay the update of site %s yet: %s", update.site, error)
             last_error = error.code
-            await backoff.sleep()
+            context.persisted.failed_replay_ids.add(update.persisted_id)
+            await run_until_first(backoff.sleep(), _wait_for_reassignment(context, assignment))
         else:
+            context.persisted.failed_replay_ids.discard(update.persisted_id)
             return
+
+
+async def _wait_for_reassignment(context: LeaderContext, assignment: Assignment | None) -> None:
+    while context.assignment is assignment:
+        await asyncio.sleep(SCAN_INTERVAL_SECONDS)
 
 
 async def _replay_update(context: LeaderContext, update: PersistedUpdate) -> None:

@@ -47,6 +47,7 @@ class OpenRound:
         self._metric_bytes = 0
         # With secure aggregation. After the seal, `updates` has the members that are folded.
         self.envelopes: dict[str, Envelope] = {}  # by site
+        self.weight_capacity: float | None = None  # of every accepted update, also a voided one
         self.sealed_updates: dict[str, AcceptedUpdate] = {}
         self.sealed_sections: tuple[SectionId, ...] = ()
 
@@ -73,10 +74,14 @@ class OpenRound:
 
     def has_other_scales(self, declaration: Declaration) -> bool:
         """Return whether a masked update cannot be added to the accepted ones."""
-        new, accepted = declaration.envelope, next(iter(self.envelopes.values()), None)
-        if new is None or accepted is None:
+        if declaration.envelope is None or self.weight_capacity is None:
             return False
-        return new.header.weight_capacity != accepted.header.weight_capacity
+        return declaration.envelope.header.weight_capacity != self.weight_capacity
+
+    def compute_age(self, base_number: int) -> int:
+        """Return the rounds since a version. An extension must not expire the updates in flight."""
+        extension_count = sum(e.version_number > base_number for e in self.layout.extensions)
+        return self.number - 1 - base_number - extension_count
 
     def can_accept_update(self, site: str, declaration: Declaration) -> bool:
         """Return False if the update must wait for the next round."""
@@ -87,6 +92,8 @@ class OpenRound:
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1
         self.envelopes.update(batch.envelopes)
+        if envelope := next(iter(batch.envelopes.values()), None):
+            self.weight_capacity = envelope.header.weight_capacity
         if batch.sealed_sections:
             self.sealed_updates, self.sealed_sections = dict(self.updates), batch.sealed_sections
         if batch.discards_accumulators:
@@ -222,8 +229,7 @@ class OpenRound:
     ) -> Refusal | None:
         base, latest = declaration.base.number, self.number - 1
         max_staleness = state.settings.rounds.max_staleness
-        # A version that only extends the model must not expire the updates in flight.
-        age = latest - base - sum(e.version_number > base for e in self.layout.extensions)
+        age = self.compute_age(base)
         first_numbers = self.layout.schema.appended_blocks
         last_counted_base = self.parent.ledger.last_counted_bases.get(site.name, -1)
         if base > latest or declaration.base.digest != base_digest:

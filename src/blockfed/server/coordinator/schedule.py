@@ -41,7 +41,7 @@ class Schedule:
         self._awaited_until = {s: until for s, until in self._awaited_until.items() if s in sites}
 
     def restart_extension(self) -> None:
-        """Grant a whole extension again, because a sealed update cannot count in a later round."""
+        """Grant a whole extension again, because a void has undone the resends so far."""
         self._restart_count += 1
         if self._restart_count <= MAX_EXTENSION_RESTARTS:
             self.due_at = self._cutoff = None

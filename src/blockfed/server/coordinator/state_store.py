@@ -18,10 +18,13 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 from blockfed.server.coordinator import state as keys
+from blockfed.server.coordinator.acceptances import Acceptance, AcceptanceTable
 from blockfed.server.coordinator.audit import list_new_actions
+from blockfed.server.coordinator.encodings import check_upload_encoding
 from blockfed.server.coordinator.envelopes import check_masking
 from blockfed.server.coordinator.evaluations import EvaluationHistory
 from blockfed.server.coordinator.history import VersionHistory, find_outcome
+from blockfed.server.coordinator.multipliers import MultiplierHistory
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.refusals import RefusalTable
 from blockfed.server.coordinator.round import OpenRound
@@ -99,6 +102,8 @@ class StateStore:
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placement: Placement | None = None
         self.refusals = RefusalTable()
+        self.acceptances = AcceptanceTable(leadership)
+        self._multipliers: dict[str, MultiplierHistory] = {}  # by site, with secure aggregation
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
         self._leadership = leadership
@@ -127,6 +132,14 @@ class StateStore:
         state_store.refusals.add_records(
             map(RefusalRecord.decode, refusal_values), open_round.number
         )
+        state_store.acceptances.load_values(
+            (await store.get_prefix(keys.ACCEPTANCE_PREFIX)).values()
+        )
+        state_store._restore_weight_capacity()
+        state_store._multipliers = {
+            key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
+            for key, value in (await store.get_prefix(keys.MULTIPLIER_PREFIX)).items()
+        }
         actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
         state_store.actions = list_new_actions(open_round.parent.ledger, actions)
         report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
@@ -163,10 +176,43 @@ class StateStore:
     def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
         if self.round.has_sealed_update(site.name, declaration):
             return None
-        base_digest = self.history.get_digest(declaration.base.number)
-        if refusal := self.round.check_declaration(self.state, site, declaration, base_digest):
-            return refusal
-        return check_masking(self._secure_aggregation, self.round.layout, site, declaration)
+        layout, base_number = self.round.layout, declaration.base.number
+        if self.find_acceptance(site.name, declaration):  # later changes do not apply to it
+            refusal = check_upload_encoding(layout, self.state, declaration)
+        else:
+            base_digest = self.history.get_digest(base_number)
+            refusal = self.round.check_declaration(self.state, site, declaration, base_digest)
+        if history := self._multipliers.get(site.name):
+            multiplier = max(site.weight_multiplier, history.get_max_multiplier(base_number))
+            site = site.replace(weight_multiplier=multiplier)
+        return refusal or check_masking(self._secure_aggregation, layout, site, declaration)
+
+    def find_acceptance(self, site: str, declaration: Declaration) -> Acceptance | None:
+        """Return the acceptance of a voided update that can still count."""
+        acceptance = self.acceptances.by_site.get(site)
+        is_valid = (
+            acceptance
+            and acceptance.matches_declaration(declaration)
+            and self.is_acceptance_pending(acceptance)
+            and declaration.base.digest == self.history.get_digest(declaration.base.number)
+        )
+        return acceptance if is_valid else None
+
+    def is_acceptance_pending(self, acceptance: Acceptance) -> bool:
+        """Return whether the update can still count. Only a later round can find it stale."""
+        update, open_round = acceptance.update, self.round
+        site, base_number = self.sites.get(update.site), update.base_version
+        return (
+            site is not None
+            and site.credential_id == acceptance.credential_id
+            and (update.site, update.update_id) not in self.refusals.records
+            and base_number >= self.state.min_base_version
+            and base_number > open_round.parent.ledger.last_counted_bases.get(update.site, -1)
+            and (
+                open_round.compute_age(acceptance.round_number - 1) == 0
+                or open_round.compute_age(base_number) <= self.state.settings.rounds.max_staleness
+            )
+        )
 
     @serialize_requests
     async def refuse_declaration(
@@ -213,6 +259,7 @@ class StateStore:
         records = self._build_refusals(
             {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
         )
+        await self._save_acceptances(site for site in updates if site not in refusals_by_site)
         voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
         state = _set_voided_sites(self.state, voided_sites)
         first_part, *other_parts = _split_refusals(records) or [[]]
@@ -227,6 +274,7 @@ class StateStore:
         self.state = state
         self.round = OpenRound(self.round.layout, self.round.parent)
         self.refusals.add_records(records, self.round.number)
+        self._restore_weight_capacity()
 
     @serialize_calls
     async def commit_version(
@@ -243,9 +291,11 @@ class StateStore:
         if not is_still_valid():
             return False
         await self._prune_refusals()
+        await self.acceptances.prune_acceptances(self.is_acceptance_pending)
         state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
         state = change_state(state.apply_commit(record.id, record.manifest, time.time()))
         if record.manifest.new_extension:  # the next round waits for this one's updates
+            await self._save_acceptances(self.round.updates)
             state = _set_voided_sites(state, {*self.state.voided_sites, *self.round.updates})
         transaction = Transaction(
             expected=encode_votes(votes),
@@ -283,8 +333,11 @@ class StateStore:
         if revoked := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
             state = state.replace(revoked_credentials=(*state.revoked_credentials, *revoked))
             puts[keys.STATE_KEY] = state.encode()
+        multipliers = self._build_multiplier_histories(sites)
+        puts |= {keys.MULTIPLIER_PREFIX + name: h.encode() for name, h in multipliers.items()}
         await self.write_with_action(Transaction(puts=puts), action)
         self.state = state
+        self._multipliers |= multipliers
         self._index_sites(sites)
 
     @serialize_requests
@@ -327,6 +380,39 @@ class StateStore:
         await self._leadership.write_transaction(Transaction(puts=puts))
         self.evaluations += reports
 
+    async def _save_acceptances(self, sites: Iterable[str]) -> None:
+        await self.acceptances.save_acceptances(
+            Acceptance(
+                update=self.round.updates[site],
+                credential_id=self.registry[site].credential_id,
+                round_number=self.round.number,
+                weight_capacity=self.round.weight_capacity,
+            )
+            for site in sites
+        )
+
+    def _restore_weight_capacity(self) -> None:
+        """Keep the scales of the round's voided updates, even if the roster has changed them."""
+        for acceptance in self.acceptances.by_site.values():
+            is_current = acceptance.round_number == self.round.number
+            if is_current and self.is_acceptance_pending(acceptance):
+                capacity = self.round.weight_capacity or acceptance.weight_capacity
+                self.round.weight_capacity = capacity
+                return
+
+    def _build_multiplier_histories(
+        self, sites: Iterable[SiteRecord]
+    ) -> dict[str, MultiplierHistory]:
+        """Return those that change. Only a masked update has its multiplier in its values."""
+        return {
+            site.name: self._multipliers.get(site.name, MultiplierHistory()).add_multiplier(
+                old_site.weight_multiplier, self.state.latest.number
+            )
+            for site in (sites if self._secure_aggregation else ())
+            if (old_site := self.sites.get(site.name))
+            and site.weight_multiplier < old_site.weight_multiplier
+        }
+
     async def _prune_refusals(self) -> None:
         for part in _split_refusals(self.refusals.list_expired_records(self.state.latest.number)):
             await self._leadership.write_transaction(
@@ -339,7 +425,8 @@ class StateStore:
             self.round = OpenRound(self.round.layout, parent)
             return
         layout = self.round.layout.select_extensions(parent.manifest.extensions)
-        self.round, self.sites, self.site_counts = OpenRound(layout, parent), {}, Counter()
+        self.round, self.sites = OpenRound(layout, parent), {}
+        self.site_counts.clear()  # in place, because the admission reads it
         self._index_sites(list(self.registry.values()))
 
     def _index_sites(self, sites: Sequence[SiteRecord]) -> None:

@@ -25,10 +25,10 @@ async def reset_round(
             stamp = context.issue_stamp()
             record = BatchRecord(batch_id=stamp, updates=(), discards_accumulators=True)
             await context.state_store.record_batch(record, {}, lambda: True)
-            context.schedule.restart_extension()
         else:
             await context.state_store.reset_round(refusals_by_site)
             context.state_store.round.guard = guard  # it judges the resent updates before the fold
+        context.schedule.restart_extension()
         context.schedule.extend_for_sites(
             members or context.state_store.state.voided_sites, get_monotonic_time()
         )

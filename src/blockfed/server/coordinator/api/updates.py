@@ -17,6 +17,7 @@ from blockfed.protocol.sites import (
 from blockfed.server.coordinator.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.masked_round import find_envelope_faults
+from blockfed.server.coordinator.precedence import has_earlier_update
 from blockfed.server.coordinator.uploads import PendingUpload
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
@@ -67,7 +68,7 @@ async def advance_update(
             upload = context.uploads.by_site.get(site.name)
             if upload and upload.declaration == declaration:
                 return _advance_upload(context, upload, request)
-            if not _can_start_upload(context, site.name, declaration):
+            if not _can_start_upload(context, site, declaration):
                 return UpdateStatus(state=UpdateState.WAITING)
             if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
                 upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
@@ -92,14 +93,22 @@ def _find_upload(context: LeaderContext, site: str, update_id: str) -> PendingUp
     return upload if upload and upload.declaration.update_id == update_id else None
 
 
-def _can_start_upload(context: LeaderContext, site: str, declaration: Declaration) -> bool:
+def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Declaration) -> bool:
     """A site's second update waits until its first is final, or abandoned by its process."""
-    open_round, other = context.state_store.round, context.uploads.by_site.get(site)
-    if other and (other.completion or get_monotonic_time() - other.active_at < ABSENT_SITE_SECONDS):
+    open_round, other = context.state_store.round, context.uploads.by_site.get(site.name)
+    if other and not _can_replace_upload(other, declaration):
         return False
-    if open_round.has_lost_updates and not open_round.has_sealed_update(site, declaration):
+    if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
         return False
-    return site not in open_round.updates and not open_round.has_other_scales(declaration)
+    if site.name in open_round.updates or open_round.has_other_scales(declaration):
+        return False
+    return not has_earlier_update(context, site, declaration)
+
+
+def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool:
+    if declaration.base.number < upload.declaration.base.number:  # it can only count first
+        return not (upload.is_claimed or upload.group)
+    return not upload.completion and get_monotonic_time() - upload.active_at >= ABSENT_SITE_SECONDS
 
 
 def _advance_upload(

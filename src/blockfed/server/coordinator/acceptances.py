@@ -1,0 +1,74 @@
+"""What a void must not discard with the sums: that an update was accepted, and with what weight."""
+
+from collections.abc import Callable, Iterable, Iterator
+
+from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.record import Record
+from blockfed.protocol.sites import Declaration
+from blockfed.server.coordinator.state import ACCEPTANCE_PREFIX
+from blockfed.server.coordinator.uploads import MAX_BATCH_BYTES, MAX_BATCH_UPDATES
+from blockfed.server.metadata.leadership import Leadership
+from blockfed.server.metadata.store import Transaction
+
+
+class Acceptance(Record):
+    update: AcceptedUpdate
+    credential_id: str  # a site that is enrolled again does not inherit it
+    round_number: int  # of the round that accepted the update
+    weight_capacity: float | None  # of that round, with secure aggregation
+
+    def matches_declaration(self, declaration: Declaration) -> bool:
+        """The update ID alone is the site's own claim, and could cover other blocks."""
+        return (
+            declaration.update_id == self.update.update_id
+            and declaration.base.number == self.update.base_version
+            and declaration.example_counts == self.update.example_counts
+            and declaration.buffer_only_blocks == self.update.buffer_only_blocks
+        )
+
+    def compute_weight_factor(self, round_number: int) -> float:
+        """Return the factor of the accepted multiplier, at the staleness in `round_number`."""
+        old, new = (
+            compute_weight_factor(1, number - 1 - self.update.base_version)
+            for number in (self.round_number, round_number)
+        )
+        return self.update.weight_factor * (new / old)
+
+
+class AcceptanceTable:
+    """Each site's last voided update, as in etcd. The caller holds the state store's lock."""
+
+    def __init__(self, leadership: Leadership) -> None:
+        self.by_site: dict[str, Acceptance] = {}
+        self._leadership = leadership
+
+    def load_values(self, values: Iterable[bytes]) -> None:
+        self.by_site = {record.update.site: record for record in map(Acceptance.decode, values)}
+
+    async def save_acceptances(self, acceptances: Iterable[Acceptance]) -> None:
+        changed = {a.update.site: a for a in acceptances if self.by_site.get(a.update.site) != a}
+        for puts in _split_puts((ACCEPTANCE_PREFIX + s, a.encode()) for s, a in changed.items()):
+            await self._leadership.write_transaction(Transaction(puts=puts))
+        self.by_site |= changed
+
+    async def prune_acceptances(self, is_pending: Callable[[Acceptance], bool]) -> None:
+        sites = [site for site, acceptance in self.by_site.items() if not is_pending(acceptance)]
+        for start in range(0, len(sites), MAX_BATCH_UPDATES):
+            keys = [ACCEPTANCE_PREFIX + site for site in sites[start : start + MAX_BATCH_UPDATES]]
+            await self._leadership.write_transaction(Transaction(deletes=keys))
+        for site in sites:
+            del self.by_site[site]
+
+
+def _split_puts(entries: Iterable[tuple[str, bytes]]) -> Iterator[dict[str, bytes]]:
+    puts: dict[str, bytes] = {}
+    size = 0
+    for key, value in entries:
+        if puts and (len(puts) == MAX_BATCH_UPDATES or size + len(value) > MAX_BATCH_BYTES):
+            yield puts
+            puts, size = {}, 0
+        puts[key] = value
+        size += len(value)
+    if puts:
+        yield puts

@@ -1,0 +1,222 @@
+"""An accepted update keeps its validation, its weight and its precedence through a void."""
+
+import asyncio
+import math
+
+import pytest
+
+from blockfed.protocol import control, membership, operators, persistence, sites
+from blockfed.server.coordinator.schedule import MIN_EXTENSION_SECONDS
+from tests.deterministic.test_masked_rounds import LARGE_SITE, SITES, change_roster
+from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
+from tests.deterministic.test_persistence import (
+    accept_all_sites,
+    exit_sites,
+    get_context,
+    kill_workers,
+    set_paused,
+)
+from tests.deterministic.test_regressions import connect_operator
+
+SITE_CHANGES = {
+    "read_only": {"is_read_only": True},
+    "modalities": {"modalities": ()},
+    "multiplier": {"weight_multiplier": 0.25},
+}
+
+
+async def change_site(simulation, **changes):
+    request = membership.SiteChange(name="site-0", **changes)
+    await connect_operator(simulation).call(membership.UPDATE_SITE, request)
+
+
+async def void_round(simulation, has_failover=False):
+    """With `has_failover`, the leader crashes between the void and the first resend."""
+    void_count = simulation.auditor.void_count
+
+    def crash_leader(_transaction):
+        if has_failover and simulation.auditor.void_count > void_count and leader.is_running:
+            simulation.cluster.consensus.write_observers.remove(crash_leader)
+            simulation.injector.crash_node(leader, 1)
+
+    leader = simulation.cluster.find_leader()
+    simulation.cluster.consensus.write_observers.append(crash_leader)
+    await kill_workers(simulation)
+    await simulation.wait_until(lambda: simulation.auditor.void_count > void_count, "the void")
+
+
+async def close_round(simulation, number):
+    request = operators.VersionNumber(number=number)
+    while (await connect_operator(simulation).call(operators.CLOSE_ROUND, request)).number is None:
+        pass
+    return await wait_for_record(simulation, number)
+
+
+def index_weights(updates):
+    return {update.update_id: update.weights for update in updates}
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(
+    ("change", "is_masked"),
+    [*((name, False) for name in SITE_CHANGES), ("multiplier", True), ("roster", True)],
+)
+def test_later_change_does_not_apply_to_a_voided_update(change, is_masked, has_failover):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        expected = index_weights(get_context(simulation).state_store.round.updates.values())
+        if change == "roster":
+            await change_roster(simulation, [LARGE_SITE])
+        else:
+            await change_site(simulation, **SITE_CHANGES[change])
+
+        await void_round(simulation, has_failover)
+
+        assert index_weights((await close_round(simulation, number)).ledger.updates) == expected
+
+    run_until_checked(scenario, is_masked=is_masked)
+
+
+def test_voided_update_keeps_its_acceptance_in_a_later_round():
+    async def scenario(simulation):
+        number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+        accepted = get_context(simulation).state_store.round.updates[site.name]
+        site.node.crash()
+        await change_site(simulation, is_read_only=True, weight_multiplier=0.25)
+        await void_round(simulation)
+        await close_round(simulation, number)
+
+        site.node.start()
+        state_store = get_context(simulation).state_store
+        await simulation.wait_until(lambda: site.name in state_store.round.updates, "the resend")
+
+        update = (await close_round(simulation, number + 1)).ledger.updates_by_site[site.name]
+        assert update.update_id == accepted.update_id
+        assert update.weight_factor == pytest.approx((1 + number - update.base_version) ** -0.5)
+        await close_round(simulation, number + 2)
+        assert simulation.cluster.consensus.read_prefix("acceptances/") == {}
+
+    run_until_checked(scenario)
+
+
+async def persist_stale_update(simulation):
+    """Return a round's number, an exited site, its stale accepted update, and a later one."""
+    number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+    simulation.workload.is_stopping = True
+    service = site.node.service
+
+    async def submit_update(base):
+        update = site._create_update(base)
+        site.node.loop.create_task(site._submit_update(service, update))
+        await simulation.wait_until(lambda: update.declaration, "the update is in the outbox")
+
+    async def fetch_version():
+        task = site.node.loop.create_task(service.fetch_version())
+        await simulation.wait_until(task.done, "the fetch ends")
+        return task.result()
+
+    await close_round(simulation, number)
+    base = await fetch_version()
+    await close_round(simulation, number + 1)
+    await submit_update(base)
+    state_store = get_context(simulation).state_store
+    await simulation.wait_until(lambda: site.name in state_store.round.updates, "the acceptance")
+    task = site.node.loop.create_task(service.persist_updates())
+    await simulation.wait_until(task.done, "the update is persisted")
+    first = site.updates[-1].declaration
+    site.node.crash()
+    base_id = state_store.state.latest
+    return number + 2, site, first, first.replace(update_id="0" * 32, base=base_id)
+
+
+async def poll_update(simulation, site, declaration):
+    """Return the state that the leader reports to a process without the first update."""
+    leader = simulation.cluster.find_leader()
+    router = leader.service.router
+    _, handler = router.routes[sites.SUBMIT_UPDATE.path]
+    request = sites.SubmitRequest(declaration=declaration, wait_while=(sites.UpdateState.WAITING,))
+    task = leader.loop.create_task(handler(site.node.peer, request))
+    await simulation.wait_until(task.done, "the poll ends")
+    return task.result().state
+
+
+def test_lower_max_staleness_does_not_apply_to_a_voided_update():
+    async def scenario(simulation):
+        number, site, first, _ = await persist_stale_update(simulation)
+        change = control.SettingsChange(values={"rounds.max_staleness": 0})
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+
+        await void_round(simulation, has_failover=True)
+
+        record = await close_round(simulation, number)
+        assert record.ledger.updates_by_site[site.name].update_id == first.update_id
+
+    run_until_checked(scenario)
+
+
+@pytest.mark.parametrize("are_copies_lost", [False, True])
+def test_second_update_waits_for_a_voided_one_until_the_round_ends(are_copies_lost):
+    async def scenario(simulation):
+        number, site, first, second = await persist_stale_update(simulation)
+        observers = simulation.cluster.fabric.step_observers
+        observers.append(
+            lambda step, *_: math.inf if step == persistence.LIST_PERSISTED.path else None
+        )
+        await void_round(simulation)
+
+        assert await poll_update(simulation, site, second) == "waiting"
+
+        if not are_copies_lost:
+            observers.pop()
+        record = await close_round(simulation, number)
+        expected_ids = [] if are_copies_lost else [first.update_id]
+        assert [u.update_id for u in record.ledger.updates if u.site == site.name] == expected_ids
+        if are_copies_lost:
+            await poll_update(simulation, site, second)
+            await close_round(simulation, number + 1)
+        assert await poll_update(simulation, site, second) == "uploading"
+
+    run_until_checked(scenario)
+
+
+def test_masked_upload_keeps_the_multiplier_that_it_was_masked_with():
+    async def scenario(simulation):
+        number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+
+        def drop_declaration(step, _is_reply, caller, _callee, message):
+            is_new = isinstance(message, sites.SubmitRequest) and caller is site.node
+            return math.inf if is_new and message.declaration.base.number == number else None
+
+        simulation.cluster.fabric.step_observers.append(drop_declaration)
+        await close_round(simulation, number)
+        await simulation.wait_until(
+            lambda: site.updates[-1].base.number == number and site.updates[-1].declaration,
+            "the update is masked",
+        )
+        await change_site(simulation, weight_multiplier=0.9)
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+        simulation.cluster.fabric.step_observers.remove(drop_declaration)
+        await asyncio.sleep(30)
+
+        assert site.name in (await close_round(simulation, number + 1)).ledger.updates_by_site
+
+    run_until_checked(scenario, is_masked=True)
+
+
+def test_void_at_the_end_of_an_extension_starts_another_one():
+    async def scenario(simulation):
+        number, offline_site = await accept_all_sites(simulation), simulation.workload.sites[3]
+        offline_site.node.crash()
+        await void_round(simulation)
+        await asyncio.sleep(0.5)
+        await set_paused(simulation, False)
+        await asyncio.sleep(MIN_EXTENSION_SECONDS / 2)
+        for node in simulation.cluster.workers:
+            simulation.injector.crash_node(node, 3)
+
+        record = await wait_for_record(simulation, number)
+
+        assert record.ledger.updates_by_site.keys() == SITES - {offline_site.name}
+
+    run_until_checked(scenario)
