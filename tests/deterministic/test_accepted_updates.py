@@ -126,6 +126,7 @@ async def persist_stale_update(simulation):
     await simulation.wait_until(task.done, "the update is persisted")
     first = site.updates[-1].declaration
     site.node.crash()
+    await asyncio.sleep(2 * sites.POLL_SECONDS)  # its last poll ends
     base_id = state_store.state.latest
     return number + 2, site, first, first.replace(update_id="0" * 32, base=base_id)
 
@@ -211,7 +212,7 @@ def test_void_at_the_end_of_an_extension_starts_another_one():
         await void_round(simulation)
         await asyncio.sleep(0.5)
         await set_paused(simulation, False)
-        await asyncio.sleep(MIN_EXTENSION_SECONDS / 2)
+        await asyncio.sleep(MIN_EXTENSION_SECONDS - 2)
         for node in simulation.cluster.workers:
             simulation.injector.crash_node(node, 3)
 

@@ -32,6 +32,7 @@ def pause_rounds(
     with Operator(directory) as operator:
         operator.pause_rounds(timeout)
     print("Rounds are paused. Only `blockfed round close` commits a version.")
+    print("With secure aggregation, a round that is already sealed still commits.")
 
 
 def resume_rounds(
