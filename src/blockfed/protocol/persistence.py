@@ -65,10 +65,18 @@ class Restage(ShardCommand):
     sources: tuple[PersistedSource, ...]
 
 
+class CopyPersisted(_PersistedCommand):
+    """Persists each chunk of `sources`, from the first that has it. From protocol version 3."""
+
+    sources: tuple[PersistedSource, ...]
+    encrypt_files: bool
+
+
 # Served by the coordinator.
 PERSIST_UPDATE = Call("/v1/update/persist", {Role.SITE}, PersistRequest, PersistStatus)
 # Served by workers. The owner forwards a site's chunks to its backup.
 PERSIST_CHUNKS = Upload("/v1/persisted/put", {Role.SITE, Role.WORKER}, Grant, Empty)
 READ_PERSISTED = Download("/v1/persisted/get", {Role.WORKER}, ReadPersisted)
 LIST_PERSISTED = define_command("persisted", ListPersisted, PersistedListing)
+COPY_PERSISTED = define_command("copy-persisted", CopyPersisted, ChunkIndexes)
 RESTAGE = define_command("restage", Restage, Empty)

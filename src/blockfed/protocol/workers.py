@@ -65,6 +65,7 @@ class WorkerReport(Record):
     is_disk_usable: bool = True  # for staging
     disk_alert: str | None = None
     pending_disk_accesses: int = 0  # for persisted updates
+    unreachable_mirror_id: Annotated[str, OMIT_IF_EMPTY] = ""  # found since the last report
 
 
 class ListAccumulators(Command):

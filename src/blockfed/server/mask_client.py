@@ -55,6 +55,7 @@ class MaskClient:
     def __init__(self, network: Network, nodes: Sequence[Address]) -> None:
         self.network = network
         self.nodes = nodes
+        self.is_unavailable = False  # no node answered the last request
         self._failed_at = dict.fromkeys(nodes, -math.inf)
         self._limit_requests = _RequestBatcher(self._request_limits)
         self._check_requests = _RequestBatcher(self._request_check)
@@ -77,13 +78,17 @@ class MaskClient:
         errors, start = [], get_monotonic_time() - AVOIDANCE_SECONDS
         for node in sorted(nodes, key=lambda node: max(self._failed_at[node], start)):
             try:
-                return await send_request(node)
+                result = await send_request(node)
             except RequestError as error:
                 errors.append(error)
                 self._failed_at[node] = get_monotonic_time()
+            else:
+                self.is_unavailable = False
+                return result
         refusals = [error for error in errors if error.is_permanent]
         if len(refusals) > len(nodes) / 2:
             raise refusals[0]
+        self.is_unavailable = True
         raise RequestError(ErrorCode.NO_QUORUM, f"the mask service is unavailable: {errors[0]}")
 
     async def _call_any_node(

@@ -5,7 +5,6 @@ would occupy that memory for minutes, so they draw on the disk budget, and those
 the deadline on half of it at most.
 """
 
-import functools
 import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
@@ -26,6 +25,7 @@ BUSY_BYTES_PER_SECOND = 100e6
 BUSY_CPU_UTILIZATION = 0.25  # the kernel's network stack can use several times as much
 MIN_IDLE_SECONDS = 5  # longer than the gap between two waves of uploads
 ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
+OVERCOMMIT_STALL_SECONDS = 3  # longer than the interval of the workers' reports
 RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 
 
@@ -46,23 +46,20 @@ class Admission:
     def __init__(
         self, layout: Layout, placement: Placement, site_counts: Mapping[str, int]
     ) -> None:
-        self._site_counts = site_counts
-        self._rare_site_count = RARE_BLOCK_FRACTION * max(site_counts.values(), default=0)
+        self._site_counts = site_counts  # it changes as sites enroll
         self._memory_budget = np.array([worker.memory_bytes for worker in placement.workers])
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
         self._layout, self._owners = layout, placement.owners
         self._block_sizes: dict[tuple[str, Encoding], NDArray[np.int64]] = {}
+        encoding = layout.schema.encodings.upload
+        self._block_bytes = {b: layout.compute_transfer_size([b], encoding) for b in layout.blocks}
         self._demands: dict[PendingUpload, _Demand] = {}  # in the order of admission
         self._busy_at = -math.inf
 
-    @functools.cached_property
+    @property
     def round_bytes(self) -> int:
         """The size of one update of every site, before lossless coding."""
-        encoding = self._layout.schema.encodings.upload
-        return sum(
-            self._site_counts.get(block, 0) * int(self._get_block_size(block, encoding).sum())
-            for block in self._layout.blocks
-        )
+        return sum(self._site_counts.get(b, 0) * size for b, size in self._block_bytes.items())
 
     def select_uploads(
         self,
@@ -76,7 +73,7 @@ class Admission:
         """Return the waiting uploads to admit, and update every upload's `is_slow`."""
         self._update_demands(uploads, now)
         free_memory, free_disk = self._memory_budget.copy(), self._disk_budget * use_disks
-        free_late_disk = free_disk // 2
+        free_late_disk, total_budget = free_disk // 2, free_memory + free_disk
         are_workers_idle = self._update_idle_state(reports, now)
         admitted = [upload for upload in uploads if upload.grant]
         for group in {upload.group for upload in admitted if upload.group}:
@@ -85,9 +82,7 @@ class Admission:
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
             if upload.completion and upload.summed_fraction == 1:
                 continue
-            size = self._demands[upload].size
-            if upload.summed_fraction:
-                size = (size * (1 - upload.summed_fraction)).astype(np.int64)
+            size = self._get_staged_size(upload)
             is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
             if is_overdue and are_workers_idle and not upload.is_slow:
                 upload.is_slow = not upload.completion and bool((size <= free_disk).all())
@@ -106,11 +101,14 @@ class Admission:
             size, seconds = demand.size, demand.seconds
             if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
                 is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
-                fits_disk = (size <= free_disk).all() and (
+                if demand.exceeds_memory and (size > total_budget).any():
+                    continue  # it could never complete, and would keep the space from all others
+                # What one budget lacks for the admitted uploads, they take from the other.
+                fits_disk = (size <= free_disk + free_memory.clip(max=0)).all() and (
                     size * is_late <= free_late_disk.clip(0)
                 ).all()
                 is_first = not admitted and not selected  # one update always fits the budgets
-                if fits_disk or (is_first and (use_disks or demand.exceeds_memory)):
+                if fits_disk or (is_first and use_disks):
                     upload.is_slow = True
                     free_disk -= size
                     free_late_disk -= size * is_late
@@ -118,11 +116,44 @@ class Admission:
                     continue
                 if is_late and not is_first:
                     continue
-            is_memory_full = is_memory_full or bool((size > free_memory).any())
+            is_memory_full = is_memory_full or bool(
+                (size > free_memory + free_disk.clip(max=0)).any()
+            )
             if not is_memory_full:
                 free_memory -= size
                 selected.append(upload)
         return selected
+
+    def find_excess_uploads(
+        self, uploads: Collection[PendingUpload], now: float, *, use_disks: bool = True
+    ) -> list[PendingUpload]:
+        """Return the stalled uploads that must give up their grants, so that the others fit.
+
+        The grants exceed the budgets after the loss of a worker or a disk. Call this right after
+        `select_uploads`.
+        """
+        admitted = [upload for upload in uploads if upload.grant]
+
+        def is_revocable(upload: PendingUpload) -> bool:
+            is_stalled = now - upload.progressed_at > OVERCOMMIT_STALL_SECONDS
+            return is_stalled and not (upload.completion or upload.group or upload.is_claimed)
+
+        if not any(map(is_revocable, admitted)):
+            return []
+        free_bytes, excess = self._memory_budget + self._disk_budget * use_disks, []
+        for upload in sorted(admitted, key=lambda u: (not u.completion, u.granted_at)):
+            size = self._get_staged_size(upload)
+            if (size <= free_bytes).all():
+                free_bytes = free_bytes - size
+            elif is_revocable(upload):
+                excess.append(upload)
+        return excess
+
+    def _get_staged_size(self, upload: PendingUpload) -> NDArray[np.int64]:
+        size = self._demands[upload].size
+        if upload.summed_fraction:
+            size = (size * (1 - upload.summed_fraction)).astype(np.int64)
+        return size
 
     def _update_idle_state(self, reports: Collection[WorkerReport], now: float) -> bool:
         worker_count = len(self._memory_budget)
@@ -159,8 +190,9 @@ class Admission:
         rate = upload.bytes_per_second  # in the schema's encoding
         seconds = int(schema_size.sum()) / rate if rate else 0
         site_count = min(self._site_counts[block] for block in blocks)
+        rare_site_count = RARE_BLOCK_FRACTION * max(self._site_counts.values(), default=0)
         priority = (
-            min(site_count, self._rare_site_count),  # rare blocks go first
+            min(site_count, rare_site_count),  # rare blocks go first
             -seconds,  # long transfers decide when the last upload ends
             site_count,
             declared_second,

@@ -70,7 +70,11 @@ async def assign_chunks(
         )
 
     bytes_per_worker = 2 * layout.size / len(workers)
-    await context.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    context.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
+    try:
+        await context.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    finally:
+        context.pool.sole_holder_ids = set()
     if placement != state_store.placement:
         await state_store.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
@@ -104,8 +108,23 @@ async def _locate_accumulators(context: LeaderContext) -> Holders | None:
         members = context.pool.list_responsive_members()
         await asyncio.gather(*(list_accumulators(member.info) for member in members))
         if len(holders) == needed_count:
+            failure_counts = {m.info.worker_id: m.link_failure_count for m in members}
+            for workers in holders.values():  # the first is the preferred source
+                workers.sort(key=lambda worker: failure_counts[worker.worker_id])
             break
     return holders if len(holders) == needed_count else None
+
+
+def _list_sole_holders(placement: Placement, holders: Holders) -> set[str]:
+    """Return the IDs of the workers with an accumulator that no other machine or process has."""
+    machines = {worker.machine for worker in placement.workers}
+    return {
+        worker.worker_id
+        for workers in holders.values()
+        if len(workers) == 1
+        or (len({w.machine for w in workers}) == 1 and machines != {workers[0].machine})
+        for worker in workers
+    }
 
 
 def _select_sources(

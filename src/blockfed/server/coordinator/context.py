@@ -22,7 +22,7 @@ from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
 from blockfed.server.coordinator.lease_writer import LeaseWriter
 from blockfed.server.coordinator.observations import ObservationTable
-from blockfed.server.coordinator.persisted import PersistedTable
+from blockfed.server.coordinator.persisted import HolderIds, PersistedTable
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.schedule import Schedule
 from blockfed.server.coordinator.state_store import StateStore
@@ -112,6 +112,7 @@ class LeaderContext:
             self.driver_signal.notify,
             self._record_lost_worker,
         )
+        self.refresh_update_bytes()
 
     @property
     def layout(self) -> Layout:
@@ -120,6 +121,19 @@ class LeaderContext:
     @property
     def routing(self) -> Routing | None:
         return self.assignment.placement.routing if self.assignment else None
+
+    @property
+    def model_transfer_timeout(self) -> float:
+        return COMMAND_TIMEOUT_SECONDS + self.layout.size / MIN_COMMAND_BYTES_PER_SECOND
+
+    def get_holder_ids(self) -> HolderIds:
+        placement, members = self.state_store.placement, self.pool.members.items()
+        staying_ids = frozenset(i for i, m in members if m.report and not m.report.is_draining)
+        return placement.worker_ids if placement else frozenset(), staying_ids
+
+    def refresh_update_bytes(self) -> None:
+        encoding = self.state_store.encodings.upload[0]
+        self.pool.update_bytes = self.layout.compute_transfer_size(self.layout.blocks, encoding)
 
     def select_read_routing(self) -> Routing | None:
         """Until its first assignment, a new leader sends readers to its predecessor's workers."""
@@ -143,6 +157,7 @@ class LeaderContext:
         """Schedule the round that a commit has opened, and wake everyone who waits for that."""
         self.schedule, self.last_error = self.build_schedule(), None
         self.observations.record_version(self.state_store.round.parent)
+        self.refresh_update_bytes()
         self.set_closing(False)
         self.version_signal.notify()
         self.publish_changes(list(self.site_signals))
@@ -243,7 +258,6 @@ class LeaderContext:
             self.site_signals[site].notify()
 
     def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
-        placement = self.state_store.placement
         return Reconcile.model_construct(  # validating every upload ID for every worker is slow
             stamp=self.issue_stamp(),
             worker_id=worker.worker_id,
@@ -253,11 +267,25 @@ class LeaderContext:
             persisted_ids=self.persisted.list_ids(),
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
-            is_needed=placement is not None
-            and worker.worker_id in placement.worker_ids
-            and self.pool.has_eligible_worker(),
+            is_needed=self._is_worker_needed(worker),
             attestation=self.witnesses.issue_attestation(self.state_store.state),
             is_closing=self.is_closing and self.state_store.state.feature_level >= 2,
+        )
+
+    def _is_worker_needed(self, worker: WorkerInfo) -> bool:
+        """Return whether a drain must wait, for a new placement or for copies of its disk."""
+        placement, table = self.state_store.placement, self.persisted
+        if not self.pool.has_eligible_worker():
+            return False
+        if placement and worker.worker_id in placement.worker_ids:
+            return True
+        if not table.updates:
+            return False
+        holder_ids = self.get_holder_ids()
+        return (
+            worker.worker_id in holder_ids[1]  # its drain may have begun since its last report
+            or holder_ids != table.checked_holder_ids
+            or bool(table.list_unchecked_updates())
         )
 
     def _record_lost_worker(self, worker: WorkerInfo) -> None:

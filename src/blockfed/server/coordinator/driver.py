@@ -6,7 +6,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import GrantClaims
@@ -21,10 +21,12 @@ from blockfed.server.coordinator.commit import (
 )
 from blockfed.server.coordinator.compaction import run_compactions
 from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
+from blockfed.server.coordinator.copies import run_repairs
 from blockfed.server.coordinator.early_vote import EarlyVoter
 from blockfed.server.coordinator.extension import commit_extension
 from blockfed.server.coordinator.masked_round import (
     find_envelope_faults,
+    monitor_mask_service,
     record_seal,
     release_mask_sums,
     run_mask_hints,
@@ -61,6 +63,8 @@ class Driver:
                 self._run_steps(),
                 self._run_admission(),
                 run_replays(context),
+                run_repairs(context),
+                *([monitor_mask_service(context, context.masks)] if context.masks else []),
                 run_compactions(context),
                 *(run_mask_hints(context, node) for node in context.federation.mask_nodes),
             )
@@ -201,12 +205,22 @@ class Driver:
                 await record_seal(context, sealed, is_still_valid)
                 return  # the next step commits, like that of a new leader
             sealed = await release_mask_sums(context, context.masks, sealed)
+        elif context.masks and not (sealed.round.is_sealed or context.schedule.is_close_requested):
+            # No site can submit without the service, and each version would age their updates.
+            context.set_activity("the mask service, without which no site can submit")
+            await context.masks.fetch_limits()
         candidate = await self._finalize_round(assignment, sealed)
         await commit_candidate(context, candidate, is_still_valid)
 
     async def _finalize_round(self, assignment: Assignment, sealed: SealedRound) -> VersionRecord:
-        self._is_assignment_valid = False
-        candidate = await finalize_round(self._context, assignment, sealed)
+        context, self._is_assignment_valid = self._context, False
+        try:
+            candidate = await finalize_round(context, assignment, sealed)
+        except RequestError as error:
+            if error.code is ErrorCode.NO_QUORUM and error.node and context.masks:
+                await context.masks.fetch_limits()  # raises if the service itself is down
+                context.pool.suspend_machine(error.node, str(error))
+            raise
         self._is_assignment_valid = True
         return candidate
 
@@ -303,7 +317,9 @@ class Driver:
         stall_seconds = context.federation.cluster.upload_stall_seconds
         # Uploads that were admitted to a disk that has since failed can fill the memory and stall.
         expiry_seconds = 2 * state.settings.rounds.duration_seconds if use_disks else 0
-        if expired := find_expired_uploads(uploads, now, stall_seconds, expiry_seconds):
+        expired = find_expired_uploads(uploads, now, stall_seconds, expiry_seconds)
+        expired += assignment.admission.find_excess_uploads(uploads, now, use_disks=use_disks)
+        if expired:
             for upload in expired:
                 context.uploads.remove_upload(upload)
             context.publish_changes(upload.site for upload in expired)

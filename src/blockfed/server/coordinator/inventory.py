@@ -1,15 +1,26 @@
 """Asks the workers which chunks of a persisted update their disks hold."""
 
 import contextlib
+import random
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from blockfed.concurrency import run_all, run_until_first
 from blockfed.model.checksum import add_checksums
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.persistence import LIST_PERSISTED, ListPersisted
-from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, LeaderContext
+from blockfed.protocol.persistence import (
+    LIST_PERSISTED,
+    ListPersisted,
+    PersistedSource,
+    ReadPersisted,
+)
+from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.workers import ASSIGN, Assign, WorkerInfo
+from blockfed.server.coordinator.context import (
+    MIN_COMMAND_BYTES_PER_SECOND,
+    Assignment,
+    LeaderContext,
+)
 from blockfed.server.coordinator.persisted import PersistedUpdate
 from blockfed.server.coordinator.workers import Member
 
@@ -22,15 +33,16 @@ async def locate_chunks(
     *,
     require_mirror: bool = False,
     verify_checksums: bool = False,
+    ask_all_workers: bool = False,
 ) -> Inventory:
     """Return an inventory with every chunk.
 
     With `require_mirror`, each is on two machines if two serve, and all match the site's checksum.
     Raises `missing_state` if there is none, and `unavailable` if that is not known yet.
     """
-    if context.assignment is None:
+    if (assignment := context.assignment) is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
-    placement, indexes = context.assignment.placement, update.list_chunk_indexes(context.layout)
+    placement, indexes = assignment.placement, update.list_chunk_indexes(context.layout)
     expected_holders = {
         worker
         for owner in {placement.owners[index] for index in indexes}
@@ -39,14 +51,15 @@ async def locate_chunks(
     }
     expected_ids = {worker.worker_id for worker in expected_holders}
     copy_count = min(2, len({w.machine for w in expected_holders})) if require_mirror else 1
-    has_checksums = context.state_store.state.feature_level >= 2
-    verify_checksums &= has_checksums
     timeout = context.federation.cluster.worker_timeout_seconds
     timeout += verify_checksums * context.layout.size / MIN_COMMAND_BYTES_PER_SECOND
     inventory: Inventory = {}
     checksums: set[int] = set()  # equal copies of a chunk share one
 
     async def list_chunks(worker: WorkerInfo) -> None:
+        if verify_checksums and not _has_checksums(worker):
+            inventory[worker] = frozenset()  # a copy that cannot be verified does not count
+            return
         command = ListPersisted(
             stamp=context.issue_stamp(),
             worker_id=worker.worker_id,
@@ -54,6 +67,8 @@ async def locate_chunks(
             verify_checksums=verify_checksums,
         )
         with contextlib.suppress(RequestError):
+            if context.layout.extensions and worker.worker_id not in placement.worker_ids:
+                await _send_extensions(context, assignment, worker)
             reply = await context.network.call(worker.address, LIST_PERSISTED, command, timeout)
             inventory[worker] = frozenset(reply.chunk_indexes)
             checksums.update(reply.checksums)
@@ -68,7 +83,10 @@ async def locate_chunks(
                 for member in context.pool.list_responsive_members()
                 if (member.info.worker_id in expected_ids) == is_expected
             )
-            if _has_copies(inventory, indexes, copy_count):
+            if _has_copies(inventory, indexes, copy_count) and not (
+                is_expected and ask_all_workers
+            ):
+                has_checksums = all(_has_checksums(w) for w, held in inventory.items() if held)
                 if require_mirror and has_checksums and add_checksums(checksums) != update.checksum:
                     detail = "the persisted chunks do not match the site's checksum"
                     raise RequestError(ErrorCode.MISSING_STATE, detail)
@@ -77,6 +95,48 @@ async def locate_chunks(
         raise RequestError(ErrorCode.UNAVAILABLE, "a worker did not list its persisted chunks")
     detail = f"a persisted chunk has fewer than {copy_count} copies on the workers"
     raise RequestError(ErrorCode.MISSING_STATE, detail)
+
+
+def build_sources(
+    update: PersistedUpdate, inventory: Inventory, indexes: set[int], stamp: SequenceId
+) -> tuple[PersistedSource, ...]:
+    """Return the holders of the chunks `indexes`, in a random order that spreads the reads."""
+    return tuple(
+        PersistedSource(
+            address=holder.address,
+            request=ReadPersisted(
+                stamp=stamp,
+                worker_id=holder.worker_id,
+                persisted_id=update.persisted_id,
+                chunk_indexes=tuple(sorted(held_indexes)),
+            ),
+        )
+        for holder in random.sample(list(inventory), len(inventory))
+        if (held_indexes := indexes & inventory[holder])
+    )
+
+
+async def _send_extensions(
+    context: LeaderContext, assignment: Assignment, worker: WorkerInfo
+) -> None:
+    """Assign no chunks. Without the extensions, a restarted worker cannot read its files."""
+    command = Assign(
+        stamp=assignment.id,  # so that it cannot replace a later assignment
+        worker_id=worker.worker_id,
+        owned_chunks={},
+        backup=None,
+        mirror=None,
+        heads={},
+        sources=(),
+        extensions=context.layout.extensions,
+    )
+    timeout = context.federation.cluster.worker_timeout_seconds
+    with contextlib.suppress(RequestError):
+        await context.network.call(worker.address, ASSIGN, command, timeout)
+
+
+def _has_checksums(worker: WorkerInfo) -> bool:
+    return worker.protocol_version >= 2
 
 
 def _has_copies(inventory: Inventory, indexes: Iterable[int], copy_count: int) -> bool:

@@ -6,24 +6,29 @@ import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NoReturn
 
+from blockfed.concurrency import run_all
 from blockfed.model.ledger import HoldReason
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.masks import (
+    GET_MASK_LIMITS,
     PREPARE_MASKS,
     Envelope,
     PrepareMasks,
     SealRequest,
     SectionId,
 )
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, Empty
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.envelopes import find_capacity_faults
 from blockfed.server.coordinator.seal import SealedRound
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.voiding import reset_round
-from blockfed.server.mask_client import MaskClient, compute_timeout
+from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
+from blockfed.server.metadata.leadership import LeadershipLostError
+
+MONITOR_INTERVAL_SECONDS = 2
 
 logger = logging.getLogger(__name__)
 
@@ -118,6 +123,26 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
         with contextlib.suppress(RequestError):
             await context.network.call(node, PREPARE_MASKS, request, compute_timeout(request))
             sent_digests.update(envelopes)
+
+
+async def monitor_mask_service(context: LeaderContext, masks: MaskClient) -> NoReturn:
+    """End the term if this replica cannot reach the mask service, but another one can."""
+
+    async def has_access(replica: Address) -> bool:
+        timeout = TIMEOUT_SECONDS * (len(masks.nodes) + 1)
+        with contextlib.suppress(RequestError):
+            await context.network.call(replica, GET_MASK_LIMITS, Empty(), timeout)
+            return True
+        return False
+
+    others = [replica for replica in context.replicas if replica.node != context.leadership.replica]
+    while True:
+        await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
+        if masks.is_unavailable and any(await run_all(map(has_access, others))):
+            try:
+                await masks.fetch_limits()  # the service may have returned in the meantime
+            except RequestError as error:
+                raise LeadershipLostError(f"{error.detail}; another replica reaches it") from None
 
 
 async def _send_seal(masks: MaskClient, request: SealRequest) -> Sequence[SectionId]:

@@ -20,6 +20,9 @@ MAX_KEYS_PER_TRANSACTION = 100  # etcd allows 128 operations
 MAX_FAST_TRANSFERS = 64
 MAX_PARALLEL_LISTINGS = 16  # each has a connection to every worker
 
+# The workers of the placement, and those that answer and do not drain.
+HolderIds = tuple[frozenset[str], frozenset[str]]
+
 
 class PersistedUpdate(Record):
     site: str
@@ -52,6 +55,9 @@ class PersistedTable:
     def __init__(self, leadership: Leadership, updates: Iterable[PersistedUpdate]) -> None:
         self.updates = {update.key: update for update in updates}  # as in etcd
         self.failed_replay_ids: set[SequenceId] = set()  # of the updates whose last replay failed
+        # The updates whose copies need no repair, and the workers for which that holds.
+        self.checked_ids: set[SequenceId] = set()
+        self.checked_holder_ids: HolderIds | None = None
         self._keys_by_site: defaultdict[str, set[str]] = defaultdict(set)
         for key, update in self.updates.items():
             self._keys_by_site[update.site].add(key)
@@ -74,6 +80,9 @@ class PersistedTable:
     def list_site_updates(self, site: str) -> list[PersistedUpdate]:
         return [self.updates[key] for key in sorted(self._keys_by_site.get(site, ()))]
 
+    def list_unchecked_updates(self) -> list[PersistedUpdate]:
+        return [u for u in self.updates.values() if u.persisted_id not in self.checked_ids]
+
     def list_ids(self) -> tuple[SequenceId, ...]:
         return tuple(update.persisted_id for update in self.list_updates())
 
@@ -91,6 +100,7 @@ class PersistedTable:
                     if update := self.updates.pop(key, None):
                         self._keys_by_site[update.site].discard(key)
                         self.failed_replay_ids.discard(update.persisted_id)
+                        self.checked_ids.discard(update.persisted_id)
                     self._unsaved_updates.pop(key, None)
                     if transfer := self.transfers.get(key):
                         transfer.task.cancel()

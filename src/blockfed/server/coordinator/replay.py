@@ -6,23 +6,17 @@ It is admitted, validated and folded like any other upload. Only the source of i
 import asyncio
 import contextlib
 import logging
-import random
 from collections import defaultdict
 from typing import NoReturn
 
 from blockfed.concurrency import run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.persistence import RESTAGE, PersistedSource, ReadPersisted, Restage
+from blockfed.protocol.persistence import RESTAGE, Restage
 from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.updates import advance_update
-from blockfed.server.coordinator.context import (
-    COMMAND_TIMEOUT_SECONDS,
-    MIN_COMMAND_BYTES_PER_SECOND,
-    Assignment,
-    LeaderContext,
-)
-from blockfed.server.coordinator.inventory import Inventory, locate_chunks
+from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.inventory import Inventory, build_sources, locate_chunks
 from blockfed.server.coordinator.persisted import PersistedUpdate
 from blockfed.server.coordinator.precedence import has_earlier_update
 from blockfed.server.metadata.leadership import LeadershipLostError
@@ -134,34 +128,34 @@ async def _replay_update(context: LeaderContext, update: PersistedUpdate) -> Non
 async def _restage_chunks(
     context: LeaderContext, update: PersistedUpdate, grant: Grant, inventory: Inventory
 ) -> None:
-    """Have each owner read its chunks. A failure suspends no worker: a disk may have caused it."""
+    """Have each owner read its chunks. Only a broken link suspends one: a disk may have failed."""
     if (assignment := context.assignment) is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
     placement, stamp = assignment.placement, context.issue_stamp()
     indexes_by_owner: dict[int, set[int]] = defaultdict(set)
     for index in update.list_chunk_indexes(context.layout):
         indexes_by_owner[placement.owners[index]].add(index)
-    timeout = COMMAND_TIMEOUT_SECONDS + context.layout.size / MIN_COMMAND_BYTES_PER_SECOND
+    machine_count = len({worker.machine for worker in placement.workers})
 
     async def restage_shard(owner: WorkerInfo, indexes: set[int]) -> None:
-        sources = []
-        for holder in random.sample(list(inventory), len(inventory)):  # spreads the reads
-            if held_indexes := indexes & inventory[holder]:
-                request = ReadPersisted(
-                    stamp=stamp,
-                    worker_id=holder.worker_id,
-                    persisted_id=update.persisted_id,
-                    chunk_indexes=tuple(sorted(held_indexes)),
-                )
-                sources.append(PersistedSource(address=holder.address, request=request))
         command = Restage(
             stamp=stamp,
             worker_id=owner.worker_id,
             assignment_id=assignment.id,
             grant=grant,
-            sources=tuple(sources),
+            sources=build_sources(update, inventory, indexes, stamp),
         )
-        await context.network.call(owner.address, RESTAGE, command, timeout)
+        try:
+            await context.network.call(
+                owner.address, RESTAGE, command, context.model_transfer_timeout
+            )
+        except RequestError as error:
+            is_sole_holder = machine_count == 1 and bool(context.state_store.round.heads)
+            if error.code is ErrorCode.PEER_UNREACHABLE and not is_sole_holder:
+                context.pool.report_link_failure(
+                    owner.worker_id, error.node or "", str(error), is_callee_needed=True
+                )
+            raise
 
     await run_all(
         restage_shard(placement.workers[owner], indexes)

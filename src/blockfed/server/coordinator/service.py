@@ -12,6 +12,7 @@ from blockfed.protocol.activity import GET_SITE_ACTIVITY
 from blockfed.protocol.budget import MERGE_CHARGES
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
+from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
@@ -36,6 +37,7 @@ from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
 from blockfed.server.coordinator.votes import collect_votes
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.deployment.federation import Federation
+from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.transport.leader import Backoff
@@ -73,6 +75,9 @@ class Coordinator:
         self._revoked_nodes = RevokedNodeCache()
 
     def add_routes(self, router: Router) -> None:
+        if self._federation.secure_aggregation:  # for a leader that cannot reach the mask service
+            masks = MaskClient(self._network, self._federation.mask_nodes)
+            router.add_call(GET_MASK_LIMITS, lambda _peer, _request: masks.fetch_limits())
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, GET_ROUND, api.rounds.get_round)

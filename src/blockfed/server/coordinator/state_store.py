@@ -384,7 +384,7 @@ class StateStore:
         await self.acceptances.save_acceptances(
             Acceptance(
                 update=self.round.updates[site],
-                credential_id=self.registry[site].credential_id,
+                credential_id=self.sites[site].credential_id if site in self.sites else "",
                 round_number=self.round.number,
                 weight_capacity=self.round.weight_capacity,
             )

@@ -19,7 +19,7 @@ class StragglerDetector:
 
         There can be several, because a worker's fold also waits for its backup.
         """
-        limit = MAX_LATENCY_RATIO * statistics.median(latencies.values() or [0])
+        limit = MAX_LATENCY_RATIO * statistics.median_low(latencies.values() or [0])
         decay = 0.5 ** ((now - self._updated_at) / HALF_LIFE_SECONDS) if self._delays else 0
         self._updated_at = now
         self._delays = delays = {

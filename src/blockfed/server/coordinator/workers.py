@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -17,6 +17,7 @@ RETRY_INTERVAL_SECONDS = 0.2
 MIN_SUSPENSION_SECONDS = 5
 # Only sites can tell that such a worker is still unreachable, at the cost of a timeout for all.
 MIN_REPORTED_SUSPENSION_SECONDS = 60
+MIN_MACHINE_SUSPENSION_SECONDS = 20  # longer than the timeout that each new attempt costs
 MAX_SUSPENSION_SECONDS = 600
 MIN_REPORTING_SITES = 2
 MIN_STRAGGLER_SUSPENSION_SECONDS = 150  # longer than the rest of a round's transfers
@@ -38,6 +39,14 @@ class Member:
     lost: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+class _LinkFailure(NamedTuple):
+    """The last failed transfer between two machines."""
+
+    failed_at: float
+    suspended_id: str
+    is_machine_suspended: bool
+
+
 class WorkerPool:
     """A worker is a member while it answers. A suspended one only serves its accumulators."""
 
@@ -51,6 +60,8 @@ class WorkerPool:
         on_loss: Callable[[WorkerInfo], None] = lambda _: None,
     ) -> None:
         self.members: dict[str, Member] = {}  # by worker ID
+        self.update_bytes = 0  # of the largest possible update
+        self.sole_holder_ids: set[str] = set()  # while their accumulators are being copied
         self._network = network
         self._timeout = timeout
         self._build_reconcile = build_reconcile
@@ -61,6 +72,7 @@ class WorkerPool:
         self._generation = 0  # of the state that a reconcile carries
         self._generation_changed = Signal()
         self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
+        self._link_failures: dict[frozenset[str], _LinkFailure] = {}  # by pair of machines
         self._stragglers = StragglerDetector()
 
     async def run(self) -> NoReturn:
@@ -88,15 +100,21 @@ class WorkerPool:
         """Return the workers that should own chunks. Suspended ones serve if no other can.
 
         Those without a usable disk serve, from memory, if they are on most of the nodes.
+        Those whose staging budgets are below one update serve if all are.
         """
         now = get_monotonic_time()
         workers = [m.info for m in self.members.values() if m.report and not m.report.is_draining]
+        workers = list(filter(self.can_stage_update, workers)) or workers
         healthy = [w for w in workers if self._suspensions.get(w.worker_id, (0, 0))[0] <= now]
         workers = healthy or workers
         diskless_nodes = {w.address.node for w in workers if not self.has_usable_disk(w)}
         if 2 * len(diskless_nodes) > len({worker.address.node for worker in workers}):
             return workers
         return list(filter(self.has_usable_disk, workers))
+
+    def can_stage_update(self, worker: WorkerInfo) -> bool:
+        """A worker checks this at its start, but knows only the initial model and encoding."""
+        return worker.memory_bytes + worker.disk_bytes >= self.update_bytes
 
     def has_usable_disk(self, worker: WorkerInfo) -> bool:
         member = self.members.get(worker.worker_id)
@@ -135,9 +153,12 @@ class WorkerPool:
             return await run_until_first(call, self._raise_when_lost(member))
         except RequestError as error:
             if error.code is ErrorCode.PEER_UNREACHABLE:
-                self._handle_link_failure(member, self.members.get(error.node or ""), str(error))
-            elif error.code not in (ErrorCode.MISSING_STATE, ErrorCode.NO_QUORUM):
-                self._suspend_member(member, str(error))
+                self.report_link_failure(command.worker_id, error.node or "", str(error))
+            elif error.code is ErrorCode.NO_QUORUM:  # of the mask service, or only as seen by it
+                detail = f"worker {member.info.address}: {error.detail}"
+                raise RequestError(error.code, detail, node=command.worker_id) from None
+            elif error.code is not ErrorCode.MISSING_STATE:
+                self._suspend_members([member], str(error))
             raise
 
     def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
@@ -151,7 +172,54 @@ class WorkerPool:
             is_idle = get_monotonic_time() - member.active_at > self._timeout
             if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
                 cause = f"unreachable for {len(member.reporting_sites)} sites"
-                self._suspend_member(member, cause, MIN_REPORTED_SUSPENSION_SECONDS)
+                self._suspend_members([member], cause, MIN_REPORTED_SUSPENSION_SECONDS)
+
+    def report_link_failure(
+        self,
+        caller_id: str,
+        callee_id: str,
+        cause: str,
+        *,
+        is_callee_needed: bool = False,
+        min_seconds: float = MIN_SUSPENSION_SECONDS,
+    ) -> None:
+        """Suspend one end of a broken link: the one that has been part of more of them.
+
+        A callee that has the only copy of some state stays. Once the suspension of one process has
+        not repaired the link between two machines, each failure suspends a whole machine.
+        """
+        caller, callee = self.members.get(caller_id), self.members.get(callee_id)
+        if caller is None or callee is None:
+            return
+        caller.link_failure_count += 1
+        callee.link_failure_count += 1
+        is_callee_needed = is_callee_needed or callee_id in self.sole_holder_ids
+        ends = [caller] if is_callee_needed else [callee, caller]
+        eligible_workers = self.list_eligible_workers()
+        if any(end.info not in eligible_workers for end in ends):
+            return  # a concurrent failure has removed this link
+        member = max(ends, key=lambda end: end.link_failure_count)
+        now, worker_id = get_monotonic_time(), member.info.worker_id
+        machines = frozenset({caller.info.machine, callee.info.machine})
+        last = self._link_failures.get(machines)
+        is_repeated = (
+            last is not None
+            and len(machines) > 1
+            and now < last.failed_at + 2 * MAX_SUSPENSION_SECONDS
+            and last.suspended_id in self.members  # else that process had ended
+            and (last.is_machine_suspended or last.suspended_id != worker_id)
+        )
+        self._link_failures[machines] = _LinkFailure(now, worker_id, is_repeated)
+        if is_repeated:
+            self.suspend_machine(worker_id, cause, min_seconds)
+        else:
+            self._suspend_members([member], cause, min_seconds)
+
+    def suspend_machine(self, worker_id: str, cause: str, min_seconds: float = 0) -> None:
+        """Suspend every process on the machine of worker `worker_id`."""
+        if member := self.members.get(worker_id):
+            members = [m for m in self.members.values() if m.info.machine == member.info.machine]
+            self._suspend_members(members, cause, max(min_seconds, MIN_MACHINE_SUSPENSION_SECONDS))
 
     async def _monitor_member(self, member: Member) -> None:
         answered_at = get_monotonic_time()
@@ -186,6 +254,11 @@ class WorkerPool:
             member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
         self._on_report(member.info, report)
+        if mirror_id := report.unreachable_mirror_id:
+            cause = f"{member.info.address} cannot reach the mirror of its persisted chunks"
+            self.report_link_failure(
+                member.info.worker_id, mirror_id, cause, min_seconds=MIN_REPORTED_SUSPENSION_SECONDS
+            )
         if (
             previous is None
             or previous.is_draining != report.is_draining
@@ -200,40 +273,36 @@ class WorkerPool:
         self._on_loss(member.info)
         self._on_change()
 
-    def _handle_link_failure(self, caller: Member, callee: Member | None, cause: str) -> None:
-        """Suspend one end of a broken link: the one that has been part of more of them."""
-        if callee:
-            caller.link_failure_count += 1
-            callee.link_failure_count += 1
-            self._suspend_member(max(callee, caller, key=lambda end: end.link_failure_count), cause)
-
     def _suspend_straggler(self, latencies: dict[str, float]) -> None:
         worker_ids = self._stragglers.find_suspects(latencies, get_monotonic_time())
         if suspects := list(filter(None, map(self.members.get, worker_ids))):
             member = max(suspects, key=lambda suspect: suspect.reconcile_seconds)
             cause = "it is much slower than the other workers"
-            self._suspend_member(member, cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
+            self._suspend_members([member], cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
 
-    def _suspend_member(
-        self, member: Member, cause: str, min_seconds: float = MIN_SUSPENSION_SECONDS
+    def _suspend_members(
+        self, members: Sequence[Member], cause: str, min_seconds: float = MIN_SUSPENSION_SECONDS
     ) -> None:
-        now, worker_id = get_monotonic_time(), member.info.worker_id
+        now, worker_ids = get_monotonic_time(), {member.info.worker_id for member in members}
         self._suspensions = {
             key: (end, duration)
             for key, (end, duration) in self._suspensions.items()
             if now < end + MAX_SUSPENSION_SECONDS
         }
-        end, duration = self._suspensions.get(worker_id, (now, 0))
-        if now >= end:
-            duration = min(max(4 * duration, min_seconds), MAX_SUSPENSION_SECONDS)
+        previous = [self._suspensions.get(worker_id, (now, 0)) for worker_id in worker_ids]
+        if all(now < end for end, _ in previous):
+            return
+        duration = min(max(4 * max(d for _, d in previous), min_seconds), MAX_SUSPENSION_SECONDS)
+        eligible_ids = {worker.worker_id for worker in self.list_eligible_workers()}
+        if eligible_ids and eligible_ids <= worker_ids:  # the others replace the last workers
+            self._suspensions = {key: (now, d) for key, (_, d) in self._suspensions.items()}
+        for member in members:
             logger.warning(
                 "worker %s is suspended for %g s: %s", member.info.address, duration, cause
             )
-            if self.list_eligible_workers() == [member.info]:  # the others replace the last worker
-                self._suspensions = {key: (now, d) for key, (_, d) in self._suspensions.items()}
-            self._suspensions[worker_id] = (now + duration, duration)
+            self._suspensions[member.info.worker_id] = (now + duration, duration)
             member.reporting_sites.clear()
-            self._on_change()
+        self._on_change()
 
     @staticmethod
     async def _raise_when_lost(member: Member) -> NoReturn:

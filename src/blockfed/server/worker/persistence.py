@@ -24,7 +24,7 @@ from typing import Annotated, NoReturn
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from pydantic import ValidationError
 
-from blockfed.concurrency import Result
+from blockfed.concurrency import Result, get_monotonic_time, run_to_completion
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
@@ -41,6 +41,7 @@ MAX_DISK_FRACTION = 0.25  # of the space that is free without these files; stagi
 MAX_WRITES_PER_CHUNK = 3  # a site repeats a stream whose reply it did not receive
 MAX_PARALLEL_ACCESSES = 4  # fewer than the executor's threads, which the round needs too
 MAX_UNSYNCED_BYTES = 16 << 20  # of one stream, so that its last sync ends within the timeout
+BLOCKED_ACCESS_SECONDS = 10  # of one access, which syncs at most MAX_UNSYNCED_BYTES
 SCAN_INTERVAL_SECONDS = 1
 SCAN_SECONDS_PER_FILE = 1e-3  # of pause; a scan then takes about 1% of a core
 STAT_BLOCK_BYTES = 512
@@ -82,6 +83,11 @@ class PersistedChunks:
         self._space_fault: str | None = None  # as of the last scan
         self._scanned = asyncio.Event()
         self._access_slots = asyncio.Semaphore(MAX_PARALLEL_ACCESSES)
+        self._access_starts: list[float] = []  # of the running accesses, even if cancelled
+
+    def is_disk_blocked(self) -> bool:
+        now = get_monotonic_time()
+        return now - min(self._access_starts, default=now) > BLOCKED_ACCESS_SECONDS
 
     async def run(self, is_obsolete: Callable[[SequenceId], bool]) -> NoReturn:
         while True:
@@ -170,9 +176,16 @@ class PersistedChunks:
         self.pending_access_count += 1
         try:
             async with self._access_slots:
-                return await asyncio.to_thread(access)
+                return await run_to_completion(self._measure_access(access))
         finally:
             self.pending_access_count -= 1
+
+    async def _measure_access(self, access: Callable[[], Result]) -> Result:
+        self._access_starts.append(started_at := get_monotonic_time())
+        try:
+            return await asyncio.to_thread(access)
+        finally:
+            self._access_starts.remove(started_at)
 
     async def _locate_chunks(self, persisted_id: SequenceId) -> _Locations:
         await self._scanned.wait()

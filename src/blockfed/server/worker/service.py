@@ -89,18 +89,20 @@ class Worker:
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
         router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
-        handlers = PersistenceHandlers(
+        self._persistence_handlers = handlers = PersistenceHandlers(
             self._state, self._uploads, self._persisted, network, self._timeout
         )
         router.add_upload(persistence.PERSIST_CHUNKS, handlers.persist_chunks)
         router.add_call(persistence.LIST_PERSISTED, handlers.list_persisted_chunks)
         router.add_download(persistence.READ_PERSISTED, handlers.read_persisted_chunks)
+        router.add_call(persistence.COPY_PERSISTED, handlers.copy_chunks)
         router.add_call(persistence.RESTAGE, handlers.restage_chunks)
 
     async def run(self) -> NoReturn:
         await run_until_first(
             *map(self._maintain_registration, self._replicas),
             self._warm_cache(),
+            self._persistence_handlers.monitor_mirror(),
             self._persisted.run(self._state.is_persisted_obsolete),
         )
 
@@ -178,6 +180,8 @@ class Worker:
         self._uploads.ingested_bytes, self._reported_at = 0, now
         active_upload_ids, self._uploads.active_upload_ids = self._uploads.active_upload_ids, set()
         uploads = self.staging.uploads.values() if with_grants else ()
+        handlers = self._persistence_handlers
+        unreachable_mirror_id, handlers.unreachable_mirror_id = handlers.unreachable_mirror_id, ""
         return workers.WorkerReport(
             is_draining=self._is_draining,
             active_upload_ids=tuple(sorted(active_upload_ids)),
@@ -187,9 +191,10 @@ class Worker:
             served_bytes=served_bytes,
             staged_memory_bytes=self.staging.memory_bytes,
             staged_disk_bytes=self.staging.disk_bytes,
-            is_disk_usable=self.disk.find_fault() is None,
+            is_disk_usable=self.disk.find_fault() is None and not self._persisted.is_disk_blocked(),
             disk_alert=self.disk.find_alert(),
             pending_disk_accesses=self._persisted.pending_access_count,
+            unreachable_mirror_id=unreachable_mirror_id,
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:

@@ -59,7 +59,7 @@ class Shard:
         # The uploads of a large shard can stall one connection to a healthy peer for seconds, and
         # its suspension costs far more. The leader still finds a lost worker in `peer_timeout`.
         congestion_seconds = sum(c.size for c in self.chunks.values()) / CONGESTED_BYTES_PER_SECOND
-        self._peer_timeout = peer_timeout + min(congestion_seconds, MAX_CONGESTION_SECONDS)
+        self.peer_timeout = peer_timeout + min(congestion_seconds, MAX_CONGESTION_SECONDS)
         self._accumulators = accumulators
         self._sum_encoding = sum_encoding
 
@@ -89,7 +89,7 @@ class Shard:
         request = Command(stamp=command.stamp, worker_id=backup.worker_id)
         with _convert_peer_errors(backup):
             await self._network.upload(
-                backup.address, BACK_UP_ACCUMULATORS, request, frames, self._peer_timeout
+                backup.address, BACK_UP_ACCUMULATORS, request, frames, self.peer_timeout
             )
 
     async def compact_uploads(self, command: Compact, staging: Staging) -> None:
@@ -126,7 +126,7 @@ class Shard:
         sums = {}
         with _convert_peer_errors(delegate):
             async with self._network.download(
-                delegate.address, READ_PARTIAL_SUMS, request, self._peer_timeout
+                delegate.address, READ_PARTIAL_SUMS, request, self.peer_timeout
             ) as frames:
                 while header := await frames.read_header():
                     values = view_values(await frames.read_payload())
@@ -166,7 +166,7 @@ class Shard:
         )
         with _convert_peer_errors(source.worker):
             async with self._network.download(
-                source.worker.address, READ_ACCUMULATORS, request, self._peer_timeout
+                source.worker.address, READ_ACCUMULATORS, request, self.peer_timeout
             ) as frames:
                 while header := await frames.read_header():
                     batch_id = heads[self._layout.chunks[header.index].block]

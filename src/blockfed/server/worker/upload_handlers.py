@@ -63,15 +63,19 @@ class UploadHandlers:
 
         check_ownership()
         payload = Payload(encoding, chunk.value_count, await frames.read_payload())
-        if chunk.index not in upload.chunks:
-            self.active_upload_ids.add(upload_id)
-            self.ingested_bytes += header.size
+        is_new = chunk.index not in upload.chunks
         await self._staging.add_chunk(
             upload, chunk, payload, check_ownership, is_foreign=is_foreign()
         )
+        if is_new:  # a refused chunk is no progress, or its retries would keep the grant for ever
+            self.active_upload_ids.add(upload_id)
+            self.ingested_bytes += header.size
 
     def validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
         if header.index >= len(self._layout.chunks):
+            if not grant.declaration.example_counts.keys() <= self._layout.blocks.keys():
+                detail = f"{self._state.info.address} has not learned of the model's extension yet"
+                raise RequestError(ErrorCode.STALE_GRANT, detail)
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no chunk {header.index}")
         chunk = self._layout.chunks[header.index]
         if chunk.block not in grant.declaration.example_counts:

@@ -102,6 +102,7 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         action = build_action(peer, "config set", values=request.values)
         await context.state_store.change_state(replace_settings, action)
         context.schedule.deadline = context.build_schedule().deadline
+        context.refresh_update_bytes()
 
     await context.confirm_leadership()
     await run_to_completion(apply_settings())  # the caller may disconnect between its two steps

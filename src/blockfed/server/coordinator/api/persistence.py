@@ -9,6 +9,7 @@ from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.copies import restore_copies
 from blockfed.server.coordinator.inventory import locate_chunks
 from blockfed.server.coordinator.persisted import PersistedUpdate, Transfer
 from blockfed.server.metadata.leadership import LeadershipLostError
@@ -150,7 +151,7 @@ async def _is_stored(
     backoff = Backoff()
     while True:
         try:
-            await locate_chunks(
+            inventory = await locate_chunks(
                 context, update, require_mirror=True, verify_checksums=verify_checksums
             )
         except RequestError as error:
@@ -158,4 +159,6 @@ async def _is_stored(
                 return False
             await backoff.sleep()
         else:
+            with contextlib.suppress(RequestError):  # `run_repairs` retries
+                await restore_copies(context, update, inventory)
             return True

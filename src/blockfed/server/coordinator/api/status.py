@@ -224,6 +224,12 @@ def _list_machine_alerts(
     alerts = [
         f"{name} is down, on machine {worker.machine}" for name, worker in lost_workers.items()
     ]
+    alerts += dict.fromkeys(
+        f"{member.info.address.node}: its staging budgets are below the largest possible update "
+        f"of {context.pool.update_bytes} bytes; raise them"
+        for member in context.pool.members.values()
+        if not context.pool.can_stage_update(member.info)
+    )
     alerts += dict.fromkeys(  # the processes of a node share its disk
         f"{member.info.address.node}: {member.report.disk_alert}"
         for member in context.pool.members.values()

@@ -1,0 +1,252 @@
+"""A broken link, a blocked disk or a full staging budget does not stop the rounds."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from blockfed.protocol import sites, workers
+from tests.deterministic import cluster, test_regressions
+from tests.deterministic.schedule import run_schedule
+from tests.deterministic.test_accepted_updates import close_round, void_round
+from tests.deterministic.test_masked_rounds import SITES, get_hold_reasons
+from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
+from tests.deterministic.test_persistence import (
+    accept_all_sites,
+    exit_sites,
+    get_context,
+    set_paused,
+    start_persisting,
+)
+from tests.deterministic.test_regressions import block_links, run_scenario
+
+RECOVERY_TIMEOUT_SECONDS = 40
+
+
+async def measure_progress_seconds(simulation):
+    started_at = simulation.scheduler.now
+    await simulation.wait_for_progress()
+    return simulation.scheduler.now - started_at
+
+
+async def list_counted_sites(simulation, number):
+    return (await close_round(simulation, number)).ledger.updates_by_site.keys()
+
+
+def test_broken_link_between_machines_with_many_processes_suspends_one_machine(monkeypatch):
+    def create_info(**fields):
+        index = int(fields["machine"].removeprefix("worker-"))
+        return workers.WorkerInfo(**fields | {"machine": f"machine-{index // 6}"})
+
+    monkeypatch.setattr(cluster, "WorkerInfo", create_info)
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        for node in simulation.cluster.workers[:6]:
+            block_links(simulation, node, simulation.cluster.workers[6:])
+
+        for _ in range(15):  # until after the first suspensions have expired
+            assert await measure_progress_seconds(simulation) < RECOVERY_TIMEOUT_SECONDS
+
+    run_until_checked(scenario, worker_count=12)
+
+
+@pytest.mark.parametrize("is_voided", [False, True])
+def test_broken_link_keeps_the_only_holder_of_accumulators_and_persisted_chunks(is_voided):
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        block_links(simulation, simulation.cluster.workers[0], simulation.cluster.workers[1:])
+        await simulation.wait_for_progress()
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        void_count = simulation.auditor.void_count
+        if is_voided:
+            await void_round(simulation)
+
+        await asyncio.sleep(150)
+
+        assert await list_counted_sites(simulation, number) == SITES
+        assert simulation.auditor.void_count == void_count + is_voided
+
+    run_until_checked(scenario, worker_count=2)
+
+
+async def assert_sites_persist(simulation):
+    tasks = start_persisting(simulation)
+    await simulation.wait_until(lambda: all(task.done() for task in tasks), "the sites persist")
+    assert all(task.result() for task in tasks)
+    assert len(get_context(simulation).persisted.updates) == len(tasks)
+
+
+def test_sites_persist_although_an_owner_cannot_reach_its_mirror():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        placement, nodes = get_context(simulation).state_store.placement, simulation.cluster.workers
+        block_links(
+            simulation,
+            nodes[0],
+            [simulation.cluster.fabric.nodes[placement.select_mirror(0).machine]],
+        )
+
+        await assert_sites_persist(simulation)
+
+    run_until_checked(scenario, worker_count=4)
+
+
+def test_sites_persist_although_one_disk_blocks(monkeypatch):
+    to_thread = asyncio.to_thread
+
+    async def block_first_disk(function, *arguments, **options):
+        is_sync = getattr(getattr(function, "func", None), "__name__", "") == "_finish_file"
+        if is_sync and asyncio.get_running_loop().node.name == "worker-0":
+            await asyncio.Event().wait()
+        return await to_thread(function, *arguments, **options)
+
+    monkeypatch.setattr(asyncio, "to_thread", block_first_disk)
+
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+
+        await assert_sites_persist(simulation)
+
+    run_until_checked(scenario, worker_count=4)
+
+
+async def erase_disks_in_turn(simulation):
+    for node in simulation.cluster.workers:
+        simulation.injector.crash_node(node, 1, image={})
+        await asyncio.sleep(20)
+
+
+async def migrate_to_new_machines(simulation):
+    for node in list(simulation.cluster.workers):
+        simulation.cluster.add_worker()
+        await asyncio.sleep(2)
+        simulation.cluster.drain_worker(node, lambda: None)
+        await simulation.wait_until(lambda n=node: not n.is_running, "the drain ends")
+    del simulation.cluster.workers[:2]
+
+
+async def migrate_at_once(simulation):
+    old_nodes = list(simulation.cluster.workers)
+    for _ in old_nodes:
+        simulation.cluster.add_worker()
+    await asyncio.sleep(5)
+    for node in old_nodes:
+        simulation.cluster.drain_worker(node, lambda: None)
+    await simulation.wait_until(lambda: not any(n.is_running for n in old_nodes), "the drains end")
+    del simulation.cluster.workers[: len(old_nodes)]
+
+
+async def lose_two_machines(simulation):
+    for node in simulation.cluster.workers[:2]:
+        node.crash(image={})
+    del simulation.cluster.workers[:2]
+    await asyncio.sleep(20)
+
+
+@pytest.mark.parametrize(
+    ("change_machines", "worker_count"),
+    [
+        (erase_disks_in_turn, 2),
+        (erase_disks_in_turn, 4),
+        (migrate_to_new_machines, 2),
+        (migrate_at_once, 2),
+        (lose_two_machines, 3),
+    ],
+)
+def test_persisted_update_outlives_the_machines_of_its_first_copies(change_machines, worker_count):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+
+        await change_machines(simulation)
+        await void_round(simulation)
+
+        assert await list_counted_sites(simulation, number) == SITES
+
+    run_until_checked(scenario, worker_count=worker_count)
+
+
+def test_single_persisted_copy_gets_a_second_one_when_a_machine_returns():
+    async def scenario(simulation):
+        number, (first, second) = await accept_all_sites(simulation), simulation.cluster.workers
+        second.crash()
+        await asyncio.sleep(5)
+        await exit_sites(simulation)
+        second.start()
+        await asyncio.sleep(10)
+
+        simulation.injector.crash_node(first, 1, image={})
+        await asyncio.sleep(10)
+        await void_round(simulation)
+
+        assert await list_counted_sites(simulation, number) == SITES
+
+    run_until_checked(scenario, worker_count=2)
+
+
+def test_uploads_that_no_longer_fit_the_staging_budgets_complete_in_turn(monkeypatch):
+    def run_with_small_budgets(seed, *, config, **options):
+        layout = cluster.create_federation(config.probe)[0].layout
+        size = layout.compute_transfer_size(layout.blocks, layout.schema.encodings.upload)
+        config = replace(config, staging_memory_bytes=size, staging_disk_bytes=0)
+        return run_schedule(seed, config=config, **options)
+
+    monkeypatch.setattr(test_regressions, "run_schedule", run_with_small_budgets)
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        await set_paused(simulation, True)
+        number = get_context(simulation).state_store.round.number
+        await asyncio.sleep(10)
+        observers = simulation.cluster.fabric.step_observers
+        observers.append(lambda step, *_: 3 if step == sites.STAGE_CHUNKS.path else None)
+        await close_round(simulation, number)
+        uploads = get_context(simulation).uploads
+        await simulation.wait_until(lambda: len(uploads.by_site) == len(SITES), "all have declared")
+        await asyncio.sleep(0.5)
+        assert len(uploads.by_upload_id) > 1
+
+        simulation.cluster.workers.pop().crash()
+        observers.pop()
+
+        state_store = get_context(simulation).state_store
+        await simulation.wait_until(
+            lambda: state_store.round.updates.keys() == SITES, "all count", RECOVERY_TIMEOUT_SECONDS
+        )
+
+    run_until_checked(scenario, worker_count=2, is_masked=True)  # whose payloads do not compress
+
+
+@pytest.mark.parametrize("role", ["worker", "leader"])
+def test_rounds_continue_while_one_node_cannot_reach_the_mask_service(role):
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster
+        node = nodes.workers[0] if role == "worker" else nodes.find_leader()
+        block_links(simulation, node, nodes.mask_nodes)
+        await set_paused(simulation, False)
+
+        record = await wait_for_record(simulation, number)
+
+        assert (record.ledger.updates_by_site.keys(), get_hold_reasons(record)) == (SITES, {})
+        await simulation.wait_for_progress()
+
+    run_until_checked(scenario, is_masked=True)
+
+
+def test_outage_of_the_mask_service_does_not_age_the_waiting_updates():
+    async def scenario(simulation):
+        number, leader = await accept_all_sites(simulation), simulation.cluster.find_leader()
+        await close_round(simulation, number)
+        for node in simulation.cluster.mask_nodes[:2]:
+            simulation.injector.crash_node(node, 100)
+        await set_paused(simulation, False)
+
+        await asyncio.sleep(60)
+
+        assert simulation.auditor.state.latest.number == number
+        assert simulation.cluster.find_leader() is leader
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario, is_masked=True)
