@@ -45,3 +45,18 @@ def test_metrics_are_averaged_over_the_sites_that_report_them():
     means = average_metrics([({"loss": 1, "auc": 0.5}, 1), ({"loss": 3}, 3)])
 
     assert means == {"loss": 2.5, "auc": 0.5}
+
+
+def test_mean_of_the_lowest_float16_value_is_that_value():
+    chunk, counts = Chunk(0, "b", TensorKind.BUFFER, "F16", 0, 4, ()), (2523, 2705, 3849)
+    values = np.float32([np.finfo(np.float16).min])
+    total = None
+    for count in counts:
+        total = fold_payloads(total, [(encode_values(values), count)])
+    assert total / np.float32(sum(counts)) < values
+
+    step = advance_chunk(
+        BlockConfig(name="b", tensors=("*",)), chunk, values, (), total, sum(counts)
+    )
+
+    assert step.values == values

@@ -1,4 +1,10 @@
+from types import SimpleNamespace
+
+from blockfed.model.codec import Encoding
+from blockfed.model.ledger import BlockHealth, HoldReason, Ledger
+from blockfed.operator.audit import list_contributions
 from tests.control.harness import create_cluster
+from tests.coordinator.test_guard import create_update
 
 
 def test_actions_survive_a_leader_change_and_reach_exactly_one_ledger(tmp_path):
@@ -16,3 +22,12 @@ def test_actions_survive_a_leader_change_and_reach_exactly_one_ledger(tmp_path):
         [(2, "site add"), (3, "round close")],
         [(4, "version rollback")],
     ]
+
+
+def test_contributions_include_a_masked_block_of_constants_which_has_no_weight():
+    update = create_update("site").replace(encoding=Encoding.MASKED)
+    health = BlockHealth(contributor_count=1, hold_reason=HoldReason.TOO_FEW_CONTRIBUTORS)
+    ledger = Ledger(updates=(update,), blocks={"encoder": health})
+    record = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=1))
+
+    assert [(row.block, row.share) for row in list_contributions(record)] == [("encoder", 0)]

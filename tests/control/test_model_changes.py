@@ -194,8 +194,11 @@ def test_config_set_changes_a_blocks_learning_rate_and_optimizer(tmp_path):
                 (["learning_rate=0.25"], 0.25),
                 (["optimizer=nesterov"], 0.25 * 1.5),
                 (["learning_rate=2"], 2 * 1.75),  # with the velocity of the previous round
-                (["optimizer=adam", "adam_betas=[0.5,0.75]"], 2 * 0.5 / (0.5 + 1e-3)),
-                (['optimizer="nesterov"', "momentum=0.25"], 2 * 1.25),
+                (
+                    ["optimizer=adam", "learning_rate=2", "adam_betas=[0.5,0.75]"],
+                    2 * 0.5 / (0.5 + 1e-3),
+                ),
+                (['optimizer="nesterov"', "learning_rate=2", "momentum=0.25"], 2 * 1.25),
                 (["optimizer=default", "learning_rate=default"], 1),
             ],
             start=1,
@@ -219,3 +222,67 @@ def test_config_set_changes_a_blocks_learning_rate_and_optimizer(tmp_path):
             with pytest.raises(RequestError, match=message):
                 cluster.operator.change_settings({key: invalid_value})
         assert cluster.operator.get_settings() == settings
+
+
+def test_change_to_or_from_adam_needs_its_own_rate_and_a_new_optimizer_starts_empty(tmp_path):
+    def change_trunk(**values):
+        cluster.operator.change_settings({f"blocks.trunk.{k}": v for k, v in values.items()}, 60)
+
+    def measure_step():
+        old_value = export_values(cluster)["trunk"]
+        run_round(cluster, sites, ["trunk"])
+        return export_values(cluster)["trunk"] - old_value
+
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        for first, optimizer in [(None, "adam"), ("adam", "nesterov"), ("adam", None)]:
+            change_trunk(optimizer=first or "none", learning_rate=0.5)
+            with pytest.raises(RequestError, match=r"needs blocks\.trunk\.learning_rate"):
+                change_trunk(optimizer=optimizer)
+
+        change_trunk(optimizer="nesterov", learning_rate=1)
+        assert [measure_step(), measure_step()] == [1.5, 1.75]
+        for has_held_round in (False, True):
+            revision = cluster.operator.get_status(60).blocks["trunk"].revision
+            change_trunk(optimizer="none")
+            change_trunk(optimizer="nesterov")
+            if has_held_round:
+                cluster.close_round()
+            assert cluster.operator.get_status(60).blocks["trunk"].revision == revision
+            assert measure_step() == 1.5
+
+
+def test_restarted_worker_without_chunks_supplies_a_persisted_update_of_an_appended_block(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        sites, old_worker = [cluster.enroll_site(name) for name in "ab"], cluster.workers[0]
+        (tmp_path / "large").mkdir()
+        tensors = {"second": np.zeros(1 << 18, np.float32)}
+        config = CONFIG.format(leader_timeout_seconds=3) + SECOND_BLOCK
+        cluster.operator.extend_model(*write_init_inputs(tmp_path / "large", config, tensors), 60)
+        for site in sites:
+            submit_increment(site, {"second": 1})
+        old_worker.kill()
+        cluster.add_worker()
+        cluster.wait_until_ready()
+
+        old_worker.arguments = [*old_worker.arguments, "--staging-memory=64KiB", "--staging-disk=0"]
+        old_worker.start()
+
+        close_when_accepted(cluster, len(sites))
+        assert export_values(cluster)["second"] == 1
+        status = cluster.operator.get_status(60)
+        assert [w.address.node for w in status.workers if not w.is_assigned] == [old_worker.name]
+        assert any("staging budgets are below" in alert for alert in status.alerts)
+
+
+def test_revision_stays_if_no_value_changes(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        for name in "ab":
+            with Client(cluster.enroll_site(name)) as client:
+                base = client.fetch_version(timeout=60)
+                client.submit_update(base, base.tensors, {"trunk": 1}, timeout=60)
+
+        record = cluster.operator.get_record(close_when_accepted(cluster, 2), 60)
+
+        assert record.ledger.blocks["trunk"].hold_reason is None
+        assert record.manifest.blocks["trunk"].revision == 0

@@ -69,3 +69,56 @@ def test_order_follows_changed_rates_and_omits_removed_uploads():
     slow.bytes_per_second = 4e8
 
     assert admission.select_uploads([slow, fast], 1, 600, []) == [fast, slow]
+
+
+def build_admission(memory_count, disk_count):
+    """Return an admission for one worker, whose budgets hold these numbers of `report` blocks."""
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, 100))
+    size = layout.compute_transfer_size(["report"], Encoding.FLOAT32)
+    budgets = {"memory_bytes": int(memory_count * size), "disk_bytes": int(disk_count * size)}
+    workers = [worker.replace(**budgets) for worker in build_workers(1)]
+    return Admission(layout, place_chunks(layout, workers, SITE_COUNTS, None), SITE_COUNTS)
+
+
+def build_large_upload():
+    upload = build_upload("large", "pathology", None)
+    counts = {"pathology": 1, "mri": 1}
+    upload.declaration = upload.declaration.replace(example_counts=counts)
+    return upload
+
+
+def test_upload_that_needs_both_budgets_leaves_no_memory_to_another():
+    uploads = [build_large_upload(), build_upload("small", "report", None)]
+
+    assert build_admission(1.5, 0.6).select_uploads(uploads, 0, 600, []) == uploads[:1]
+
+
+def test_upload_that_cannot_fit_without_disks_does_not_precede_those_that_can():
+    uploads = [build_large_upload(), build_upload("small", "report", None)]
+
+    selected = build_admission(1.5, 9).select_uploads(uploads, 0, 600, [], use_disks=False)
+
+    assert selected == uploads[1:]
+
+
+def test_stalled_uploads_beyond_the_budgets_lose_their_grants_newest_first():
+    admission = build_admission(2, 9)
+    uploads = [build_upload(f"site-{index}", "report", 1e3) for index in range(4)]
+    for now, upload in enumerate(uploads):
+        upload.set_grant(object(), now, is_resumed=False)
+    uploads[2].progressed_at = 59
+    admission.select_uploads(uploads, 60, 600, [])
+
+    assert admission.find_excess_uploads(uploads, 60) == []
+    assert admission.find_excess_uploads(uploads, 60, use_disks=False) == uploads[3:]
+
+
+def test_round_bytes_include_the_sites_that_enroll_later():
+    layout, site_counts = build_layout({"report": 10}), {"report": 1}
+    placement = place_chunks(layout, build_workers(2), site_counts, None)
+    admission = Admission(layout, placement, site_counts)
+    first_bytes = admission.round_bytes
+
+    site_counts["report"] = 400
+
+    assert admission.round_bytes == 400 * first_bytes

@@ -275,3 +275,50 @@ def test_incremental_review_equals_a_review_of_every_update(seed):
         verdicts = review_updates(guard, updates[:count])
         assert verdicts == review_updates(build_guard(updates[:count]), updates[:count])
     assert verdicts.sites
+
+
+def test_update_is_reviewed_if_zero_deltas_had_removed_the_median():
+    sites = create_sites("abcdef")
+    _, ledger = run_round([create_update(name) for name in "abc"], sites)
+    updates = [
+        create_update(name, norm={"a": 1e5, "b": 0, "c": 0}.get(name, 1)) for name in "bcadef"
+    ]
+
+    assert run_round(updates, sites, ledger)[0] == {"a": NORM}
+
+
+def test_accepted_update_is_reviewed_after_its_site_has_lost_the_modality():
+    guard, sites, settings = Guard(LAYOUT, Ledger()), create_sites("abcd"), Settings()
+    updates = {name: create_update(name, norm=1e5 if name == "a" else 1) for name in sites}
+    guard.set_sites(sites)
+    guard.add_update(updates["a"])
+
+    guard.set_sites(sites | create_sites("a", modalities=()))
+    for name in "bcd":
+        guard.add_update(updates[name])
+
+    assert guard.review_updates(updates, settings, 2, is_closing=True).sites == {"a"}
+
+
+def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enrolled():
+    sites, updates = create_sites("abc"), [create_update("a", 30_000), create_update("b", 100)]
+    limits, ledger = run_round(updates, sites, min_contributors=2)
+    guard = Guard(LAYOUT, ledger)
+    guard.set_sites(sites)
+    guard.add_update(updates[0])
+
+    verdicts = guard.judge_updates(
+        {"a": updates[0]}, Settings(rounds=RoundConfig(min_contributors=2)), 2
+    )
+
+    assert verdicts.limited_updates["a"].limited_counts == {BLOCK.name: limits["a"]}
+
+
+@pytest.mark.parametrize(
+    ("counts", "limited_sites"),
+    [([20, 30, 2000, 60_000], set()), ([20, 30, 60_000, 60_000], {"c", "d"})],
+)
+def test_count_limit_has_the_true_median_unless_half_of_the_counts_are_outliers(
+    counts, limited_sites
+):
+    assert run_round(list(map(create_update, "abcd", counts)))[0].keys() == limited_sites

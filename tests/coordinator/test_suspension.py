@@ -7,6 +7,7 @@ import pytest
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import Command, WorkerInfo, WorkerReport
+from blockfed.server.coordinator.stragglers import StragglerDetector
 from blockfed.server.coordinator.workers import WorkerPool
 from tests.virtual_time import run_in_virtual_time
 
@@ -128,3 +129,23 @@ def test_straggler_is_suspended_and_not_the_worker_that_waits_for_it(
         return suspended_ids
 
     assert run_in_virtual_time(send_commands()) == ({"b"} if is_suspended else set())
+
+
+def test_slow_one_of_two_workers_is_a_suspect():
+    detector = StragglerDetector()
+
+    suspects = [detector.find_suspects({"fast": 0.01, "slow": 2.5}, now) for now in range(4)]
+
+    assert suspects[-1] == ["slow"]
+
+
+def test_worker_whose_budgets_are_below_one_update_serves_only_if_all_are():
+    async def raise_update_bytes():
+        pool, workers = create_pool(timeout=6)
+        pool.members["a"].info = large_worker = workers[0].replace(disk_bytes=9)
+        pool.update_bytes = 10
+        assert pool.list_eligible_workers() == [large_worker]
+        pool.update_bytes = 11
+        assert len(pool.list_eligible_workers()) == len(workers)
+
+    asyncio.run(raise_update_bytes())

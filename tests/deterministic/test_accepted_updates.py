@@ -6,6 +6,7 @@ import math
 import pytest
 
 from blockfed.protocol import control, membership, operators, persistence, sites
+from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.schedule import MIN_EXTENSION_SECONDS
 from tests.deterministic.test_masked_rounds import LARGE_SITE, SITES, change_roster
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
@@ -219,5 +220,34 @@ def test_void_at_the_end_of_an_extension_starts_another_one():
         record = await wait_for_record(simulation, number)
 
         assert record.ledger.updates_by_site.keys() == SITES - {offline_site.name}
+
+    run_until_checked(scenario)
+
+
+def test_norms_of_absent_sites_leave_the_ledger():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.workload.sites[3].node.crash()
+
+        record = await wait_for_record(simulation, simulation.auditor.state.latest.number + 30)
+
+        assert record.ledger.latest_norms["trunk"].keys() == SITES - {"site-3"}
+
+    run_until_checked(scenario)
+
+
+def test_new_leader_ignores_a_staged_upload_with_a_block_that_the_history_has_lost():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        state, staging = simulation.auditor.state, simulation.cluster.workers[0].service.staging
+        declaration = sites.Declaration(
+            update_id="0" * 32, base=state.latest, example_counts={"lost": 1}
+        )
+        claims = sites.GrantClaims(upload_id=(1, 1 << 40), site="offline", declaration=declaration)
+        staging.open_upload(sign_grant(claims, state.grant_key))
+
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+
+        await simulation.wait_for_progress()
 
     run_until_checked(scenario)

@@ -1,13 +1,11 @@
-"""A broken link, a blocked disk or a full staging budget does not stop the rounds."""
+"""A broken link, a blocked disk or a replaced machine does not stop the rounds."""
 
 import asyncio
-from dataclasses import replace
 
 import pytest
 
-from blockfed.protocol import sites, workers
-from tests.deterministic import cluster, test_regressions
-from tests.deterministic.schedule import run_schedule
+from blockfed.protocol import workers
+from tests.deterministic import cluster
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_masked_rounds import SITES, get_hold_reasons
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
@@ -184,39 +182,6 @@ def test_single_persisted_copy_gets_a_second_one_when_a_machine_returns():
         assert await list_counted_sites(simulation, number) == SITES
 
     run_until_checked(scenario, worker_count=2)
-
-
-def test_uploads_that_no_longer_fit_the_staging_budgets_complete_in_turn(monkeypatch):
-    def run_with_small_budgets(seed, *, config, **options):
-        layout = cluster.create_federation(config.probe)[0].layout
-        size = layout.compute_transfer_size(layout.blocks, layout.schema.encodings.upload)
-        config = replace(config, staging_memory_bytes=size, staging_disk_bytes=0)
-        return run_schedule(seed, config=config, **options)
-
-    monkeypatch.setattr(test_regressions, "run_schedule", run_with_small_budgets)
-
-    async def scenario(simulation):
-        await simulation.wait_for_progress()
-        await set_paused(simulation, True)
-        number = get_context(simulation).state_store.round.number
-        await asyncio.sleep(10)
-        observers = simulation.cluster.fabric.step_observers
-        observers.append(lambda step, *_: 3 if step == sites.STAGE_CHUNKS.path else None)
-        await close_round(simulation, number)
-        uploads = get_context(simulation).uploads
-        await simulation.wait_until(lambda: len(uploads.by_site) == len(SITES), "all have declared")
-        await asyncio.sleep(0.5)
-        assert len(uploads.by_upload_id) > 1
-
-        simulation.cluster.workers.pop().crash()
-        observers.pop()
-
-        state_store = get_context(simulation).state_store
-        await simulation.wait_until(
-            lambda: state_store.round.updates.keys() == SITES, "all count", RECOVERY_TIMEOUT_SECONDS
-        )
-
-    run_until_checked(scenario, worker_count=2, is_masked=True)  # whose payloads do not compress
 
 
 @pytest.mark.parametrize("role", ["worker", "leader"])

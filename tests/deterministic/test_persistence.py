@@ -192,6 +192,20 @@ def test_second_close_persists_again_exactly_if_a_copy_is_lost(damage, disk_coun
     run_until_checked(scenario)
 
 
+def test_second_close_replaces_corrupt_copies_during_an_upgrade():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        state_store = get_context(simulation).state_store
+        state_store.state = state_store.state.replace(feature_level=1)
+        first_ids = await wait_until_persisted(simulation)
+        for node in simulation.cluster.workers:
+            damage_files(simulation, node, "corrupt")
+
+        assert first_ids.isdisjoint(await wait_until_persisted(simulation))
+
+    run_until_checked(scenario)
+
+
 def test_chunks_that_are_lost_before_the_completion_are_not_confirmed():
     async def scenario(simulation):
         await accept_all_sites(simulation)

@@ -26,6 +26,14 @@ def compute_median(samples: Collection[float], min_sample_count: int) -> float |
     return float(np.partition(np.fromiter(samples, np.float64, len(samples)), index)[index])
 
 
+def center_median(counts: Collection[float], lower_median: float, max_ratio: float) -> float:
+    """Return the mean of the two middle counts, unless the upper one is itself an outlier."""
+    index = len(counts) // 2
+    upper_median = float(np.partition(np.fromiter(counts, np.float64, len(counts)), index)[index])
+    is_outlier = upper_median > max_ratio * max(lower_median, MIN_MEDIAN_COUNT)
+    return lower_median if is_outlier else (lower_median + upper_median) / 2
+
+
 def compute_allowance(count_ratio: float, step_ratio: float | None, max_ratio: float) -> float:
     """Return the factor on a site's norm limit, from its counts divided by their medians.
 

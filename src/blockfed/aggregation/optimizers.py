@@ -15,6 +15,7 @@ from blockfed.model.schema import TensorKind
 
 # The lengths differ, which identifies the state that a replaced optimizer has left.
 STATE_LENGTHS = {"nesterov": 1, "adam": 2}
+MAX_MEAN_ROUNDING_FACTOR = 1.001  # of a float32 sum of 10,000 terms
 
 
 class ChunkStep(NamedTuple):
@@ -41,6 +42,11 @@ def advance_chunk(
     state: Sequence[Values] = ()
     if chunk.kind is TensorKind.BUFFER:
         result = add_quotients(None, accumulator, total_weight)._replace(squared_norm=0)
+        # Every term is within the dtype's range, so only rounding can take their mean beyond it.
+        limit = MAX_VALUES[chunk.dtype]
+        if limit < result.largest_magnitude <= limit * MAX_MEAN_ROUNDING_FACTOR:
+            values = result.values.clip(-limit, limit)
+            result = result._replace(values=values, largest_magnitude=limit)
     else:
         direction, divisor = accumulator, total_weight
         if config.optimizer != "none":

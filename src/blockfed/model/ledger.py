@@ -108,6 +108,9 @@ class Ledger(Record):
     last_counted_bases: dict[str, int] = {}  # by site
     latest_norms: dict[str, dict[str, float]] = {}  # by block, then by site
     latest_samples: dict[Quantity, dict[str, dict[str, float]]] = {}  # of the other quantities
+    # By block, then by site: the base version of the samples, unless that is the site's last
+    # counted base. Needs feature level 3.
+    sample_bases: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
 
     @cached_property
     def updates_by_site(self) -> dict[str, AcceptedUpdate]:

@@ -49,8 +49,8 @@ def list_contributions(record: VersionRecord) -> list[Contribution]:
         # The share is that in the block's parameters or, if they did not advance, in its buffers.
         trainers = [update for update in updates if block not in update.buffer_only_blocks]
         counted = updates if health.hold_reason or not trainers else trainers
-        weights = {update.site: update.weights[block] for update in counted}
-        total_weight = sum(weights.values())
+        weights = {update.site: update.weights.get(block, 0) for update in counted}
+        total_weight = sum(weights.values()) or 1  # a masked block of constants has no weights
         contributions += [
             Contribution(
                 version=record.manifest.number,

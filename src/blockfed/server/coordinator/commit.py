@@ -14,7 +14,8 @@ from blockfed.protocol.workers import FINALIZE, Finalize, Unmasking
 from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.envelopes import compute_scales
-from blockfed.server.coordinator.seal import SealedRound
+from blockfed.server.coordinator.optimizer_resets import clear_optimizer_state, list_reset_blocks
+from blockfed.server.coordinator.seal import SealedRound, compute_revision
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.coordinator.votes import collect_votes
 
@@ -27,7 +28,7 @@ async def finalize_round(
 ) -> VersionRecord:
     """Have the workers compute the new chunks, and return the candidate version."""
     placement = assignment.placement
-    old_chunks = sealed.round.parent.manifest.index_chunks(context.layout)
+    old_chunks = sealed.index_old_chunks()
     feature_level = context.state_store.state.feature_level
     step_encoding = context.state_store.encodings.select_step_encoding(feature_level)
     stamp, unmasking = context.issue_stamp(), None
@@ -84,7 +85,9 @@ async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
     entries = dict(parent.manifest.blocks)
     for name, restored in restored_entries.items():
         if restored.chunks != entries[name].chunks:
-            entries[name] = restored.replace(revision=entries[name].revision + 1)
+            entries[name] = restored.replace(
+                revision=compute_revision(entries[name], restored.chunks)
+            )
     return await build_version_without_updates(context, entries, context.layout, number)
 
 
@@ -99,7 +102,9 @@ async def build_version_without_updates(
         last_counted_bases=parent.ledger.last_counted_bases,
         latest_norms=parent.ledger.latest_norms,
         latest_samples=parent.ledger.latest_samples,
+        sample_bases=parent.ledger.sample_bases,
     )
+    entries = clear_optimizer_state(entries, list_reset_blocks(context.state_store.actions))
     return await _build_record(context, entries, ledger, layout, rollback_of)
 
 
@@ -158,6 +163,8 @@ async def _build_record(
         context.state_store.state, context.state_store.round.parent, context.state_store.evaluations
     )
     ledger = ledger.replace(evaluations=evaluations)
+    if context.state_store.state.feature_level < 3:
+        ledger = ledger.replace(sample_bases={})
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
         parent, schema_digest, entries, ledger, time.time(), rollback_of, layout.extensions

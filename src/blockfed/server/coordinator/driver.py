@@ -31,6 +31,7 @@ from blockfed.server.coordinator.masked_round import (
     release_mask_sums,
     run_mask_hints,
 )
+from blockfed.server.coordinator.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.prepare import resume_uploads
 from blockfed.server.coordinator.replay import run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
@@ -178,7 +179,8 @@ class Driver:
 
     def _seal_round(self) -> SealedRound:
         state_store = self._context.state_store
-        return seal_round(state_store.round, state_store.state.settings, state_store.sites)
+        settings, reset_blocks = state_store.state.settings, list_reset_blocks(state_store.actions)
+        return seal_round(state_store.round, settings, state_store.sites, reset_blocks)
 
     async def _commit_round(self, assignment: Assignment) -> None:
         context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
@@ -191,6 +193,7 @@ class Driver:
             revoked_credentials = state_store.state.revoked_credentials
             return (
                 state_store.state.settings == sealed.settings
+                and list_reset_blocks(state_store.actions) == sealed.reset_blocks
                 and self._get_cutoff(get_monotonic_time()) is not None
                 and sites <= state_store.sites.keys()
                 and not any(

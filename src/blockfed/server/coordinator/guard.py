@@ -51,7 +51,10 @@ class Guard:
 
     def __init__(self, layout: Layout, parent: Ledger) -> None:
         self.round_resetting_sites: set[str] = set()  # whose refusal has voided this round
+        self.reporting_sites: defaultdict[str, set[str]] = defaultdict(set)  # this round, by block
         self._layout = layout
+        # The blocks and quantities that have lost their median at some time in this round.
+        self._depleted: set[tuple[str, Quantity]] = set()
         stored = parent.latest_samples | {Quantity.NORM: parent.latest_norms}
         self._parent_samples = {q: _copy_samples(stored.get(q, {})) for q in Quantity}
         self._samples = {q: _copy_samples(stored.get(q, {})) for q in Quantity}
@@ -67,7 +70,10 @@ class Guard:
         self._review_limits: dict[_ReferenceKey, _Limits] = {}
 
     def set_sites(self, sites: Mapping[str, SiteRecord]) -> None:
-        """Drop the samples of every site that is not in `sites`, or may not train the block."""
+        """Drop the samples of every site that is not in `sites`, or may not train the block.
+
+        Those of this round stay until a revocation, because their updates may still count.
+        """
         if sites == self._sites:
             return
         self._sites, self._reviewed_inputs = dict(sites), None
@@ -80,15 +86,20 @@ class Guard:
             groups = (g for key, g in names_by_modalities.items() if block.is_permitted(key))
             permitted_sites = set[str]().union(*groups)
             self._site_counts[name] = len(permitted_sites)
-            self._zero_delta_sites[name] &= permitted_sites
-            for samples in (*self._parent_samples.values(), *self._samples.values()):
-                for site_name in samples[name].keys() - permitted_sites:
-                    del samples[name][site_name]
+            kept_sites = permitted_sites | (self.reporting_sites[name] & sites.keys())
+            self._zero_delta_sites[name] &= kept_sites
+            for quantity in Quantity:
+                parent_samples = self._parent_samples[quantity][name]
+                for site_name in parent_samples.keys() - permitted_sites:
+                    del parent_samples[site_name]
+                for site_name in self._samples[quantity][name].keys() - kept_sites:
+                    self._remove_sample(quantity, name, site_name)
 
     def add_update(self, update: AcceptedUpdate) -> None:
         """Replace the site's samples in the blocks of `update`."""
         self._reviewed_inputs = None
         for block in update.example_counts:
+            self.reporting_sites[block].add(update.site)
             for quantity, value in update.get_samples(block).items():
                 self._set_sample(quantity, block, update.site, value)
             if update.norms.get(block) == 0:
@@ -98,6 +109,7 @@ class Guard:
 
     def add_norms(self, site: str, norms: Mapping[str, float]) -> None:
         for block, norm in norms.items():
+            self.reporting_sites[block].add(site)
             self._set_sample(Quantity.NORM, block, site, norm)
 
     def get_samples(self, quantity: Quantity) -> Samples:
@@ -176,7 +188,13 @@ class Guard:
         if value > 0:
             self._samples[quantity][block][site] = value
         else:  # frozen parameters, no buffers or no reported step count
-            self._samples[quantity][block].pop(site, None)
+            self._remove_sample(quantity, block, site)
+
+    def _remove_sample(self, quantity: Quantity, block: str, site: str) -> None:
+        samples = self._samples[quantity][block]
+        if samples.pop(site, None) and len(samples) == MIN_SAMPLE_COUNT - 1:
+            self._depleted.add((block, quantity))
+            self._passed_updates.clear()
 
     def _check_updates(
         self,
@@ -193,7 +211,8 @@ class Guard:
             is_final = is_closing or site in self.round_resetting_sites
             limited_counts, refusal = {}, None
             for block, count in update.example_counts.items():
-                key = (block, is_final, block in update.norms)
+                is_block_final = is_final or (not is_review and self._is_in_pair(site, block))
+                key = (block, is_block_final, block in update.norms)
                 if key in references and _is_within_limits(
                     update, block, references[key].min_limits
                 ):
@@ -239,17 +258,25 @@ class Guard:
         return maxima
 
     def _list_unsettled(self, site: str, block: str) -> list[Quantity]:
-        """Return the quantities that earlier rounds gave too few samples of."""
+        """Return the quantities that had too few samples at some time in this round."""
         quantities = [
             quantity
             for quantity in (*NORM_SUBJECTS, Quantity.EXAMPLE_COUNT)
-            if len(self._parent_samples[quantity][block]) < MIN_SAMPLE_COUNT
-            and site in self._samples[quantity][block]
+            if site in self._samples[quantity][block]
+            and (
+                len(self._parent_samples[quantity][block]) < MIN_SAMPLE_COUNT
+                or (block, quantity) in self._depleted
+            )
         ]
         return [*quantities, Quantity.EXAMPLE_COUNT] if self._is_new(site, block) else quantities
 
     def _is_new(self, site: str, block: str) -> bool:
         return site not in self._parent_samples[Quantity.EXAMPLE_COUNT][block]
+
+    def _is_in_pair(self, site: str, block: str) -> bool:
+        """Return whether only `site` and one other have reported, so that no third is awaited."""
+        counts = self._parent_samples[Quantity.EXAMPLE_COUNT][block]
+        return len(counts) == MIN_SAMPLE_COUNT - 1 and site in counts
 
     def _build_reference(
         self, settings: Settings, block: str, is_final: bool, has_delta: bool
@@ -276,6 +303,7 @@ class Guard:
         count_limit = None
         if median_count := medians.get(Quantity.EXAMPLE_COUNT):
             max_ratio = settings.rounds.max_count_ratio
+            median_count = norm_guard.center_median(counts.values(), median_count, max_ratio)
             count_limit = norm_guard.CountLimit(counts.values(), median_count, max_ratio)
         min_limits = (
             settings.rounds.max_norm_ratio * medians.get(Quantity.NORM, math.inf),

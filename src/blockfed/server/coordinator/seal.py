@@ -6,18 +6,20 @@ See journal/sealed-round.md.
 import logging
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
 from blockfed.model.config import Settings
 from blockfed.model.ledger import HoldReason, Ledger
-from blockfed.model.manifest import BlockEntry
+from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.example_threshold import find_smallest_cohorts
+from blockfed.server.coordinator.optimizer_resets import clear_optimizer_state
 from blockfed.server.coordinator.round import OpenRound
+from blockfed.server.coordinator.sample_expiry import expire_samples
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +33,21 @@ class SealedRound:
     buffer_weights: Mapping[str, float]  # the denominator of each block that advances
     parameter_weights: Mapping[str, float]  # of each block whose parameters advance too
     hold_reasons: Mapping[str, HoldReason]  # of the blocks that are held despite K contributors
+    reset_blocks: Collection[str] = ()  # whose optimizer was replaced in this round
+
+    @property
+    def old_entries(self) -> dict[str, BlockEntry]:
+        """What the round's steps start from: the parent, without replaced optimizers' state."""
+        return clear_optimizer_state(self.round.parent.manifest.blocks, self.reset_blocks)
+
+    def index_old_chunks(self) -> dict[int, StoredChunk]:
+        return {
+            chunk.index: stored
+            for name, entry in self.old_entries.items()
+            for chunk, stored in zip(
+                self.round.layout.blocks[name].chunks, entry.chunks, strict=True
+            )
+        }
 
     def restrict_blocks(self, blocks: Container[str]) -> Self:
         """Return the round in which only `blocks` may advance."""
@@ -52,7 +69,7 @@ class SealedRound:
     ) -> tuple[dict[str, BlockEntry], Ledger]:
         """Return the manifest's entries and the ledger, given every worker's new chunks."""
         layout, parent = self.round.layout, self.round.parent.manifest
-        chunks = parent.index_chunks(layout)
+        chunks = self.index_old_chunks()
         squared_norms: Counter[str] = Counter()
         failures: dict[str, HoldReason] = {}
         for reply in replies:
@@ -65,17 +82,25 @@ class SealedRound:
             for name in self.buffer_weights
             if name not in failures
         }
-        entries = dict(parent.blocks)
+        entries = self.old_entries
         for name in step_norms:
+            new_chunks = tuple(chunks[chunk.index] for chunk in layout.blocks[name].chunks)
             entries[name] = BlockEntry(
-                revision=entries[name].revision + 1,
+                revision=compute_revision(entries[name], new_chunks),
                 contributor_count=self.round.contributor_counts[name],
-                chunks=tuple(chunks[chunk.index] for chunk in layout.blocks[name].chunks),
+                chunks=new_chunks,
             )
         for name, reason in sorted(failures.items()):
             logger.error("block %s is held: %s", name, reason)
         ledger = self.round.build_ledger(
             step_norms, self.parameter_weights, {**self.hold_reasons, **failures}
+        )
+        ledger = expire_samples(
+            ledger,
+            self.round.parent.ledger,
+            self.round.guard.reporting_sites,
+            parent.number,
+            self.settings.rounds.max_staleness,
         )
         # A freeze is intended, so it resets the count of holds that raises alerts.
         frozen_health = {
@@ -85,8 +110,16 @@ class SealedRound:
         return entries, ledger.replace(blocks=ledger.blocks | frozen_health)
 
 
+def compute_revision(old: BlockEntry, chunks: Sequence[StoredChunk]) -> int:
+    """Return the revision of `chunks` after `old`. Steps and optimizer state are not values."""
+    return old.revision + ([c.digest for c in chunks] != [c.digest for c in old.chunks])
+
+
 def seal_round(
-    open_round: OpenRound, settings: Settings, sites: Mapping[str, SiteRecord]
+    open_round: OpenRound,
+    settings: Settings,
+    sites: Mapping[str, SiteRecord],
+    reset_blocks: Collection[str] = (),
 ) -> SealedRound:
     """Decide which blocks advance with the updates that `open_round` has now."""
     open_round = open_round.copy_content()
@@ -94,7 +127,7 @@ def seal_round(
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
     schema = open_round.layout.schema
     cohorts = find_smallest_cohorts(schema, settings, open_round.updates.values(), sites)
-    sealed = SealedRound(open_round, settings, buffer_weights, parameter_weights, {})
+    sealed = SealedRound(open_round, settings, buffer_weights, parameter_weights, {}, reset_blocks)
     return sealed.hold_blocks(
         (name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples),
         HoldReason.TOO_FEW_EXAMPLES,

@@ -5,7 +5,7 @@ from typing import Any
 
 from pydantic import JsonValue, ValidationError
 
-from blockfed.model.config import BlockConfig, OptimizerSettings, Settings
+from blockfed.model.config import OptimizerSettings, Settings
 from blockfed.model.layout import Layout
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -69,24 +69,32 @@ def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Sett
     return new.replace(optimizers=optimizers)
 
 
-def validate_optimizers(layout: Layout, state: ClusterState, block_names: Collection[str]) -> None:
-    """Raise unless the optimizer settings of `block_names` in `state` are usable."""
-    for name in block_names:
-        if state.feature_level < 2:
-            detail = "blocks.NAME.KEY needs feature level 2; upgrade every server"
-        elif name not in layout.blocks:
-            detail = f"the model has no shared block {name!r}"
-        elif _needs_learning_rate(layout.blocks[name].config, state.settings.optimizers[name]):
+def validate_optimizers(
+    layout: Layout, old: Settings, state: ClusterState, keys: Collection[str]
+) -> list[str]:
+    """Return the blocks whose optimizer the change of `keys` replaces, or raise."""
+    new, replaced_names = state.settings, []
+    for name in sorted({*old.optimizers, *new.optimizers}):
+        if old.optimizers.get(name) == new.optimizers.get(name):
+            continue
+        state.check_feature_level("blocks.NAME.KEY")
+        if name not in layout.blocks:
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared block {name!r}")
+        block, table = layout.blocks[name].config, new.optimizers.get(name, OptimizerSettings())
+        previous = old.optimizers.get(name, OptimizerSettings()).optimizer or block.optimizer
+        optimizer = table.optimizer or block.optimizer
+        # A rate belongs to the optimizer that was in force when it was set.
+        if table.learning_rate is None:
+            rate_optimizer = block.optimizer
+        else:
+            rate_optimizer = optimizer if f"blocks.{name}.learning_rate" in keys else previous
+        if [optimizer, rate_optimizer].count("adam") == 1:
             detail = (
                 f"a change to or from the optimizer 'adam' needs blocks.{name}.learning_rate: "
                 "adam moves each element by about that rate, such as 0.01, and the others by "
                 "that multiple of the mean delta, such as 1"
             )
-        else:
-            continue
-        raise RequestError(ErrorCode.BAD_REQUEST, detail)
-
-
-def _needs_learning_rate(block: BlockConfig, settings: OptimizerSettings) -> bool:
-    optimizers = [block.optimizer, settings.optimizer or block.optimizer]
-    return optimizers.count("adam") == 1 and settings.learning_rate is None
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        if optimizer != previous:
+            replaced_names.append(name)
+    return replaced_names

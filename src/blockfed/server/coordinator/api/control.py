@@ -15,6 +15,7 @@ from blockfed.server.coordinator import state as keys
 from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.encodings import validate_encodings
+from blockfed.server.coordinator.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.coordinator.settings import apply_change, validate_optimizers
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.metadata.leadership import LEADER_KEY
@@ -61,6 +62,7 @@ async def set_pinned(context: LeaderContext, peer: Peer, request: PinRequest) ->
 async def change_settings(context: LeaderContext, peer: Peer, request: SettingsChange) -> Settings:
     """Apply the change to the open round too. Its deadline moves with the round's duration."""
     known_modalities = list_modalities(context.layout.schema.blocks)
+    action = build_action(peer, "config set", values=request.values)
 
     def replace_settings(state: ClusterState) -> ClusterState:
         old, state = state.settings, apply_change(context.layout, state, request.values)
@@ -76,10 +78,8 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
             - context.layout.blocks.keys()
         ):
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
-        names = [
-            name for name, table in new.optimizers.items() if table != old.optimizers.get(name)
-        ]
-        validate_optimizers(context.layout, state, names)
+        if names := validate_optimizers(context.layout, old, state, request.values):
+            action.arguments[RESET_ARGUMENT] = list(names)  # known only under the state's lock
         level_2_values = [
             new.rounds.min_mixed_examples,
             *(m.has_tokens for m in new.modalities.values()),
@@ -99,7 +99,6 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         return state.replace(deadline=state.deadline + added_seconds)
 
     async def apply_settings() -> None:
-        action = build_action(peer, "config set", values=request.values)
         await context.state_store.change_state(replace_settings, action)
         context.schedule.deadline = context.build_schedule().deadline
         context.refresh_update_bytes()

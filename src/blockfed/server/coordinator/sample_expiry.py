@@ -1,0 +1,54 @@
+"""Removes the guard's samples of sites that have long stopped training a block. Pure."""
+
+from collections.abc import Collection, Mapping
+
+from blockfed.model.ledger import Ledger, Quantity
+from blockfed.server.coordinator.guard import Samples
+
+MIN_SAMPLE_LIFETIME_ROUNDS = 24
+
+
+def expire_samples(
+    ledger: Ledger,
+    parent: Ledger,
+    reporting_sites: Mapping[str, Collection[str]],
+    parent_number: int,
+    max_staleness: int,
+) -> Ledger:
+    """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
+
+    A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
+    """
+    oldest_base = parent_number - max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
+    counts = ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {})
+    expired_sites: dict[str, set[str]] = {}
+    sample_bases: dict[str, dict[str, int]] = {}
+    for block in ledger.blocks:
+        reporters, old_bases = reporting_sites.get(block, ()), parent.sample_bases.get(block, {})
+        sampled_sites = {*counts.get(block, ()), *ledger.latest_norms.get(block, ())}
+        bases = {
+            site: old_bases.get(site, parent.last_counted_bases.get(site, oldest_base - 1))
+            for site in sampled_sites.difference(reporters)
+        }
+        refused_sites = sampled_sites.intersection(reporters).difference(ledger.updates_by_site)
+        bases |= dict.fromkeys(refused_sites, parent_number)
+        expired_sites[block] = {site for site, base in bases.items() if base < oldest_base}
+        if other_bases := {
+            site: base
+            for site, base in sorted(bases.items())
+            if oldest_base <= base != ledger.last_counted_bases.get(site)
+        }:
+            sample_bases[block] = other_bases
+
+    def remove_expired(samples: Samples) -> Samples:
+        remaining = dict(samples)
+        for block, values in samples.items():
+            if sites := expired_sites.get(block):
+                remaining[block] = {s: value for s, value in values.items() if s not in sites}
+        return {block: values for block, values in remaining.items() if values}
+
+    return ledger.replace(
+        latest_norms=remove_expired(ledger.latest_norms),
+        latest_samples={q: remove_expired(s) for q, s in ledger.latest_samples.items()},
+        sample_bases=sample_bases,
+    )

@@ -1,0 +1,50 @@
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import FrameHeader
+from blockfed.protocol.sites import SequenceId
+from blockfed.server.worker.staging import Staging
+from blockfed.server.worker.upload_handlers import UploadHandlers
+from tests.deterministic.cluster import create_federation
+from tests.deterministic.config import BASE_PROBE
+
+
+def stage_chunk(blocks, index, memory_bytes):
+    """Return the error code, if any, and whether the worker reports progress."""
+    layout = create_federation(BASE_PROBE)[0].layout
+    size, staging = layout.blocks["trunk"].chunks[0].size, Staging(memory_bytes, 0, None)
+    state = SimpleNamespace(
+        shard=SimpleNamespace(chunks=range(len(layout.chunks))), info=SimpleNamespace(address="a")
+    )
+    declaration = SimpleNamespace(
+        example_counts=dict.fromkeys(blocks, 1), buffer_only_blocks=(), encoding=None
+    )
+    upload = staging.open_upload(
+        SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
+    )
+    handlers, error_code = UploadHandlers(layout, state, staging), None
+    frames = SimpleNamespace(read_payload=lambda: asyncio.sleep(0, memoryview(bytes(size))))
+    header = FrameHeader(layout.blocks["trunk"].chunks[0].index + index, size, None)
+    try:
+        asyncio.run(handlers.stage_chunk(upload, header, frames))
+    except RequestError as error:
+        error_code = error.code
+    return error_code, bool(handlers.active_upload_ids or handlers.ingested_bytes)
+
+
+def test_only_a_staged_chunk_is_progress():
+    assert stage_chunk(["trunk"], 0, 1 << 20) == (None, True)
+    assert stage_chunk(["trunk"], 0, 0) == (ErrorCode.STORAGE_FULL, False)
+
+
+@pytest.mark.parametrize(
+    ("blocks", "error_code"),
+    [(["trunk"], ErrorCode.BAD_REQUEST), (["trunk", "appended"], ErrorCode.STALE_GRANT)],
+)
+def test_unknown_chunk_is_a_permanent_error_only_if_the_worker_knows_every_block(
+    blocks, error_code
+):
+    assert stage_chunk(blocks, 1000, 1 << 20) == (error_code, False)
