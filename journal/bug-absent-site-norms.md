@@ -1,0 +1,13 @@
+# Absent sites set the norm limit for ever
+
+**Found by** a test of the limits that the documents admitted, by a model. With five of nine sites absent for 100
+rounds, a 1,000-fold fault was counted, or all 20 honest updates were refused.
+
+**Cause.** Each ledger carried every sample of an enrolled site.
+
+**Fix.** A commit drops the samples whose base is over 24 rounds old, or 2 S. The site's last counted base dates them.
+`sample_bases` has the exceptions, such as a site that still trains other blocks; below feature level 3, that site's
+samples stay. With too few samples left, updates are judged later in the round, as in a new federation.
+
+**Test.** `tests/coordinator/test_sample_expiry.py`, and `tests/deterministic/test_accepted_updates.py`:
+`test_norms_of_absent_sites_leave_the_ledger`.
