@@ -15,6 +15,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_MASKING_PARAMETERS
 from blockfed.security.envelopes import build_envelope, read_signing_key
+from blockfed.server.coordinator.sample_expiry import MIN_SAMPLE_LIFETIME_ROUNDS
 from blockfed.site import masking
 from blockfed.testing import LocalCluster
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise, write_inputs
@@ -69,13 +70,6 @@ def start_federation(directory):
 @pytest.fixture(scope="module")
 def masked(tmp_path_factory):
     with start_federation(tmp_path_factory.mktemp("masked")) as federation:
-        yield federation
-
-
-@pytest.fixture
-def unshared_federation(tmp_path):
-    """For a test whose norms would change the guard's limit for later tests."""
-    with start_federation(tmp_path) as federation:
         yield federation
 
 
@@ -145,6 +139,32 @@ def test_dominant_site_holds_its_blocks(masked):
     assert set(submissions[2].wait(TIMEOUT).held_blocks) == set(BLOCKS)
 
 
+@pytest.mark.parametrize(("count", "min_contributors"), [(1300, 3), (100, 5)])
+def test_site_that_keeps_holding_a_block_sits_out_one_round(masked, count, min_contributors):
+    def submit_updates():
+        for index in range(3):
+            masked.submit_update(index)
+        masked.submit_update(3, count)
+
+    for index in range(3):  # ends the holds of earlier tests
+        masked.submit_update(index)
+    masked.close_round()
+    policy_path = masked.directories[3] / "policy.toml"
+    policy = policy_path.read_text()
+    policy_path.write_text(f"min_contributors = {min_contributors}\n{policy}")
+    try:
+        for _ in range(2):
+            submit_updates()
+            assert masked.close_round() == ["mask_sum_withheld"] * 2
+
+        with pytest.raises(UpdateRefusedError, match="this round runs without it"):
+            submit_updates()
+    finally:
+        policy_path.write_text(policy)
+
+    assert masked.close_round() == [None, None]
+
+
 def test_operator_cannot_lower_the_minimum_of_the_mask_service(masked):
     masked.cluster.operator.change_settings({"rounds.min_contributors": 2}, TIMEOUT)
     masked.submit_update(0)
@@ -183,8 +203,7 @@ def test_ledger_has_the_weights_that_the_sites_applied(masked):
     assert weights == pytest.approx([2000 / 2**0.5, 2000, limit])
 
 
-def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(unshared_federation):
-    masked = unshared_federation
+def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(masked):
     base = masked.fetch_version()
     for index in range(1, SITE_COUNT):
         masked.submit_update(index, 10, add_noise(base, index, scale=1e-5))
@@ -194,6 +213,11 @@ def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(unshared
     with pytest.raises(UpdateRefusedError, match="invalid_example_count"):
         masked.submit_update(0, 4000, add_noise(base, 0, scale=1e-5))
 
+    assert masked.close_round() == [None, None]
+    for _ in range(MIN_SAMPLE_LIFETIME_ROUNDS + 1):
+        masked.close_round()
+    for index in range(3):  # the small norms have expired
+        masked.submit_update(index)
     assert masked.close_round() == [None, None]
 
 

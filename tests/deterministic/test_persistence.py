@@ -189,7 +189,7 @@ def test_second_close_persists_again_exactly_if_a_copy_is_lost(damage, disk_coun
         await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
         await assert_sites_are_counted(simulation, number, simulation.workload.sites)
 
-    run_until_checked(scenario)
+    run_until_checked(scenario, worker_count=4)  # three machines would have a third copy
 
 
 def test_second_close_replaces_corrupt_copies_during_an_upgrade():

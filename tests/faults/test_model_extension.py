@@ -154,8 +154,7 @@ def test_federation_gains_a_sixth_modality_under_load_and_leader_loss(tmp_path, 
     monkeypatch.setattr(Probe, "observe_version", observe_probe_blocks)
     run, stop_requested = RunDirectory(tmp_path), threading.Event()
     plan = Plan(probe=PROBE, round_seconds=3600, call_timeout_seconds=TIMEOUT_SECONDS)
-    rounds = {"max_count_ratio": 1e9}  # the continuous site's step count depends on timing
-    run.write_plan(plan, rounds=rounds, cluster={"batch_delay_seconds": 0.05})
+    run.write_plan(plan, cluster={"batch_delay_seconds": 0.05})
     config = run.config_path.read_text()
     old_paths = write_inputs(tmp_path / "old", config, OLD_MODALITIES)
     new_paths = write_inputs(tmp_path / "new", config, [*OLD_MODALITIES, NEW_MODALITY])

@@ -31,8 +31,10 @@ def pause_rounds(
     """Keep the round open past its deadline. Sites can still fetch and submit."""
     with Operator(directory) as operator:
         operator.pause_rounds(timeout)
+        status = operator.get_status(timeout)
     print("Rounds are paused. Only `blockfed round close` commits a version.")
-    print("With secure aggregation, a round that is already sealed still commits.")
+    if status.is_sealed:
+        print(f"Round {status.latest.number + 1} was already sealed, and still commits.")
 
 
 def resume_rounds(

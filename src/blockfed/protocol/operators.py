@@ -48,6 +48,7 @@ class ClusterStatus(Record):
     waiting_for: str | None = None  # what the commit waits for; None until the round is due
     overdue_seconds: float | None = None  # None unless the commit takes longer than it should
     is_paused: bool
+    is_sealed: bool = False  # with secure aggregation: the round commits even during a pause
     settings: Settings
     site_count: int
     update_counts: dict[str, int]  # in the open round, by state

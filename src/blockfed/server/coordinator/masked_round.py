@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import run_all
@@ -25,6 +25,7 @@ from blockfed.server.coordinator.envelopes import find_capacity_faults
 from blockfed.server.coordinator.seal import SealedRound
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.voiding import reset_round
+from blockfed.server.coordinator.withholding import describe_withholding, list_withheld_blocks
 from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
 from blockfed.server.metadata.leadership import LeadershipLostError
 
@@ -51,10 +52,38 @@ async def find_envelope_faults(
         }:
             limits = await context.masks.fetch_limits()
             faults |= find_capacity_faults(capacities, limits.weight_capacity)
+        faults = await _find_withholding_sites(context, context.masks, envelopes, faults) | faults
     except RequestError as error:  # a site would take a permanent error for its own fault
         raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
     return {
         site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault) for site, fault in faults.items()
+    }
+
+
+async def _find_withholding_sites(
+    context: LeaderContext,
+    masks: MaskClient,
+    envelopes: Mapping[str, Envelope],
+    invalid_sites: Container[str],
+) -> dict[str, str]:
+    """Return the faults by site. An accepted update has none, even after a void."""
+    state_store, open_round = context.state_store, context.state_store.round
+    if not list_withheld_blocks(open_round.parent.ledger):
+        return {}
+    limits, settings = await masks.fetch_limits(), state_store.state.settings
+    voided_sites = {
+        site
+        for site in envelopes
+        if (acceptance := state_store.acceptances.by_site.get(site))
+        and state_store.is_acceptance_pending(acceptance)
+    }
+    return {
+        site: fault
+        for site, envelope in envelopes.items()
+        if site not in invalid_sites
+        and site not in voided_sites
+        and site not in open_round.updates
+        and (fault := describe_withholding(open_round, settings, limits, envelope.header))
     }
 
 

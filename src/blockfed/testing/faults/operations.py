@@ -6,22 +6,20 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.control import CHANGE_SETTINGS, SET_PAUSED, PauseRequest, SettingsChange
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
 from blockfed.site.client import Client, Submission
-from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
+from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.injectors import kill_nodes, pause_nodes
 from blockfed.testing.faults.targets import Nodes
-from blockfed.testing.history.events import OPERATOR, Threshold
+from blockfed.testing.history.events import OPERATOR, Registration, Threshold
 
 PAUSED_ROUND_COUNT = 3  # in this time the sites that had not submitted yet do so, and exit
 OLD_DISK_SECONDS = 40  # longer than a restarted replica waits for absent ones
 OUTLIER_DELTA = 1e6
 LONG_ROUND_SECONDS = 3600
 THRESHOLD_BLOCK = "encoder.text"
-ADDED_SITE_WEIGHT_LIMIT = 16  # small, because a new weight capacity refuses the updates in flight
 
 
 @contextmanager
@@ -42,14 +40,9 @@ def pause_rounds(experiment: Experiment) -> Iterator[int]:
             experiment.record_failure(f"version {latest} followed a pause at version {number}")
 
     experiment.wait_for_step()
-    if experiment.plan.probe.is_masked:  # the round may be sealed, and then accepts no update
-        set_paused(True)
-        number = experiment.get_status().latest.number
-        time.sleep(PAUSED_ROUND_COUNT * experiment.plan.round_seconds)
-        check_latest_number(number)
-        experiment.cluster.close_round(RECOVERY_TIMEOUT_SECONDS)
     experiment.run_directory.exit_path.touch()
     set_paused(True)
+    wait_until(lambda: not experiment.get_status().is_sealed, "the sealed round to commit")
     number = experiment.get_status().latest.number
     yield number + 1
     check_latest_number(number)
@@ -68,9 +61,11 @@ def _wait_for_exits(experiment: Experiment) -> None:
 
 def _enroll_client(experiment: Experiment) -> Client:
     """Return a client of a new site. It has no slot, so no version with its update decodes."""
-    name = f"faulty-{secrets.token_hex(4)}"
-    weight_limit = ADDED_SITE_WEIGHT_LIMIT if experiment.plan.probe.is_masked else None
-    return Client(experiment.cluster.enroll_site(name, ["text"], weight_limit=weight_limit))
+    started_at = time.monotonic()
+    directory = experiment.cluster.enroll_site(f"faulty-{secrets.token_hex(4)}", ["text"])
+    if experiment.plan.probe.is_masked:
+        experiment.recorder.append(Registration(actor=OPERATOR), started_at)
+    return Client(directory)
 
 
 def _submit_delta(client: Client, delta: float) -> Submission:
@@ -83,10 +78,6 @@ def _revoke_client(experiment: Experiment, client: Client) -> None:
     client.close(persist=False)
     request = SiteName(name=client.directory.name)
     experiment.cluster.operator.call(REVOKE_SITE, request, RECOVERY_TIMEOUT_SECONDS)
-    # A growing roster would change the scales, and the checker does not model those refusals.
-    if experiment.cluster.mask_nodes:
-        with MaskAdministrator(experiment.cluster.mask_service_directory) as administrator:
-            administrator.remove_site(request.name, RECOVERY_TIMEOUT_SECONDS)
 
 
 @contextmanager

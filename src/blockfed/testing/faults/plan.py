@@ -6,7 +6,6 @@ from typing import Self
 
 from safetensors.numpy import save_file
 
-from blockfed.model.config import RoundConfig
 from blockfed.model.record import Record
 from blockfed.operator.operator import Operator
 from blockfed.storage.files import create_directory
@@ -67,10 +66,8 @@ class RunDirectory:
         create_directory(self.record_directory)
         write_record(self.path / "plan.json", plan)
         save_file(plan.probe.create_initial_tensors(), self.model_path)
-        # The example counts of the sites' evaluations are distinct powers of two.
-        count_ratio = max(RoundConfig().max_count_ratio, 2 ** (plan.probe.site_count - 1))
         defaults: dict[str, Mapping[str, object]] = {
-            "rounds": {"duration_seconds": plan.round_seconds, "max_count_ratio": count_ratio},
+            "rounds": {"duration_seconds": plan.round_seconds},
             "cluster": {"batch_size": 3, "batch_delay_seconds": min(plan.round_seconds / 10, 2)},
             "retention": {"recent_versions": plan.retained_version_count},
         }

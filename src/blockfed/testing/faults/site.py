@@ -162,7 +162,7 @@ class RecordingSite:
             number=version.number,
             metric=metric,
             value=(index + version.number) % 10 / 10,
-            example_count=1 << index,
+            example_count=1 << self.plan.probe.site_count | 1 << index,
         )
         self.recorder.append(event)
         try:

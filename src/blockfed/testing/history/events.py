@@ -94,7 +94,7 @@ class Report(BaseEvent):
     number: int
     metric: str
     value: float
-    example_count: int  # a power of two that is unique to the site
+    example_count: int  # its lowest set bit is unique to the site
     is_acknowledged: bool = False
 
 
@@ -151,6 +151,12 @@ class SealedLoss(BaseEvent):
     kind: Literal["sealed_loss"] = "sealed_loss"
     number: int
     blocks: frozenset[str]  # those of the updates that were not resent
+
+
+class Registration(BaseEvent):
+    """The mask service's roster has grown, which may have changed the scales."""
+
+    kind: Literal["registration"] = "registration"
 
 
 class Rollback(BaseEvent):
@@ -220,6 +226,7 @@ Event = Annotated[
     | LatestRead
     | Threshold
     | SealedLoss
+    | Registration
     | Rollback
     | Extension
     | Isolation

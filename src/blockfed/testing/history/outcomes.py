@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.contributions import Contributions
-from blockfed.testing.history.events import Fetch, Outcome, Rollback, Submit
+from blockfed.testing.history.events import Accept, Fetch, Outcome, Registration, Rollback, Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
 
 
@@ -78,4 +78,24 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
                 )
                 for other_key, other in history.updates.items()
             )
+        case RefusalReason.INVALID_ENVELOPE if history.is_masked and update.defect is None:
+            return _may_refuse_envelope(history, key, outcome)
     return outcome.refusal_reason is update.defect
+
+
+def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> bool:
+    """Only before its acceptance: after a change of the scales, or a hold of one of its blocks."""
+    update = history.updates[key]
+    if any(UpdateKey(event.actor, event.sequence) == key for event in history.get_events(Accept)):
+        return False
+    overlaps_registration = any(
+        event.clock != update.clock
+        or (update.started_at < event.finished_at and event.started_at < outcome.finished_at)
+        for event in history.get_events(Registration)
+    )
+    return overlaps_registration or any(
+        other_key.site == key.site
+        and (other.version_number or -1) >= update.base_version
+        and not other.held_blocks.isdisjoint(update.example_counts)
+        for other_key, other in history.outcomes.items()
+    )

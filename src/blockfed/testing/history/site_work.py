@@ -29,7 +29,8 @@ def check_reports(history: History) -> Iterator[Violation]:
         for metric in reports[event.number].keys() | event.metrics.keys():
             summary, expected = event.metrics.get(metric, MetricSummary()), MetricSummary()
             for report in reports[event.number][metric].values():
-                if report.is_acknowledged or report.example_count & summary.example_count:
+                site_bit = report.example_count & -report.example_count
+                if report.is_acknowledged or site_bit & summary.example_count:
                     expected = expected.add_value(report.value, report.example_count)
             are_counts_equal = summary.replace(mean=0) == expected.replace(mean=0)
             if not (are_counts_equal and math.isclose(summary.mean, expected.mean)):

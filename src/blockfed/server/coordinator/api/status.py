@@ -71,6 +71,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         waiting_for=None if _get_due_time(context) is None else context.activity,
         overdue_seconds=get_overdue_seconds(context),
         is_paused=state.is_paused,
+        is_sealed=state_store.round.is_sealed,
         settings=state.settings.replace(encodings=context.state_store.encodings),
         site_count=len(state_store.sites),
         update_counts=count_updates(context),
@@ -117,6 +118,7 @@ async def _probe_mask_nodes(context: LeaderContext) -> dict[str, str | None]:
 def _get_due_time(context: LeaderContext) -> float | None:
     """Return when the round became due, even if the driver is blocked and has not noticed."""
     schedule, is_paused = context.schedule, context.state_store.state.is_paused
+    is_paused = is_paused and not context.state_store.round.is_sealed
     if is_paused and not schedule.is_close_requested:
         return None
     if schedule.due_at is None and not is_paused and schedule.deadline <= get_monotonic_time():

@@ -1,0 +1,18 @@
+# One honest site held a masked block in every round
+
+**Found by** a test of the limits that the documents admitted, by a model. With the counts 100, 100, 100 and 1,300, or
+one policy with `min_contributors = 5`, the block was held in 3 of 3 rounds, although three sites alone would advance it.
+
+**Cause.** The mask service judges all of a block's members together, and the coordinator sealed every accepted update.
+
+**Fix.** After two holds in a row, the leader applies the service's two rules to the previous ledger, and refuses the one
+site without which the block would advance. That happens at the declaration, so nothing accepted is lost and nobody
+resends. The block advances in every third round, and the alert keeps asking for the lasting remedy.
+
+| Rejected, without a trial | Why |
+|---|---|
+| Remove the member before each seal | It voids the round, so every site uploads twice, and it refuses an accepted update for a hold that may not recur. |
+| Give the site a lower weight limit | One limit covers all of its blocks, so a rare block would silently lower its weight in the trunk. |
+| Refuse the site in every round | It would never contribute to its other blocks. |
+
+**Test.** `tests/cluster/test_secure_aggregation.py`: `test_site_that_keeps_holding_a_block_sits_out_one_round`.
