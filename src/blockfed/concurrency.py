@@ -42,6 +42,7 @@ async def run_until_first(*awaitables: Awaitable[Result]) -> Result:
         return next(task for task in tasks if task.done()).result()
     finally:
         await cancel_tasks(tasks)
+        tasks.clear()  # an error's traceback would keep every frame that it passes in a cycle
 
 
 async def run_to_completion(awaitable: Awaitable[Result]) -> Result:

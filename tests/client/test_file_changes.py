@@ -1,12 +1,17 @@
+import os
+
 import numpy as np
 import pytest
 from ml_dtypes import bfloat16
 from safetensors.numpy import save_file
 
+from blockfed import ConfigurationError
+from blockfed.client.version_file import BASE_VERSION_KEY
 from blockfed.model.config import parse_config
+from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.site.block_changes import BlockChange, BlockClassifier
-from blockfed.site.exchange import TrainedFile
+from blockfed.site.exchange import TrainedFile, read_base_version
 
 GENERATOR = np.random.default_rng(0)
 BASE = {
@@ -81,3 +86,33 @@ def test_file_names_lose_their_wrapper_prefixes(tmp_path, prefix):
     file = TrainedFile(path, SCHEMA.replace(file_metadata={"tied": "weight"}))
 
     np.testing.assert_equal(dict(file), BASE | {f"{prefix}unknown": BASE["scale"]})
+
+
+def test_file_may_have_only_the_second_name_of_a_tie(tmp_path):
+    tensors = {"tied" if name == "weight" else name: array for name, array in BASE.items()}
+    save_file(tensors, path := tmp_path / "trained.safetensors")
+
+    file = TrainedFile(path, SCHEMA.replace(file_metadata={"tied": "weight"}))
+
+    np.testing.assert_equal(dict(file), BASE)
+
+
+@pytest.mark.parametrize("newer_name", ["train.log", "model-00001-of-00002.safetensors"])
+@pytest.mark.parametrize("argument", ["", "model-00001-of-00002.safetensors"])
+def test_newer_file_does_not_conceal_a_shard_older_than_the_base(tmp_path, newer_name, argument):
+    (directory := tmp_path / "output").mkdir()
+    (directory / "train.log").touch()
+    for number, name in enumerate(("weight", "scale"), start=1):
+        save_file({name: BASE[name]}, directory / f"model-0000{number}-of-00002.safetensors")
+    version_id = VersionId(number=1, digest="0" * 64)
+    base_path = tmp_path / "base.safetensors"
+    save_file(BASE, base_path, {BASE_VERSION_KEY: version_id.model_dump_json()})
+    for path in (directory, *directory.iterdir()):
+        os.utime(path, (0, 3000 if path.name == newer_name else 1000))
+    os.utime(base_path, (0, 2000))
+
+    with pytest.raises(ConfigurationError, match=r"touch .*model-00002-of-00002"):
+        read_base_version(directory / argument, base_path)
+    for path in directory.glob("*.safetensors"):
+        path.touch()
+    assert read_base_version(directory / argument, base_path) == version_id

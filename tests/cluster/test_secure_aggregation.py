@@ -275,3 +275,18 @@ def test_worker_refuses_a_plaintext_frame_of_a_masked_update(masked):
         masked.raw_site.send_frames(plan, [frame])
 
     assert error.value.code is ErrorCode.BAD_REQUEST
+
+
+def test_retry_keeps_its_outcome_after_the_parameters_change(masked, monkeypatch):
+    async def double_capacity(*arguments):
+        parameters = await masking.fetch_masking_parameters(*arguments)
+        return parameters.replace(weight_capacity=2 * parameters.weight_capacity)
+
+    client, base = masked.clients[0], masked.fetch_version()
+    arguments = base, add_noise(base, 0), {"fusion": 100}
+    submission = client.submit_update(*arguments, timeout=TIMEOUT)
+    masked.close_round()
+    outcome = submission.wait(TIMEOUT)
+    monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", double_capacity)
+
+    assert client.submit_update(*arguments, timeout=TIMEOUT).wait(TIMEOUT) == outcome

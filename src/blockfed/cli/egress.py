@@ -46,7 +46,7 @@ def show_egress_log(
 
 
 def _describe_line(line: LogLine) -> str:
-    if (record := line.record) is None:
+    if (record := line.record or line.partial_record) is None:
         return "an incomplete line, as a crash before sending leaves it"
     parts = [f"{record.time:%F %T} UTC, {'resumed ' * record.is_resumed}{record.kind}"]
     if declaration := record.declaration:
@@ -62,4 +62,6 @@ def _describe_line(line: LogLine) -> str:
         parts.append(f"{record.fault.reason}: {record.fault.detail}")
     if record.epsilon is not None:
         parts.append(f"epsilon {record.epsilon:.3f}")
+    if line.partial_record:
+        parts.append("its digest is missing, after a crash or an edit, so it may have been sent")
     return "; ".join([*parts, f"policy {record.policy_digest[:12]}"])

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.model.dtypes import is_bfloat16
-from blockfed.model.schema import format_names
+from blockfed.model.schema import Schema, TensorKind, format_names
 
 POWER_ITERATION_COUNT = 64
 MIN_NORM_TOLERANCE = 1e-4
@@ -21,6 +21,8 @@ CHAINED_VECTOR_NAME = re.compile(r"(.*\.)?parametrizations\.\w+\.[1-9]\d*\._u")
 # By the name prefix of each `FakeQuantize`: its integer range, or null for a fixed zero point.
 QUANTIZERS_KEY = "blockfed.quantizers"
 QUANTIZER_MARKER = "fake_quant_enabled"
+SPECTRAL_AXES_KEY = "blockfed.spectral_axes"  # the output axis, by the left vector's name
+MIN_TRANSPOSED_COSINE = 0.9
 
 logger = logging.getLogger(__name__)
 
@@ -29,26 +31,42 @@ def recompute_arrays(
     arrays: Mapping[str, NDArray[Any]], file_metadata: Mapping[str, str]
 ) -> dict[str, NDArray[Any]]:
     """Return `arrays` with the buffers of spectral normalization and `FakeQuantize` recomputed."""
-    result = dict(arrays)
-    for suffixes in SPECTRAL_NORM_SUFFIXES:
-        for left_name in (name for name in arrays if name.endswith(suffixes[0])):
-            names = [left_name.removesuffix(suffixes[0]) + suffix for suffix in suffixes]
-            if all(name in arrays for name in names):
-                vectors = _fit_vectors(*(arrays[name] for name in names))
-                result.update(zip(names, vectors or (), strict=False))
     names = list(filter(CHAINED_VECTOR_NAME.fullmatch, arrays))  # their matrix is in no file
     quantizers = json.loads(file_metadata.get(QUANTIZERS_KEY, "{}"))
     for name in (name for name in arrays if name.endswith(QUANTIZER_MARKER)):
-        if (prefix := name.removesuffix(QUANTIZER_MARKER)) not in quantizers:
+        if name.removesuffix(QUANTIZER_MARKER) not in quantizers:
             names.append(name)
-        elif quantizers[prefix]:
-            result |= _compute_quantization_grid(arrays, prefix, *quantizers[prefix])
     if names:
         logger.warning(
             "the buffers of %s cannot be computed without the module; call "
             "blockfed.torch.recompute_buffers(model) after loading this file",
             format_names([name.rpartition(".")[0] for name in names]),
         )
+    return {**arrays, **_compute_buffers(arrays, file_metadata)}
+
+
+def repair_derived_buffers(arrays: Mapping[str, NDArray[Any]], schema: Schema) -> None:
+    """Like `recompute_arrays`, but in place, without a warning, and never for a parameter."""
+    for name, values in _compute_buffers(arrays, schema.file_metadata).items():
+        if name in arrays and schema.tensors[name].kind is not TensorKind.PARAMETER:
+            arrays[name][...] = values
+
+
+def _compute_buffers(
+    arrays: Mapping[str, NDArray[Any]], file_metadata: Mapping[str, str]
+) -> dict[str, NDArray[Any]]:
+    result: dict[str, NDArray[Any]] = {}
+    axes = json.loads(file_metadata.get(SPECTRAL_AXES_KEY, "{}"))
+    for suffixes in SPECTRAL_NORM_SUFFIXES:
+        for left_name in (name for name in arrays if name.endswith(suffixes[0])):
+            names = [left_name.removesuffix(suffixes[0]) + suffix for suffix in suffixes]
+            if all(name in arrays for name in names):
+                left, right, weight = (arrays[name] for name in names)
+                vectors = _fit_vectors(left, right, weight, axes.get(left_name))
+                result.update(zip(names, vectors or (), strict=False))
+    for prefix, integer_range in json.loads(file_metadata.get(QUANTIZERS_KEY, "{}")).items():
+        if integer_range and prefix + QUANTIZER_MARKER in arrays:
+            result |= _compute_quantization_grid(arrays, prefix, *integer_range)
     return result
 
 
@@ -73,7 +91,7 @@ def compute_singular_vectors(
 
 
 def _fit_vectors(
-    left: NDArray[Any], right: NDArray[Any], weight: NDArray[Any]
+    left: NDArray[Any], right: NDArray[Any], weight: NDArray[Any], output_axis: int | None
 ) -> tuple[Any, Any] | None:
     axes = [axis for axis, size in enumerate(weight.shape) if (size,) == left.shape]
     is_outer_product = right.ndim == 1 and 0 < weight.size == left.size * right.size
@@ -81,9 +99,13 @@ def _fit_vectors(
         return None
     epsilon = BFLOAT16_EPSILON if is_bfloat16(left.dtype) else float(np.finfo(left.dtype).eps)
     left, right, weight = (np.asarray(array, np.float32) for array in (left, right, weight))
-    # No file records the output axis. Even the mean vectors have a large product only along it.
-    matrices = (np.moveaxis(weight, axis, 0).reshape(left.size, -1) for axis in axes)
+    axes = [axis for axis in axes if axis == output_axis] or axes
+    # Without a recorded axis: the mean vectors usually have the largest product along it.
+    matrices = [np.moveaxis(weight, axis, 0).reshape(left.size, -1) for axis in axes]
     matrix = max(matrices, key=lambda matrix: float(abs(left @ matrix @ right)))
+    cosine = abs(_normalize_vector(left) @ _normalize_vector(matrix @ right))
+    if weight.ndim == 2 and cosine < MIN_TRANSPOSED_COSINE:  # PyTorch transposes only on request
+        matrix = matrices[0]
     return compute_singular_vectors(matrix, left, right, epsilon)
 
 

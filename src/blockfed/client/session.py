@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import sys
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import CancelledError, Future
@@ -15,6 +16,7 @@ from blockfed.concurrency import cancel_tasks
 from blockfed.errors import BlockfedError
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.leader import LeaderClient
+from blockfed.transport.thread_pool import ThreadPool
 
 RENEWAL_GRACE_SECONDS = 2  # lets a short-lived process finish a renewal before it exits
 
@@ -51,6 +53,8 @@ class Session:
         self.close()
 
     def close(self) -> None:
+        if sys.is_finalizing():  # the loop's thread no longer runs
+            return
         is_forked = os.getpid() != self._process_id  # a child may inherit a held lock
         with contextlib.nullcontext() if is_forked else self._scheduling_lock:
             was_closed, self._is_closed = self._is_closed, True
@@ -73,6 +77,7 @@ class Session:
             raise BlockfedError("the client was closed") from None
         finally:
             future.cancel()  # after a KeyboardInterrupt
+            del future  # its error's traceback would keep the caller's version in a cycle
 
     def _start_coroutine(
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None = None
@@ -92,6 +97,8 @@ class Session:
         """Return why the event loop could never run a call, nor its timeout."""
         if self._is_closed:
             return "the client is closed"
+        if sys.is_finalizing():
+            return "the interpreter has stopped the client's thread"
         if os.getpid() != self._process_id:
             return "the client was opened before a fork; open a new one in this process"
         if threading.current_thread() in (self._thread, *self._network.threads):
@@ -113,8 +120,9 @@ class Session:
     async def _run_with_timeout(
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
     ) -> Result:
+        limit = asyncio.timeout(timeout)
         try:
-            async with asyncio.timeout(timeout) as limit:
+            async with limit:
                 return await coroutine
         except TimeoutError:
             if not limit.expired():
@@ -122,8 +130,11 @@ class Session:
             cause = self._leader.describe_errors() or self._describe_wait()
             cause = cause or f"no result yet from {self._leader.presumed_leader}"
             raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
+        finally:
+            del limit  # it refers to this task, which keeps an error's traceback
 
     async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPool())
         async with self._network:
             tasks = [asyncio.create_task(job.run()) for job in (self._renewer, self._follower)]
             started.set_result(asyncio.get_running_loop())

@@ -5,8 +5,10 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import TypeVar
+
+from blockfed.transport.thread_pool import ThreadPool
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -25,7 +27,7 @@ def map_chunks(
     results: list[Result] = []
     futures: deque[Future[list[Result]]] = deque()
     batch, batch_bytes = [], 0
-    with ThreadPoolExecutor(THREAD_COUNT, "blockfed") as executor:
+    with ThreadPool(THREAD_COUNT) as executor:
         for item in items:
             batch.append(item)
             if (batch_bytes := batch_bytes + get_size(item)) >= BATCH_BYTES:

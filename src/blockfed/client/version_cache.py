@@ -15,10 +15,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.client import chunk_io
+from blockfed.client.derived_buffers import repair_derived_buffers
 from blockfed.client.file_recycling import close_descriptor, move_unused_file, open_locked_file
 from blockfed.client.tensor_buffer import TensorBuffer
 from blockfed.client.threads import map_chunks, short_switch_interval
-from blockfed.codec.kernels import Values, view_bytes
+from blockfed.codec.kernels import Values
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
@@ -59,11 +60,15 @@ class Version:
 
     def read_values(self, chunk: Chunk) -> Values:
         """Return the stored float32 values of a trainable chunk, or raise `CorruptBaseError`."""
+        return self.read_content(chunk).view(np.float32)
+
+    def read_content(self, chunk: Chunk) -> NDArray[np.uint8]:
+        """Return the stored bytes of any chunk, or raise `CorruptBaseError`."""
         assert self.file is not None
-        values = np.empty(chunk.size // 4, np.float32)
+        content = np.empty(chunk.size, np.uint8)
         with contextlib.suppress(OSError):  # the file is unreadable
-            if self._is_intact(chunk, chunk_io.read_chunk(self.file, chunk, view_bytes(values))):
-                return values
+            if self._is_intact(chunk, chunk_io.read_chunk(self.file, chunk, content.data)):
+                return content
         raise self._create_corruption_error(chunk)
 
     def subtract_values(
@@ -130,7 +135,10 @@ class VersionCache:
         """Return the fetched version, and remove the files of the others."""
         for path in self._list_other_files(version.digest):
             _delete_in_background(path)
-        return self._build_version(version, manifest, block_names)
+        try:
+            return self._build_version(version, manifest, block_names)
+        finally:
+            self.close_files()
 
     def load_version(self, version: VersionId) -> Version | None:
         """Return the intact blocks of a cached `version`, if any, without changing a file."""
@@ -147,7 +155,7 @@ class VersionCache:
         return self._build_version(version, manifest, names) if names else None
 
     def close_files(self) -> None:
-        """A traceback may keep this cache alive, and its open files would keep their disk space."""
+        """A traceback may keep this cache alive, and with it a version's memory and disk space."""
         self._version, self._step_bases = None, {}
         with contextlib.suppress(AttributeError):
             del self._file, self._buffer
@@ -169,6 +177,7 @@ class VersionCache:
             detail = f"chunk {missing[0].index} of version {version.number} was not loaded"
             raise OSError(errno.EIO, detail)
         tensors = {name: buffer.tensors[name] for block in blocks for name in block.tensor_names}
+        repair_derived_buffers(tensors, self._layout.schema)
         revisions = {name: manifest.blocks[name].revision for name in block_names}
         digests = {name: self._compute_parameter_digest(name) for name in block_names}
         numbers = tuple(extension.version_number for extension in manifest.extensions)

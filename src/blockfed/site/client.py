@@ -50,7 +50,7 @@ class Submission:
     def get_outcome(self) -> Outcome | None:
         """Like `wait`, but return None at once if the outcome is not final."""
         task = self._update.task
-        return task.result() if task.done() and not task.cancelled() else None
+        return self._update.get_outcome() if task.done() and not task.cancelled() else None
 
     def wait_until_accepted(self, timeout: float | None = None) -> None:
         """Return once the update is accepted, or raise `UpdateRefusedError`."""
@@ -74,7 +74,8 @@ class Client(VersionReader):
         self, site_directory: str | os.PathLike[str], *, exit_timeout: float | None = None
     ) -> None:
         super().__init__(site_directory)
-        self._exit_timeout = exit_timeout  # limits the persistence at the interpreter's exit
+        # It limits the persistence at the interpreter's exit. A thread cannot wait for longer.
+        self._exit_timeout = exit_timeout and min(exit_timeout, threading.TIMEOUT_MAX)
         self._site = Site(self.directory, self._leader, self._start_threads)
         self._close_lock = threading.RLock()
         self.run_coroutine(self._site.resume_updates(), None)
@@ -203,8 +204,8 @@ class Client(VersionReader):
     ) -> Version:
         """Return a base for `submit_update`, given the `id` of a version that was fetched earlier.
 
-        It is downloaded again if a newer fetch replaced it. Raises `UpdateRefusedError` if the
-        site never fetched it, or if the cluster no longer retains it.
+        It is downloaded again if a newer fetch replaced it. If the cluster lacks it, this raises
+        `UpdateRefusedError`, or `VersionUnavailableError` if an update from it has counted.
         """
         return self.run_coroutine(self._site.reopen_version(version, on_progress), timeout)
 
@@ -309,7 +310,8 @@ class Client(VersionReader):
 
     def _start_threads(self, layout: Layout) -> None:
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):
-            self._network.start_threads(TRANSFER_THREAD_COUNT)
+            with contextlib.suppress(RuntimeError):  # at the exit of Python 3.12.0 to 3.12.2
+                self._network.start_threads(TRANSFER_THREAD_COUNT)
 
     def _describe_wait(self) -> str | None:
         return self._site.describe_wait()

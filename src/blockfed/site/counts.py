@@ -1,7 +1,9 @@
 """Example counts per block, from the counts per modality and label that a site knows."""
 
+import contextlib
 import operator
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import Any
 
 from blockfed.errors import BlockfedError
 from blockfed.model.config import BlockConfig, list_modalities
@@ -72,6 +74,23 @@ def add_modality_counts(schema: Schema, counts: Mapping[str, int]) -> dict[str, 
             implied[modality] = max(implied.get(modality, 0), counts[block.name])
     labels = _list_labels(schema)
     return implied | {key: count for key, count in counts.items() if key not in labels}
+
+
+def derive_trained_counts(
+    schema: Schema, site_modalities: Collection[str], example_counts: Mapping[str, Any]
+) -> dict[str, int]:
+    """Return what the example threshold infers if it receives all of `example_counts`."""
+    counts = {}
+    for block in (block for block in schema.blocks if block.name in example_counts):
+        with contextlib.suppress(ExampleCountError):  # the encoder reports it
+            counts[block.name] = validate_count(block.name, example_counts[block.name])
+    # Any encoder may have run. The block with the fewest other modalities has a modality's count.
+    modalities = set(list_modalities(schema.blocks)).intersection(site_modalities)
+    inferred = dict.fromkeys(sorted(modalities), min(counts.values(), default=0))
+    blocks = [block for block in schema.blocks if block.name in counts]
+    for block in sorted(blocks, key=lambda block: (-len(block.modalities), -counts[block.name])):
+        inferred |= dict.fromkeys(block.modalities, counts[block.name])
+    return inferred | counts
 
 
 def validate_trained_counts(schema: Schema, trained_counts: Mapping[str, int]) -> dict[str, int]:

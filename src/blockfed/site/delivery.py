@@ -2,30 +2,44 @@
 
 import asyncio
 import contextlib
+import copy
+import itertools
 import logging
+import math
 from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
 
 from blockfed.client.fetch import Profile
 from blockfed.client.progress import ProgressCallback
-from blockfed.concurrency import run_until_first
+from blockfed.concurrency import Signal, run_all, run_until_first
+from blockfed.errors import ConfigurationError
+from blockfed.model.layout import Layout
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
-from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
+from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import (
     POLL_SECONDS,
+    SUBMIT_UPDATE,
     Outcome,
+    SubmitRequest,
     Telemetry,
 )
 from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.egress import EgressGuard
+from blockfed.site.egress_log import EgressLogError
+from blockfed.site.masked_update_ids import release_update_id
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
+from blockfed.site.pinned_profile import SchemaChangeError
 from blockfed.site.policy import PolicyError
 from blockfed.site.precision import PrecisionSelector, RateSample
 from blockfed.site.upload import UpdateSender
-from blockfed.transport.leader import LeaderClient
+from blockfed.transport.leader import Backoff, LeaderClient
 
 RESEND_TIMEOUT_SECONDS = 5
+MAX_RETRY_SECONDS = 2
 
 logger = logging.getLogger(__name__)
 
@@ -39,57 +53,76 @@ class PendingUpdate:
         self.is_resumed = is_resumed  # an earlier process submitted it
         self.size_ratios: tuple[float, ...] = ()  # of each more exact allowed encoding to its own
         self.sender: UpdateSender | None = None
+        self.wait_cause: str | None = None  # why it has no sender
         self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
         self.task: asyncio.Task[Outcome]
+        self._local_error: Exception  # the last one
+        self._error_signal = Signal()
+
+    def report_error(self, error: Exception) -> None:
+        """Raise `error` in the calls that wait now. The update stays pending."""
+        self._local_error = error
+        self._error_signal.notify()
+
+    def get_outcome(self) -> Outcome:
+        """Return or raise the result of the ended task."""
+        if isinstance(error := self.task.exception(), UpdateRefusedError | PolicyError):
+            raise copy.copy(error)  # the task's own would keep the caller's frames and version
+        return self.task.result()
 
     async def wait_until_accepted(self) -> None:
-        await self.accepted_or_done.wait()
+        await run_until_first(self.accepted_or_done.wait(), self._raise_next_error())
         if self.task.done():
-            self.task.result()
+            self.get_outcome()
 
     async def wait_until_committed(self) -> Outcome:
-        return await asyncio.shield(self.task)
+        await run_until_first(asyncio.wait([self.task]), self._raise_next_error())
+        return self.get_outcome()
+
+    async def _raise_next_error(self) -> NoReturn:
+        await self._error_signal.wait()
+        raise copy.copy(self._local_error)
 
 
 class UpdateDelivery:
+    """An entry leaves the outbox with the leader's outcome, its withdrawal or its corruption."""
+
     def __init__(
         self,
+        site_directory: Path,
         leader: LeaderClient,
         outbox: Outbox,
         egress: EgressGuard,
         selector: PrecisionSelector,
         get_profile: Callable[[], Awaitable[Profile]],
-        get_cached_profile: Callable[[], Profile | None],
+        refresh_profile: Callable[[], Awaitable[Profile]],
     ) -> None:
         self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
         self.duty_cycle_meter = DutyCycleMeter()
+        self._directory = site_directory
         self._leader = leader
         self._outbox = outbox
         self._egress = egress
         self._selector = selector
         self._get_profile = get_profile
-        self._get_cached_profile = get_cached_profile
+        self._refresh_profile = refresh_profile
 
-    async def persist_update(self, update: PendingUpdate) -> bool:
-        async def wait_until_final() -> bool:
-            await asyncio.wait([update.task])
-            return True
+    async def resume_updates(self, below_base: float = math.inf) -> None:
+        """Start to send the updates that other processes have left in the outbox."""
+        known_ids = set(self.pending_updates)  # these may end during the scan
+        for entry in await asyncio.to_thread(self._outbox.load_entries):
+            declaration = entry.declaration
+            if declaration.update_id not in known_ids and declaration.base.number < below_base:
+                self.start_update(entry, None)
 
-        async def authorize_update() -> Profile:
-            profile = await self._get_profile()
-            self._egress.authorize_update(profile, update.entry, update.is_resumed)
-            return profile
-
-        accepted = update.accepted_or_done
-        persister = UpdatePersister(self._leader, authorize_update, update.entry, accepted)
-        async with contextlib.AsyncExitStack() as stack:
-            # A second connection from each of thousands of exiting sites would overload the leader.
-            if update.sender and self._leader.poll_seconds > POLL_SECONDS:
-                await stack.enter_async_context(update.sender.suspend_polls())
-            if not await run_until_first(wait_until_final(), persister.persist_update()):
-                return False
-        with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
-            await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
+    async def persist_updates(self) -> bool:
+        """Persist the accepted and the resumed updates, in the order of their bases."""
+        updates = self.pending_updates.values()
+        updates_to_persist = [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
+        updates_to_persist.sort(key=_get_base_number)
+        for _, group in itertools.groupby(updates_to_persist, _get_base_number):
+            if not all(await run_all(map(self._persist_update, group))):
+                return False  # a replay of a later base would make this update a duplicate
         return True
 
     def start_update(
@@ -106,18 +139,46 @@ class UpdateDelivery:
         def finish_update(task: asyncio.Task[Outcome]) -> None:
             del self.pending_updates[update_id]
             update.accepted_or_done.set()
+            if storing is None or storing.done():  # a `Submission` must not keep disk space
+                update.entry.replace_file(None)
             if not task.cancelled() and (error := task.exception()):
-                level = logging.WARNING if isinstance(error, PolicyError) else logging.INFO
+                is_unnoticed = update.is_resumed or isinstance(error, PolicyError)
+                level = logging.WARNING if is_unnoticed else logging.INFO
                 logger.log(level, "update %s failed: %s", update_id, error)
 
-        update.task = asyncio.create_task(self._send_update(update, entry, on_progress, storing))
+        update.task = asyncio.create_task(self._send_update(update, on_progress, storing))
         update.task.add_done_callback(finish_update)
         return update
+
+    async def _persist_update(self, update: PendingUpdate) -> bool:
+        async def wait_until_final() -> bool:
+            await asyncio.wait([update.task])
+            return True
+
+        if update.task.done():
+            return True
+        accepted, authorize = update.accepted_or_done, partial(self._authorize_update, update)
+        persister = UpdatePersister(self._leader, authorize, update.entry, accepted)
+        async with contextlib.AsyncExitStack() as stack:
+            # A second connection from each of thousands of exiting sites would overload the leader.
+            if update.sender and self._leader.poll_seconds > POLL_SECONDS:
+                await stack.enter_async_context(update.sender.suspend_polls())
+            if not await run_until_first(wait_until_final(), persister.persist_update()):
+                return update.task.done()
+        with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
+            await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
+        return True
+
+    async def _authorize_update(self, update: PendingUpdate) -> Profile:
+        profile, entry = await self._get_profile(), update.entry
+        if profile.feature_level < 2:  # a restore may have returned the servers to release 0.2.0
+            entry.declaration = entry.declaration.replace(trained_counts={}, unchanged_mask="")
+        await asyncio.to_thread(self._egress.authorize_update, profile, entry, update.is_resumed)
+        return profile
 
     async def _send_update(
         self,
         update: PendingUpdate,
-        entry: OutboxEntry,
         on_progress: ProgressCallback | None,
         storing: asyncio.Task[OutboxEntry] | None,
     ) -> Outcome:
@@ -125,27 +186,121 @@ class UpdateDelivery:
             if storing:
                 await asyncio.shield(storing)
 
-        if storing and entry.declaration.envelope:  # a sealed round takes no second mask
-            entry = update.entry = await asyncio.shield(storing)
-
-        def authorize_update() -> None:
-            self._egress.authorize_update(
-                self._get_cached_profile() or profile, entry, update.is_resumed
+        duty_cycle = None if update.is_resumed else self.duty_cycle_meter.end_interval()
+        if storing and update.declaration.envelope:  # a sealed round takes no second mask
+            update.entry = await asyncio.shield(storing)
+        await self._wait_for_lower_bases(update)
+        try:
+            outcome = await self._retry_update(update, on_progress, wait_until_stored, duty_cycle)
+        except SchemaChangeError:
+            raise
+        except (UpdateRefusedError, CorruptOutboxError, PolicyError) as error:
+            await wait_until_stored()
+            if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
+                update_id = update.declaration.update_id
+                await asyncio.to_thread(release_update_id, self._directory, update_id)
+            self._outbox.remove_entry(update.entry)
+            raise
+        await wait_until_stored()
+        await asyncio.to_thread(self._outbox.remove_entry, update.entry)
+        if outcome.blocks_below_threshold:
+            logger.warning(
+                "version %d held blocks %s: their sites are below the example threshold. %s",
+                outcome.version_number,
+                format_names(outcome.blocks_below_threshold),
+                REMEDIES,
             )
+        return outcome
 
-        profile = await self._get_profile()
-        layout = profile.layout
-        if max(entry.record.checksums, default=-1) >= len(layout.chunks):
-            self._outbox.remove_entry(entry)
-            detail = "a restore has removed the model extension that the update belongs to"
-            raise UpdateRefusedError(RefusalReason.UNKNOWN_BASE_VERSION, detail)
+    async def _wait_for_lower_bases(self, update: PendingUpdate) -> None:
+        """Once a base has counted, the leader refuses the site's lower ones as duplicates."""
+        while earlier_updates := [
+            other
+            for other in self.pending_updates.values()
+            if _get_base_number(other) < _get_base_number(update) and not other.task.done()
+        ]:
+            update.wait_cause = "the update waits for the outcome of the site's earlier one"
+            await asyncio.wait([other.task for other in earlier_updates])
+        update.wait_cause = None
+
+    async def _retry_update(
+        self,
+        update: PendingUpdate,
+        on_progress: ProgressCallback | None,
+        wait_until_stored: Callable[[], Awaitable[None]],
+        duty_cycle: float | None,
+    ) -> Outcome:
+        """Send the update, and start again after each fault that the site can repair."""
+        backoff = Backoff(max_seconds=MAX_RETRY_SECONDS)
+        was_corrupt = has_callback_failed = False
+        last_cause = None
+
+        def report_progress(completed_bytes: int, total_bytes: int) -> None:
+            nonlocal has_callback_failed
+            try:
+                if on_progress:
+                    on_progress(completed_bytes, total_bytes)
+            except BaseException:
+                has_callback_failed = True
+                raise
+
+        while True:
+            feature_level = 0
+            try:
+                feature_level = (profile := await self._authorize_update(update)).feature_level
+                if update.entry.matches_layout(profile.layout):
+                    update.wait_cause = None
+                    return await self._attempt_update(
+                        update, profile.layout, report_progress, wait_until_stored, duty_cycle
+                    )
+                if outcome := await self._query_outcome(update):
+                    return outcome
+                await self._refresh_profile()
+            except RequestError as error:
+                is_invalid = error.code is ErrorCode.BAD_REQUEST
+                if not is_invalid or (await self._refresh_profile()).feature_level >= feature_level:
+                    raise
+            except CorruptOutboxError:  # confirmed only by a second read, of the stored file
+                await wait_until_stored()
+                entry = await asyncio.to_thread(self._outbox.reopen_entry, update.entry)
+                if was_corrupt or entry is None:
+                    raise
+                update.entry, was_corrupt = entry, True
+            except (ConfigurationError, EgressLogError, OSError) as error:
+                await wait_until_stored()  # raises the error of a failed sync
+                if has_callback_failed:
+                    raise
+                update.sender, update.wait_cause = None, str(error)
+                update.report_error(error)
+                if last_cause != (last_cause := update.wait_cause):
+                    logger.warning("update %s is retried: %s", update.declaration.update_id, error)
+                entry = await asyncio.to_thread(self._outbox.reopen_entry, update.entry)
+                update.entry = entry or update.entry
+            await backoff.sleep()
+
+    async def _query_outcome(self, update: PendingUpdate) -> Outcome | None:
+        """Let the leader judge an update whose blocks the profile lacks, as after a restore."""
+        request = SubmitRequest(declaration=update.entry.declaration)
+        status = await self._leader.call(SUBMIT_UPDATE, request)
+        if status.refusal:
+            raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)
+        return status.outcome
+
+    async def _attempt_update(
+        self,
+        update: PendingUpdate,
+        layout: Layout,
+        on_progress: ProgressCallback,
+        wait_until_stored: Callable[[], Awaitable[None]],
+        duty_cycle: float | None,
+    ) -> Outcome:
+        entry = update.entry
         # The sender's rate counts the bytes of the schema's encoding, and a sample those sent.
         schema_bytes = sum(layout.chunks[i].max_upload_bytes for i in entry.record.checksums)
         sent_bytes, sample = entry.estimate_size(layout), self._selector.sample
         estimated_rate = None
         if sample and sample.predicts_duration(sent_bytes):
             estimated_rate = schema_bytes / sample.estimate_seconds(sent_bytes) or None
-        duty_cycle = None if update.is_resumed else self.duty_cycle_meter.end_interval()
 
         def get_measured_sample() -> RateSample | None:
             rate = sender.bytes_per_second
@@ -166,26 +321,15 @@ class UpdateDelivery:
             estimated_rate,
             wait_until_stored,
             entry.record.checksums,
-            authorize_update,
+            partial(self._authorize_update, update),
             build_telemetry,
+            self._egress.is_rate_allowed,
         )
-        try:
-            authorize_update()
-            await sender.wait_until_accepted()
-            self._selector.sample = get_measured_sample() or self._selector.sample
-            update.accepted_or_done.set()
-            outcome = await sender.wait_until_committed()
-        except (UpdateRefusedError, CorruptOutboxError, PolicyError):
-            await wait_until_stored()
-            self._outbox.remove_entry(entry)
-            raise
-        await wait_until_stored()
-        await asyncio.to_thread(self._outbox.remove_entry, entry)
-        if outcome.blocks_below_threshold:
-            logger.warning(
-                "version %d held blocks %s: their sites are below the example threshold. %s",
-                outcome.version_number,
-                format_names(outcome.blocks_below_threshold),
-                REMEDIES,
-            )
-        return outcome
+        await sender.wait_until_accepted()
+        self._selector.sample = get_measured_sample() or self._selector.sample
+        update.accepted_or_done.set()
+        return await sender.wait_until_committed()
+
+
+def _get_base_number(update: PendingUpdate) -> int:
+    return update.declaration.base.number

@@ -101,6 +101,10 @@ class DeltaEncoder:
             consume(chunk, payload, checksum)
             return None if is_finite else _describe_values(chunk, values, payload.encoding)
 
+        for name, tensor in self._layout.schema.tensors.items():  # an empty one has no chunk
+            is_sent = tensor.block in self._block_names and tensor.kind is not TensorKind.CONSTANT
+            if is_sent and not tensor.element_count and name in self._tensors:
+                self._read_tensor(name)
         # Each tensor is read once, on this thread: the mapping may convert it on access.
         read_tensor = functools.lru_cache(maxsize=1)(self._read_tensor)
         inputs = (
@@ -196,6 +200,8 @@ class DeltaEncoder:
             tensor = np.asarray(self._tensors[name])
         except KeyError:
             detail = f"tensor {name!r} of the declared block {expected.block!r} is missing"
+        except ValueError:
+            detail = f"tensor {name!r} is not a rectangular array; expected shape {expected.shape}"
         else:
             if tensor.shape != expected.shape:
                 detail = f"tensor {name!r} has shape {tensor.shape}; expected {expected.shape}"

@@ -2,13 +2,14 @@
 
 import hashlib
 import json
+import threading
 import weakref
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from blockfed.client.fetch import Profile
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.sites import Declaration, Refusal, Telemetry
 from blockfed.site.budget import BudgetLedger
@@ -28,6 +29,7 @@ class EgressGuard:
         self._directory = site_directory
         self._pinned_profile: Profile | None = None
         self._logged_entries: weakref.WeakSet[OutboxEntry] = weakref.WeakSet()
+        self._log_lock = threading.Lock()  # an upload and a persistence may authorize one entry
 
     def check_profile(self, profile: Profile) -> None:
         if profile != self._pinned_profile:
@@ -55,7 +57,9 @@ class EgressGuard:
         self.check_profile(profile)
         policy_file = self.check_update(entry.record, is_resumed or entry in self._logged_entries)
         policy_file.check_envelope(entry.declaration.envelope)
-        if entry not in self._logged_entries:
+        with self._log_lock:
+            if entry in self._logged_entries:
+                return
             self._append_record(
                 policy_file,
                 kind="update",
@@ -77,12 +81,28 @@ class EgressGuard:
     def authorize_evaluation(self, request: EvaluationRequest) -> EvaluationRequest:
         """Return the request to send, whose counts are rounded."""
         policy_file = PolicyFile(self._directory)
-        counts = policy_file.policy.round_counts(request.example_counts)
-        policy_file.check_metrics(request.metrics)
-        policy_file.check_counts(counts)
-        request = request.replace(example_counts=counts)
+        request = request.replace(
+            example_counts=policy_file.policy.round_counts(request.example_counts)
+        )
+        self.check_evaluation(request, policy_file)
         self._append_record(policy_file, kind="evaluation", evaluation=request)
         return request
+
+    def check_evaluation(
+        self, request: EvaluationRequest, policy_file: PolicyFile | None = None
+    ) -> EvaluationRequest:
+        """Return `request` if the policy still allows it. Call this before each attempt."""
+        policy_file = policy_file or PolicyFile(self._directory)
+        policy_file.check_metrics(request.metrics)
+        policy_file.check_counts(request.example_counts)
+        return request
+
+    def is_rate_allowed(self) -> bool:
+        try:
+            names = PolicyFile(self._directory).policy.allowed_telemetry
+        except ConfigurationError:
+            return False
+        return names is None or "link_rate" in names
 
     def build_telemetry(
         self, declaration: Declaration, duty_cycle: float | None, link_rate: float | None

@@ -19,7 +19,7 @@ from blockfed.errors import BlockfedError
 from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Record
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.sites import Declaration, Refusal
-from blockfed.storage.files import sync_directory
+from blockfed.storage.files import acquire_file_lock, sync_directory
 
 EGRESS_LOG_FILE_NAME = "egress.jsonl"
 INITIAL_DIGEST = "0" * 64
@@ -49,6 +49,8 @@ class LogLine(NamedTuple):
     number: int  # from 1
     digest: str  # of the chain up to and including this line
     record: EgressRecord | None  # None: the line is incomplete
+    # What an incomplete line still says. Cutting off a record's digest leaves the chain intact.
+    partial_record: EgressRecord | None = None
 
 
 def append_record(site_directory: Path, record: EgressRecord) -> None:
@@ -58,7 +60,7 @@ def append_record(site_directory: Path, record: EgressRecord) -> None:
         descriptor = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
         with open(descriptor, "r+b", buffering=0) as file:
             # On NFS, the lock also refreshes the cached size, without which O_APPEND overwrites.
-            fcntl.flock(file, fcntl.LOCK_EX)
+            acquire_file_lock(file)
             try:
                 digest, separator = _read_chain_end(file)
                 if digest == INITIAL_DIGEST:  # before any content, so no later writer skips it
@@ -92,7 +94,7 @@ def read_log(site_directory: Path) -> Iterator[LogLine]:
                     f"{path}: the hash chain breaks at line {number}; that line was changed, or "
                     "one before it was removed, inserted or damaged"
                 )
-            yield LogLine(number, digest, record)
+            yield LogLine(number, digest, record, None if record else _parse_body(body))
 
 
 def _extend_chain(digest: str, content: bytes) -> str:
@@ -108,6 +110,13 @@ def _parse_line(line: bytes) -> tuple[bytes, str, EgressRecord | None]:
         return match[1], match[2].decode(), EgressRecord.decode_tolerantly(line)
     except ValidationError:  # a power loss can keep the end of a line without its start
         return line, "", None
+
+
+def _parse_body(body: bytes) -> EgressRecord | None:
+    try:
+        return EgressRecord.decode_tolerantly(body + b"}")
+    except ValidationError:
+        return None
 
 
 def _read_chain_end(file: BinaryIO) -> tuple[str, bytes]:

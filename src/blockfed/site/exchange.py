@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -40,15 +41,11 @@ def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
         )
     if trained_id not in (None, base_id):
         raise ConfigurationError(f"{trained_path} records another base version than {base_path}")
-    if (
-        base_path
-        and not trained_id
-        and _read_write_time(base_path) > _read_write_time(trained_path)
-    ):
+    if base_path and (paths := _list_older_shards(trained_path, base_path)):
         raise ConfigurationError(
-            f"{base_path} was written after {trained_path}, so a later fetch may have replaced the "
+            f"{base_path} was written after {paths[0]}, so a later fetch may have replaced the "
             "base, and the update would revert the versions in between; pass the file that "
-            f"training started from, or if this is that file, run `touch {trained_path}`"
+            f"training started from, or if this is that file, run `touch {shlex.join(paths)}`"
         )
     return base_id
 
@@ -63,9 +60,14 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
         # The encoder reports the names that the schema lacks.
         self._names = {name: name for name in sorted(set(self._file) - set(matches.values()))}
         self._names |= {key: name for key, name in matches.items() if key in schema.tensors}
+        for alias in sorted(aliases & matches.keys()):  # a saver keeps any one name of a tie
+            self._names.setdefault(schema.file_metadata[alias], matches[alias])
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         return self._file[self._names[name]]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._names
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._names)
@@ -74,10 +76,14 @@ class TrainedFile(Mapping[str, NDArray[Any]]):
         return len(self._names)
 
 
-def _read_write_time(path: Path) -> int:
-    """Overwriting a file does not change the modification time of its directory."""
-    paths = [path, *path.iterdir()] if path.is_dir() else [path]
-    return max(path.stat().st_mtime_ns for path in paths)
+def _list_older_shards(trained_path: Path, base_path: Path) -> list[str]:
+    """Return the files with trained values that record no base, and are older than `base_path`."""
+    base_time = max(path.stat().st_mtime_ns for path in Checkpoint(base_path).shard_metadata)
+    return [
+        str(path)
+        for path, metadata in Checkpoint(trained_path).shard_metadata.items()
+        if BASE_VERSION_KEY not in metadata and path.stat().st_mtime_ns < base_time
+    ]
 
 
 def read_version_id(path: Path) -> VersionId | None:

@@ -33,6 +33,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site.delta import DeltaEncoder, find_largest_tensor
+from blockfed.site.masked_update_ids import assign_update_id
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
 from blockfed.transport.leader import LeaderClient
 
@@ -63,6 +64,7 @@ class UpdateMask:
                 f"the mask service has not registered site {parameters.site!r}; send the output of "
                 "`blockfed site mask-setup` to the organization that runs it"
             )
+        self._directory = site_directory
         self._parameters = parameters
         self._weight_limit = min(parameters.weight_limit, parameters.weight_capacity)
         self._base_number = base_number
@@ -109,6 +111,10 @@ class UpdateMask:
         key = hmac.digest(self._signing_key.private_bytes_raw(), b"blockfed update ID", "sha256")
         message = f"{content_id} {self._policy.min_contributors} {parameters}".encode()
         return hmac.digest(key, message, "sha256").hex()[:32]
+
+    def assign_update_id(self, content_id: str) -> str:
+        """Like `derive_update_id`, but a retry keeps its ID if the parameters have changed."""
+        return assign_update_id(self._directory, content_id, self.derive_update_id(content_id))
 
     def attach_envelope(self, layout: Layout, declaration: Declaration) -> Declaration:
         weights = {block: self.compute_weight(n) for block, n in declaration.example_counts.items()}
@@ -174,9 +180,9 @@ class MaskingEncoder(DeltaEncoder):
             self._add_fault(RefusalReason.VALUE_OUT_OF_RANGE, range_faults[min(range_faults)])
 
     def complete_declaration(self, declaration: Declaration) -> Declaration:
-        update_id = self._mask.derive_update_id(declaration.update_id)
         if self.faults:
-            return declaration.replace(update_id=update_id)
+            return declaration.replace(update_id=self._mask.derive_update_id(declaration.update_id))
+        update_id = self._mask.assign_update_id(declaration.update_id)
         if any(map(self._mask.is_weight_limited, declaration.example_counts.values())):
             logger.warning(
                 "update %s has less weight than its example counts: they exceed the site's "

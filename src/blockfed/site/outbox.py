@@ -5,6 +5,7 @@ crash of the process. Once stored, it is `ID.chunks` and `ID.json` and survives 
 """
 
 import contextlib
+import errno
 import json
 import logging
 import os
@@ -15,6 +16,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import numpy as np
+from pydantic import ValidationError
 
 from blockfed.client import chunk_io
 from blockfed.client.file_recycling import (
@@ -31,7 +33,14 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import OMIT_IF_EMPTY, Record, compute_digest
+from blockfed.model.record import (
+    OMIT_IF_EMPTY,
+    OMIT_IF_NONE,
+    Digest,
+    Record,
+    compute_digest,
+    describe_validation_error,
+)
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.sites import Declaration
 from blockfed.site.delta import DeltaEncoder
@@ -43,7 +52,6 @@ from blockfed.storage.files import (
     sync_directory,
     sync_in_background,
 )
-from blockfed.storage.records import read_record
 
 DRAFT_SUFFIX = ".draft"
 LOCK_FILE_NAME = ".lock"
@@ -57,6 +65,10 @@ class CorruptOutboxError(BlockfedError):
     """An update's file changed on disk, so it can no longer be sent."""
 
 
+class _CorruptRecordError(ConfigurationError):
+    """An update's record does not have its digest."""
+
+
 class OutboxRecord(Record):
     format_version: Literal[1] = 1
     declaration: Declaration
@@ -64,16 +76,37 @@ class OutboxRecord(Record):
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
     encodings: dict[int, Encoding] = {}  # likewise; empty before release 0.3.0
     changed_tables: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # for the policy of a resend
+    digest: Annotated[Digest | None, OMIT_IF_NONE] = None  # of the other fields, from 0.3.1
 
 
 class OutboxEntry:
     def __init__(self, record: OutboxRecord, file: ChunkFile) -> None:
         self.declaration = record.declaration
         self.record = record
-        self.file = file
+        self._file: ChunkFile | None = file
+
+    @property
+    def file(self) -> ChunkFile:
+        if (file := self._file) is None:
+            raise OSError(errno.EBADF, f"update {self.declaration.update_id} has ended")
+        return file
+
+    def replace_file(self, file: ChunkFile | None) -> None:
+        """The previous file is closed, and may free its disk space, once no read uses it."""
+        self._file = file
+
+    def matches_layout(self, layout: Layout) -> bool:
+        """False if the update belongs to a model extension that `layout` lacks."""
+        blocks, buffer_only = self.declaration.example_counts, self.declaration.buffer_only_blocks
+        if not blocks.keys() <= layout.blocks.keys():
+            return False
+        chunks = layout.get_trainable_chunks(blocks, buffer_only)
+        return {chunk.index for chunk in chunks} == self.record.checksums.keys()
 
     def estimate_size(self, layout: Layout, precision: Encoding = Encoding.FLOAT32) -> int:
         """Return the bytes of the payloads, as they are or in a lower `precision`."""
+        if not self.matches_layout(layout):
+            return sum(self.record.sizes.values())
         limits = {i: layout.chunks[i].get_payload_size(precision) for i in self.record.checksums}
         return sum(min(self.record.sizes.get(i, limit), limit) for i, limit in limits.items())
 
@@ -117,7 +150,7 @@ class Outbox:
         uncompressed_checksums, encodings = {}, {}
         is_compressed = not is_size_fixed and encoder.encoding is not Encoding.MASKED
         file = open_locked_file(temporary_path, os.O_RDWR | os.O_CREAT)
-        delete_draft = weakref.finalize(file, _delete_draft, temporary_path)
+        delete_draft = weakref.finalize(file, _delete_own_draft, temporary_path, os.getpid())
 
         def write_chunk(chunk: Chunk, payload: Payload, uncompressed_checksum: int) -> None:
             index = chunk.index
@@ -175,6 +208,7 @@ class Outbox:
             encodings=encodings,
             changed_tables=changed_tables,
         )
+        record = record.replace(digest=_compute_record_digest(record.encode()))
         if not encoder.faults:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
         return OutboxEntry(record, file), temporary_path
@@ -198,6 +232,17 @@ class Outbox:
     def discard_draft(self, temporary_path: Path) -> None:
         _delete_draft(temporary_path)
 
+    def reopen_entry(self, entry: OutboxEntry) -> OutboxEntry | None:
+        """Return the update as it is stored now: `entry`, unless its record was replaced."""
+        try:
+            stored = _open_entry(self._get_path(entry))
+        except (OSError, ConfigurationError):
+            return None
+        if stored.record != entry.record:
+            return stored
+        entry.replace_file(stored.file)
+        return entry
+
     def load_entries(self) -> list[OutboxEntry]:
         """Return the stored updates, oldest base first, and delete what a crash left behind."""
         for path in sorted(self._directory.glob(f"*{DRAFT_SUFFIX}")):
@@ -209,6 +254,9 @@ class Outbox:
                 if path.suffix == ".json":
                     try:
                         entries.append(_open_entry(path))
+                    except _CorruptRecordError as error:
+                        logger.error("%s, and is deleted; submit the update again", error)
+                        _delete_entry(path)
                     except ConfigurationError as error:
                         logger.error("skipping an update in the outbox: %s", error)
                 elif (
@@ -222,9 +270,7 @@ class Outbox:
 
     def remove_entry(self, entry: OutboxEntry) -> None:
         """Delete `entry`, whose chunks can no longer be read."""
-        path = self._get_path(entry)
-        path.unlink(missing_ok=True)
-        recycle_file(path.with_suffix(".chunks"))
+        _delete_entry(self._get_path(entry))
         unlock_file(entry.file)
 
     def _store_draft(self, entry: OutboxEntry, temporary_path: Path) -> None:
@@ -246,7 +292,7 @@ class Outbox:
         temporary_path = path.with_suffix(TEMPORARY_SUFFIX)
         if not is_file_locked(temporary_path):
             file = open_locked_file(temporary_path, os.O_RDONLY)
-            entry = OutboxEntry(read_record(path, OutboxRecord), file)
+            entry = OutboxEntry(_read_record(path), file)
             if self._get_path(entry).exists():
                 _delete_draft(temporary_path)
             else:
@@ -258,14 +304,43 @@ class Outbox:
 
 def _open_entry(path: Path) -> OutboxEntry:
     file = open_locked_file(path.with_suffix(".chunks"), os.O_RDONLY)
-    return OutboxEntry(read_record(path, OutboxRecord), file)
+    return OutboxEntry(_read_record(path), file)
+
+
+def _read_record(path: Path) -> OutboxRecord:
+    content = path.read_bytes()
+    try:
+        record = OutboxRecord.decode(content)
+    except ValidationError as error:
+        raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
+    if record.digest not in (None, _compute_record_digest(content)):
+        raise _CorruptRecordError(f"{path} is corrupt")
+    return record
+
+
+def _compute_record_digest(content: bytes) -> Digest:
+    """Hash the stored fields, because a later release may encode the same record with others."""
+    return compute_digest(
+        json.dumps(json.loads(content) | {"digest": None}, sort_keys=True).encode()
+    )
 
 
 def _is_stored_in_other_encoding(entry: OutboxEntry, path: Path) -> bool:
     with contextlib.suppress(FileNotFoundError, ConfigurationError):
         if path.with_suffix(".chunks").exists():
-            return read_record(path, OutboxRecord).checksums != entry.record.checksums
+            return _read_record(path).checksums != entry.record.checksums
     return False
+
+
+def _delete_entry(path: Path) -> None:
+    path.unlink(missing_ok=True)
+    recycle_file(path.with_suffix(".chunks"))
+
+
+def _delete_own_draft(temporary_path: Path, process_id: int) -> None:
+    """A forked child inherits the draft's finalizer."""
+    if os.getpid() == process_id:
+        _delete_draft(temporary_path)
 
 
 def _delete_draft(temporary_path: Path) -> None:

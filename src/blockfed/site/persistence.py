@@ -81,8 +81,10 @@ class UpdatePersister:
                 raise TimeoutError(f"no progress for {timeout:.0f} s: {cause}")
 
     async def _send_update(self) -> None:
-        declaration = self._entry.declaration
         profile = await self._get_profile()
+        declaration = self._entry.declaration
+        if not self._entry.matches_layout(profile.layout):
+            await asyncio.Event().wait()  # for the sender's outcome, or the outage's timeout
         poll_seconds = self._leader.poll_seconds if profile.feature_level >= 2 else POLL_SECONDS
         chunks = profile.layout.get_trainable_chunks(
             declaration.example_counts, declaration.buffer_only_blocks
@@ -93,7 +95,8 @@ class UpdatePersister:
             request = PersistRequest(
                 declaration=declaration, completion=completion, poll_seconds=poll_seconds
             )
-            status, completion = await self._leader.call(PERSIST_UPDATE, request), None
+            status = await self._leader.call(PERSIST_UPDATE, request, None, self._authorize_request)
+            completion = None
             if status.is_durable:
                 return
             if status.is_waiting:
@@ -102,6 +105,11 @@ class UpdatePersister:
                 completion = Completion(upload_id=status.plan.grant.upload_id, checksum=checksum)
             else:
                 await backoff.sleep()
+
+    async def _authorize_request(self, request: PersistRequest) -> PersistRequest:
+        if not self._accepted.is_set():  # the policy may have changed during an outage
+            await self._get_profile()
+        return request
 
     async def _send_missing_chunks(self, plan: UploadPlan, chunks: list[Chunk]) -> bool:
         self._progress_count += self._accepted.is_set()  # the cluster can still commit the update

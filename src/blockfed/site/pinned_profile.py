@@ -6,20 +6,29 @@ A dry run reads the rest of the profile from the same file.
 
 from collections import defaultdict
 from pathlib import Path
+from typing import Annotated
 
 from blockfed.client.fetch import Profile
 from blockfed.model.layout import Layout
-from blockfed.model.record import Digest, Record
+from blockfed.model.record import OMIT_IF_EMPTY, Digest, Record
 from blockfed.model.schema import Schema, SchemaExtension, format_names
+from blockfed.site.highest_version import read_highest_version
 from blockfed.site.policy import PolicyError
+from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
 PROFILE_FILE_NAME = "profile.json"
 
 
+class SchemaChangeError(PolicyError):
+    """The servers' schema differs from the pinned one. That withdraws no pending update."""
+
+
 class _StoredProfile(Record):
     pinned_schema: Schema
     extensions: tuple[SchemaExtension, ...] = ()
+    # A restore has removed them. Else a server could append a private block again, as a shared one.
+    lost_extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
     schema_digest: Digest
     modalities: tuple[str, ...]
     feature_level: int
@@ -28,7 +37,11 @@ class _StoredProfile(Record):
     is_masked: bool
 
 
-_COPIED_FIELDS = _StoredProfile.model_fields.keys() - {"pinned_schema", "extensions"}
+_COPIED_FIELDS = _StoredProfile.model_fields.keys() - {
+    "pinned_schema",
+    "extensions",
+    "lost_extensions",
+}
 
 
 def read_pinned_profile(site_directory: Path) -> Profile | None:
@@ -39,37 +52,64 @@ def read_pinned_profile(site_directory: Path) -> Profile | None:
     return Profile(Layout(stored.pinned_schema, stored.extensions), **fields)
 
 
-def pin_profile(site_directory: Path, profile: Profile) -> None:
-    """Store `profile`, or raise `PolicyError` if its schema changes a pinned block."""
+def pin_profile(site_directory: Path, profile: Profile, version_number: int | None = None) -> None:
+    """Pin the schema of `profile`, or raise `SchemaChangeError` if it changes a pinned tensor.
+
+    With `version_number`, the other fields are as of that version or later. They then replace the
+    stored ones, unless the site has seen a higher version.
+    """
     path, layout = site_directory / PROFILE_FILE_NAME, profile.layout
     fields = {name: getattr(profile, name) for name in _COPIED_FIELDS}
     received = _StoredProfile(
         pinned_schema=layout.initial_schema, extensions=layout.extensions, **fields
     )
-    stored = read_record(path, _StoredProfile) if path.exists() else None
-    if stored == received:
+    if path.exists() and read_record(path, _StoredProfile) == received:
         return
-    if stored:
-        pinned, schema = Layout(stored.pinned_schema, stored.extensions).schema, layout.schema
-        pinned_blocks, blocks = _describe_blocks(pinned), _describe_blocks(schema)
-        # Another process may have pinned an extension that this one has not received yet.
-        is_older = blocks.keys() < pinned_blocks.keys()
-        names = blocks if is_older else pinned_blocks
-        changed_blocks = {name for name in names if blocks.get(name) != pinned_blocks[name]}
-        removed_tables = pinned.lookup_tables.keys() - schema.lookup_tables.keys()
-        changed_blocks.update(schema.tensors[n].block for n in removed_tables & set(schema.tensors))
-        if changed_blocks:
-            raise PolicyError(
+    with hold_file_lock(path.with_suffix(".lock")):
+        seen = read_highest_version(site_directory)
+        if not path.exists():
+            write_record(path, received)
+            return
+        stored = read_record(path, _StoredProfile)
+        if changed_blocks := _find_changed_blocks(stored, layout.schema):
+            raise SchemaChangeError(
                 f"the servers' schema changes the blocks {format_names(changed_blocks)}, which "
                 f"{path} pins; nothing was sent. A federation can only append blocks, so ask the "
                 "operator for the cause. To accept the new schema, delete that file"
             )
-        if is_older:
-            return
-    write_record(path, received)
+        extensions = layout.extensions
+        # Another process may have pinned an extension that this one has not received yet.
+        if extensions == stored.extensions[: len(extensions)]:
+            extensions = stored.extensions
+        earlier_extensions = *stored.lost_extensions, *stored.extensions
+        is_current = version_number is not None and (seen is None or seen.number <= version_number)
+        merged = (received if is_current else stored).replace(
+            pinned_schema=layout.initial_schema,
+            extensions=extensions,
+            lost_extensions=tuple(e for e in earlier_extensions if e not in extensions),
+        )
+        if merged != stored:
+            write_record(path, merged)
 
 
-def _describe_blocks(schema: Schema) -> dict[str, list[object]]:
+def _find_changed_blocks(stored: _StoredProfile, schema: Schema) -> set[str]:
+    """An appended block may be absent, but none of its tensors may return in another block."""
+    blocks = _describe_blocks(schema)
+    changed_blocks = {block.name for block in stored.pinned_schema.blocks} - blocks.keys()
+    extensions = *stored.extensions, *stored.lost_extensions
+    pinned_parts: list[Schema | SchemaExtension] = [stored.pinned_schema, *extensions]
+    for pinned in pinned_parts:
+        for name, description in _describe_blocks(pinned).items():
+            if blocks.get(name, description) != description:
+                changed_blocks.add(name)
+        for name in pinned.tensors.keys() & schema.tensors.keys():
+            is_table_removed = name in pinned.lookup_tables and name not in schema.lookup_tables
+            if is_table_removed or schema.tensors[name].block != pinned.tensors[name].block:
+                changed_blocks.add(pinned.tensors[name].block)
+    return changed_blocks
+
+
+def _describe_blocks(schema: Schema | SchemaExtension) -> dict[str, list[object]]:
     """Return what decides the values that leave the site, by block."""
     blocks: dict[str, list[object]] = defaultdict(list)
     for block in schema.blocks:

@@ -11,8 +11,8 @@ from typing import Any
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
-from blockfed.concurrency import cancel_tasks, run_all
-from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.concurrency import cancel_tasks
+from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
@@ -34,7 +34,9 @@ from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.masking import fetch_masking_parameters
+from blockfed.site.missing_base import create_base_error
 from blockfed.site.outbox import Outbox, OutboxEntry
+from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.policy import PolicyError, read_policy, write_default_policy
 from blockfed.site.precision import PrecisionSelector, list_precisions
 from blockfed.site.update_builder import UpdateBuilder
@@ -64,36 +66,34 @@ class Site:
             read_policy(directory)  # marks a policy with limits as required
         self._ledger: BudgetLedger | None = None
         self._profile: Profile | None = None
+        self._fetched_number = -1  # the highest version that this client has fetched
         self._fetcher: VersionFetcher | None = None
         self._selector = PrecisionSelector(leader)
         self._delivery = UpdateDelivery(
+            directory,
             leader,
             self._outbox,
             self._egress,
             self._selector,
             self.get_profile,
-            lambda: self._profile,
+            self._refresh_profile,
         )
         self.pending_updates = self._delivery.pending_updates
         self.duty_cycle_meter = self._delivery.duty_cycle_meter
 
     async def resume_updates(self) -> None:
-        for entry in self._outbox.load_entries():
-            self._delivery.start_update(entry, None)
+        await self._delivery.resume_updates()
 
     async def persist_updates(self) -> bool:
         """Return True once no accepted or resumed update needs this process any longer."""
-        updates = self.pending_updates.values()
-        updates_to_persist = [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
-        return all(await run_all(map(self._delivery.persist_update, updates_to_persist)))
+        return await self._delivery.persist_updates()
 
     async def close(self) -> None:
         await cancel_tasks(update.task for update in self.pending_updates.values())
 
     async def get_profile(self) -> Profile:
         if self._profile is None:
-            profile = await fetch_profile(self._leader)
-            self._egress.check_profile(profile)
+            profile = await self._fetch_profile()
             self._profile = self._profile or profile  # a concurrent fetch may have a newer one
             self._on_layout(self._profile.layout)
         return self._profile
@@ -138,26 +138,24 @@ class Site:
             )
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
-                continue
-            self._egress.check_profile(profile)
-            attestation = self._leader.attestation
-            # A concurrent fetch, even by another process, may have exposed a higher version.
-            if await asyncio.to_thread(record_version, self._directory, version, attestation):
+            elif await asyncio.to_thread(self._record_fetch, profile, version):
+                self._fetched_number = max(self._fetched_number, version.number)
                 block_names = select_blocks(layout)
                 return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+            cache.close_files()
 
     async def reopen_version(
         self, version: VersionId, on_progress: ProgressCallback | None = None
     ) -> Version:
         """Return the site's blocks of a version that it fetched earlier, as an update's base."""
         seen = read_highest_version(self._directory)
-        unknown_base = UpdateRefusedError(
+        is_seen = seen is not None and version.number <= seen.number
+        refusal = UpdateRefusedError(
             RefusalReason.UNKNOWN_BASE_VERSION,
             f"this site never fetched version {version.number} with digest {version.digest}",
         )
-        if seen is None or version.number > seen.number:
-            raise unknown_base
-        profile = await self.get_profile()
+        await self.get_profile()
+        profile = await self._adopt_stored_profile(version.number)
 
         def select_blocks(layout: Layout) -> list[str]:
             return layout.get_permitted_blocks(profile.modalities)
@@ -172,10 +170,17 @@ class Site:
                     cache, select_blocks, number=version.number, on_progress=on_progress
                 )
             except VersionUnavailableError as error:
-                detail = f"{error}; fetch the latest version and retrain"
-                raise UpdateRefusedError(RefusalReason.STALE_BASE_VERSION, detail) from None
-        if actual != version or manifest.number != version.number:
-            raise unknown_base
+                if is_seen:
+                    detail = f"{error}; fetch the latest version and retrain"
+                    refusal = UpdateRefusedError(RefusalReason.STALE_BASE_VERSION, detail)
+                manifest = None
+        if manifest is None or actual != version or manifest.number != version.number:
+            cache.close_files()
+            raise await create_base_error(self._directory, self._leader, version, refusal)
+        if not is_seen:  # the site has lost its record of the highest version
+            await asyncio.to_thread(
+                record_version, self._directory, version, self._leader.attestation
+            )
         layout = profile.layout.select_extensions(manifest.extensions)
         newest_layout = self._select_newest_layout(layout, version.number)
         self._profile = replace(await self.get_profile(), layout=newest_layout)
@@ -195,7 +200,10 @@ class Site:
         is_cancelled: Callable[[], bool] | None = None,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
-        profile = await run_until_cancelled(self.get_profile(), is_cancelled)
+        await run_until_cancelled(self.get_profile(), is_cancelled)
+        if base.file is None:
+            base = await run_until_cancelled(self.reopen_version(base.id), is_cancelled)
+        profile = await self._adopt_stored_profile(base.number, base.block_revisions)
         layout = profile.layout
         builder = UpdateBuilder(
             self._directory,
@@ -215,8 +223,6 @@ class Site:
 
         async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
             nonlocal base
-            if base.file is None:
-                base = await run_until_cancelled(self.reopen_version(base.id), is_cancelled)
             try:
                 encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
             except CorruptBaseError as error:
@@ -232,21 +238,24 @@ class Site:
         precisions = [Encoding.MASKED] if masking else list_precisions(profile)
         entry, temporary_path = await write_draft(precision := precisions[0])
         sizes = {other: entry.estimate_size(layout, other) for other in precisions}
-        if len(set(sizes.values())) > 1:
-            with contextlib.suppress(UpdateCancelledError):  # the draft is stored as it is
-                selection = self._selector.select_precision(sizes)
-                precision = await run_until_cancelled(selection, is_cancelled)
-        if precision is not precisions[0]:
-            await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
-            entry, temporary_path = await write_draft(precision)
         try:
+            if len(set(sizes.values())) > 1:
+                with contextlib.suppress(UpdateCancelledError):  # the draft is stored as it is
+                    selection = self._selector.select_precision(sizes)
+                    precision = await run_until_cancelled(selection, is_cancelled)
+            if precision is not precisions[0]:
+                entry.replace_file(None)
+                await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
+                entry, temporary_path = await write_draft(precision)
+            await self._delivery.resume_updates(below_base=base.number)
             if self._ledger:
                 await asyncio.to_thread(self._ledger.record_update, entry.declaration.update_id)
             if masking:  # the log has to name the stored mask, which a retry's draft lacks
                 self._egress.check_update(entry.record)
             elif entry.declaration.update_id not in self.pending_updates:  # a retry sends nothing
                 await asyncio.to_thread(self._egress.authorize_update, profile, entry)
-        except BlockfedError:
+        except BaseException:
+            entry.replace_file(None)
             self._outbox.discard_draft(temporary_path)
             raise
         # The upload overlaps the sync, but reports its completion only after it.
@@ -260,16 +269,55 @@ class Site:
         return update
 
     async def report_evaluation(self, request: EvaluationRequest) -> None:
-        request = self._egress.authorize_evaluation(request)
-        if refusal := (await self._leader.call(REPORT_EVALUATION, request)).refusal:
+        request = await asyncio.to_thread(self._egress.authorize_evaluation, request)
+
+        async def check_request(request: EvaluationRequest) -> EvaluationRequest:
+            return await asyncio.to_thread(self._egress.check_evaluation, request)
+
+        reply = await self._leader.call(REPORT_EVALUATION, request, None, check_request)
+        if refusal := reply.refusal:
             raise UpdateRefusedError(refusal.reason, refusal.detail)
 
     def describe_wait(self) -> str | None:
         """Return the last reason why an operation could not proceed."""
-        senders = [update.sender for update in self.pending_updates.values() if update.sender]
+        updates = self.pending_updates.values()
+        senders = [update.sender for update in updates if update.sender]
         errors = [owner.last_error for owner in (self._fetcher, *senders) if owner]
-        causes = [*filter(None, errors), *(f"the update is {sender.state}" for sender in senders)]
+        causes = [
+            *filter(None, [*errors, *(update.wait_cause for update in updates)]),
+            *(f"the update is {sender.state}" for sender in senders),
+        ]
         return str(causes[0]) if causes else None
+
+    async def _fetch_profile(self) -> Profile:
+        seen = read_highest_version(self._directory)
+        profile = await fetch_profile(self._leader)
+        await asyncio.to_thread(pin_profile, self._directory, profile, seen.number if seen else -1)
+        return profile
+
+    async def _refresh_profile(self) -> Profile:
+        self._profile = await self._fetch_profile()
+        return self._profile
+
+    async def _adopt_stored_profile(
+        self, base_number: int, block_names: Collection[str] = ()
+    ) -> Profile:
+        """Return the profile for an update's base, which another client may have fetched."""
+        if base_number > self._fetched_number:
+            stored = await asyncio.to_thread(read_pinned_profile, self._directory)
+            if stored and base_number > self._fetched_number:
+                layout = (await self.get_profile()).layout
+                has_blocks = layout.blocks.keys() >= set(block_names)
+                self._profile = replace(stored, layout=layout) if has_blocks else stored
+        return await self.get_profile()
+
+    def _record_fetch(self, profile: Profile, version: VersionId) -> bool:
+        """Return False if a concurrent fetch, even another process's, has exposed a higher one."""
+        self._egress.check_profile(profile)
+        if not record_version(self._directory, version, self._leader.attestation):
+            return False
+        pin_profile(self._directory, profile, version.number)
+        return True
 
     async def _prepare_privacy(self, profile: Profile) -> MaskingParameters | None:
         """Read what a masked or differentially private update needs from the leader."""

@@ -12,8 +12,9 @@ from blockfed.errors import BlockfedError
 from blockfed.model.codec import Encoding
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.sites import MaskingParameters, Metrics
-from blockfed.site.counts import validate_step_count, validate_trained_counts
+from blockfed.site.counts import derive_trained_counts, validate_step_count, validate_trained_counts
 from blockfed.site.delta import DeltaEncoder
+from blockfed.site.frozen_statistics import find_changed_variances, validate_frozen_statistics
 from blockfed.site.masking import MaskingEncoder, UpdateMask
 from blockfed.site.outbox import Outbox, OutboxEntry
 from blockfed.site.policy import PolicyFile, find_changed_tables
@@ -39,7 +40,11 @@ class UpdateBuilder:
         self._directory, self._profile, self._tensors = site_directory, profile, tensors
         self._buffer_only_blocks, self._lookup_tables = buffer_only_blocks, lookup_tables
         self._policy_file = PolicyFile(site_directory)
-        trained_counts = validate_trained_counts(profile.layout.schema, trained_counts or {})
+        schema = profile.layout.schema
+        if not trained_counts and example_counts.keys() & profile.frozen_blocks:
+            # The declaration omits a frozen block's count, which may be that of the reports.
+            trained_counts = derive_trained_counts(schema, profile.modalities, example_counts)
+        trained_counts = validate_trained_counts(schema, trained_counts or {})
         self._trained_counts = self._policy_file.policy.round_counts(trained_counts)
         self._policy_file.check_counts(self._trained_counts)  # declared from feature level 2 only
         self._example_counts = self._policy_file.policy.round_counts(example_counts)
@@ -61,6 +66,7 @@ class UpdateBuilder:
             layout, base, self._tensors, sent_blocks or counts, self._lookup_tables
         )
         self._policy_file.check_lookup_tables(changed_tables)
+        validate_frozen_statistics(find_changed_variances(layout, base, self._tensors))
         arguments = layout, base, self._tensors, counts, self._buffer_only_blocks
         mask = masking and UpdateMask(self._directory, masking, base.number, profile.schema_digest)
         encoder = MaskingEncoder(mask, *arguments) if mask else DeltaEncoder(*arguments, precision)

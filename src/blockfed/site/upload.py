@@ -72,8 +72,10 @@ class UpdateSender:
         bytes_per_second: float | None = None,
         before_completion: Callable[[], Awaitable[None]] | None = None,
         checksums: Mapping[int, int] | None = None,  # by chunk index, if `source` verifies them
-        before_upload: Callable[[], object] = lambda: None,  # may raise, to prevent a resend
+        # It runs until the declaration has arrived and before each upload, and may raise.
+        authorize_update: Callable[[], Awaitable[object]] | None = None,
         build_telemetry: Callable[[], Telemetry | None] = lambda: None,
+        is_rate_allowed: Callable[[], bool] = lambda: True,
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -81,7 +83,9 @@ class UpdateSender:
         self._leader = leader
         self._source = source
         self._before_completion = before_completion
-        self._before_upload = before_upload
+        self._authorize_update = authorize_update
+        self._is_rate_allowed = is_rate_allowed
+        self._is_declared = False
         self._build_telemetry = build_telemetry
         self._chunks = layout.get_trainable_chunks(
             source.declaration.example_counts, source.declaration.buffer_only_blocks
@@ -135,15 +139,16 @@ class UpdateSender:
                 unreachable_workers=tuple(unreachable_workers),
                 telemetry=telemetry if completion else None,
             )
-            status = await self._leader.call(SUBMIT_UPDATE, request)
-            self.state, unreachable_workers = status.state, []
+            status = await self._leader.call(SUBMIT_UPDATE, request, None, self._authorize_request)
+            self.state, self._is_declared, unreachable_workers = status.state, True, []
             if status.refusal:
                 raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)
             if status.outcome or status.state is UpdateState.ACCEPTED:
                 self._outcome = status.outcome
                 return
             if status.plan:
-                self._before_upload()
+                if self._authorize_update:
+                    await self._authorize_update()
                 open_streams: OpenStreams = {}
                 with short_switch_interval:
                     completion = await run_until_first(
@@ -155,6 +160,11 @@ class UpdateSender:
                 elif self._before_completion:
                     await self._before_completion()
                 telemetry = self._build_telemetry() if status.plan.feature_level >= 2 else None
+
+    async def _authorize_request(self, request: SubmitRequest) -> SubmitRequest:
+        if self._authorize_update and not self._is_declared:
+            await self._authorize_update()
+        return request if self._is_rate_allowed() else request.replace(upload_bytes_per_second=None)
 
     async def _upload_chunks(
         self, plan: UploadPlan, open_streams: OpenStreams, unreachable: list[Address]
@@ -213,8 +223,9 @@ class UpdateSender:
             sent_bytes = self._progress.completed_bytes
             await asyncio.sleep(STALL_CHECK_SECONDS * self._leader.load_factor)
             if self._progress.completed_bytes == sent_bytes:
+                timeout = STALL_CHECK_TIMEOUT_SECONDS * self._leader.load_factor
                 status = await self._leader.call(
-                    SUBMIT_UPDATE, request, STALL_CHECK_TIMEOUT_SECONDS * self._leader.load_factor
+                    SUBMIT_UPDATE, request, timeout, self._authorize_request
                 )
                 new_plan = status.plan or plan
                 if new_plan.routing != plan.routing:

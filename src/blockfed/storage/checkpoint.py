@@ -32,6 +32,7 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
     def __init__(self, path: Path) -> None:
         self._files: dict[str, ModelFile | StateDictFile] = {}  # by tensor name
         self.metadata: dict[str, str] = {}
+        self.shard_metadata: dict[Path, Mapping[str, str]] = {}  # of every file that is read
         paths_by_tensor: dict[str, Path] = {}
         for shard_path, expected_names in _list_shards(path).items():
             file = (StateDictFile if is_state_dict_file(shard_path) else ModelFile)(shard_path)
@@ -46,6 +47,7 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
                         f"tensor {name!r} is in two shards: {other_path} and {shard_path}"
                     )
                 self._files[name] = file
+            self.shard_metadata[shard_path] = file.metadata
             for key, value in file.metadata.items():
                 if self.metadata.setdefault(key, value) != value and key.startswith("blockfed."):
                     raise ConfigurationError(f"the shards of {path} differ in metadata key {key!r}")

@@ -18,7 +18,8 @@ class ChunkFile:
 
     def __init__(self, descriptor: int, close: Callable[[int], None] = os.close) -> None:
         self.descriptor = descriptor
-        weakref.finalize(self, close, descriptor)
+        # At the interpreter's exit, transfers still run, and another file could get this number.
+        weakref.finalize(self, close, descriptor).atexit = False
 
     @classmethod
     def create_anonymous(cls, directory: Path) -> Self:

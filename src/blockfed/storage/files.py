@@ -1,12 +1,14 @@
 """Crash-safe file writes."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import IO
 
 from blockfed.storage.direct_io import write_directly
 
@@ -15,6 +17,9 @@ TEMPORARY_SUFFIX = ".tmp"
 # its host, and they then cost up to 4 s per GB. See journal/site-throughput.md.
 WRITE_BYTES = 256 << 10
 BACKGROUND_SYNC_INTERVAL_SECONDS = 0.05
+LOCK_POLL_INTERVAL_SECONDS = 0.005
+
+_thread_state = threading.local()
 
 
 def sync_directory(directory: Path) -> None:
@@ -47,10 +52,31 @@ def sync_in_background(path: Path) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def cancel_lock_waits(cancellation: threading.Event) -> Iterator[None]:
+    """Within the block, `acquire_file_lock` raises OSError once `cancellation` is set."""
+    previous, _thread_state.cancellation = vars(_thread_state).get("cancellation"), cancellation
+    try:
+        yield
+    finally:
+        _thread_state.cancellation = previous
+
+
+def acquire_file_lock(file: IO[bytes]) -> None:
+    """Wait for the exclusive lock of `file`."""
+    cancellation = getattr(_thread_state, "cancellation", None)
+    while cancellation:
+        with contextlib.suppress(BlockingIOError, PermissionError):  # SMB reports the latter
+            return fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if cancellation.wait(LOCK_POLL_INTERVAL_SECONDS):
+            raise OSError(errno.ECANCELED, "the wait for another process's lock was cancelled")
+    return fcntl.flock(file, fcntl.LOCK_EX)
+
+
+@contextlib.contextmanager
 def hold_file_lock(path: Path) -> Iterator[None]:
     """Exclude other processes and threads. The file is created if it is missing."""
     with path.open("ab") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        acquire_file_lock(lock_file)
         try:
             yield
         finally:

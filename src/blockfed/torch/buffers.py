@@ -13,6 +13,7 @@ from torch.nn.utils.spectral_norm import SpectralNorm
 from blockfed.client.derived_buffers import (
     QUANTIZER_MARKER,
     QUANTIZERS_KEY,
+    SPECTRAL_AXES_KEY,
     compute_singular_vectors,
 )
 
@@ -50,6 +51,19 @@ def build_quantizer_metadata(model: nn.Module, tensors: Mapping[str, Tensor]) ->
             elif observer.qscheme in AFFINE_SCHEMES and not hasattr(observer, "histogram"):
                 ranges[prefix] = observer.quant_min, observer.quant_max
     return {QUANTIZERS_KEY: json.dumps(ranges)} if ranges else {}
+
+
+def build_spectral_metadata(model: nn.Module, tensors: Mapping[str, Tensor]) -> dict[str, str]:
+    """Return the output axis of each spectral normalization, which a square weight conceals."""
+    axes = {}  # by the ID of the left vector
+    for module in model.modules():
+        for hook in module._forward_pre_hooks.values():
+            if isinstance(hook, SpectralNorm):
+                axes[id(getattr(module, f"{hook.name}_u"))] = hook.dim
+        if isinstance(module, _SpectralNorm) and hasattr(module, "_u"):
+            axes[id(module._u)] = module.dim
+    named_axes = {name: axes[id(tensor)] for name, tensor in tensors.items() if id(tensor) in axes}
+    return {SPECTRAL_AXES_KEY: json.dumps(named_axes)} if named_axes else {}
 
 
 def _is_quantizer(module: nn.Module) -> bool:

@@ -28,7 +28,7 @@ from blockfed.site.tensor_names import normalize_name
 from blockfed.storage.files import write_file_durably
 from blockfed.torch.adapters import build_adapter_metadata
 from blockfed.torch.arrays import get_dtype_name
-from blockfed.torch.buffers import build_quantizer_metadata
+from blockfed.torch.buffers import build_quantizer_metadata, build_spectral_metadata
 from blockfed.torch.lookup_tables import classify_tables
 from blockfed.torch.naming import find_ties, get_unwrapped_tensors
 from blockfed.torch.statistics import find_pretrained_variances
@@ -77,6 +77,7 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     metadata = aliases | {METADATA_KEY: json.dumps(tables)}
     metadata |= build_adapter_metadata(model, tensors, aliases)
     metadata |= build_quantizer_metadata(model, stored_tensors)
+    metadata |= build_spectral_metadata(model, stored_tensors)
     if has_config := config_path.exists():
         text = config_path.read_text("utf-8-sig")
     else:

@@ -19,6 +19,8 @@ from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.counts import compute_block_counts, list_explicit_blocks
+from blockfed.site.frozen_statistics import validate_frozen_statistics
+from blockfed.site.missing_base import UnknownOutcomeError
 from blockfed.site.outbox import CorruptOutboxError
 from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
 from blockfed.torch.arrays import convert_to_tensor
@@ -32,7 +34,6 @@ from blockfed.torch.private_history import PrivateHistory
 from blockfed.torch.progress import ProgressStore, SavedProgress
 from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.revert_check import RevertCheck
-from blockfed.torch.statistics import validate_frozen_statistics
 from blockfed.torch.storage import PrivateStore
 
 SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
@@ -342,7 +343,12 @@ def log_refusal(base_version: int) -> Iterator[None]:
         if error.reason is RefusalReason.SCHEMA_MISMATCH:
             raise
         logger.warning("the update from version %d was refused: %s", base_version, error)
-    except (CorruptOutboxError, TooFewExamplesError, WithdrawnUpdateError) as error:
+    except (
+        CorruptOutboxError,
+        TooFewExamplesError,
+        UnknownOutcomeError,
+        WithdrawnUpdateError,
+    ) as error:
         logger.warning("the update from version %d was dropped: %s", base_version, error)
 
 

@@ -4,13 +4,12 @@ See journal/overtraining.md.
 """
 
 import contextlib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
-from blockfed.errors import ConfigurationError
-from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.schema import TensorKind
 from blockfed.torch.binding import ModelBinding
 
 
@@ -38,15 +37,6 @@ def get_requested_mode(module: nn.Module) -> bool:
     """Return the mode of the last `train` call, which a frozen layer's `training` does not show."""
     is_frozen = isinstance(module.train, _TrainOverride)
     return vars(module)["train"].requested_mode if is_frozen else module.training
-
-
-def validate_frozen_statistics(changed_constants: Collection[str]) -> None:
-    if names := [name for name in changed_constants if name.split(".")[-1] == "running_var"]:
-        raise ConfigurationError(
-            f"the federation freezes the statistics {format_names(names)}, but they have changed, "
-            "so the trained weights do not fit them and are not sent; keep those layers in "
-            "evaluation mode in every copy, trace or export of the module that trains"
-        )
 
 
 def find_pretrained_variances(model: nn.Module) -> set[int]:

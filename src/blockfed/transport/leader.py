@@ -5,7 +5,7 @@ import contextlib
 import math
 import random
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -62,11 +62,16 @@ class LeaderClient:
         return max(self.poll_seconds / POLL_SECONDS, 1)
 
     async def call(
-        self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
+        self,
+        endpoint: Call[Request, Reply],
+        request: Request,
+        timeout: float | None = None,
+        authorize: Callable[[Request], Awaitable[Request]] | None = None,
     ) -> Reply:
         """Return the leader's reply. Raises permanent errors only, and retries all others.
 
         `timeout` is for each attempt. The default allows for a request that waits.
+        `authorize` runs before each attempt, and returns what may be sent or raises.
         """
         if isinstance(request, WitnessReport):
             request = request.replace(attestation=self.attestation)
@@ -74,10 +79,10 @@ class LeaderClient:
         factor = CALL_TIMEOUT_FACTOR * min(self.load_factor, MAX_TIMEOUT_LOAD_FACTOR)
         timeout = timeout or self.poll_seconds * factor
         if not self._may_relay(endpoint):
-            return await self._call_replicas(endpoint, request, timeout)
+            return await self._call_replicas(endpoint, request, timeout, authorize)
         while True:
             async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
-                reply = await self._call_replicas(endpoint, request, timeout)
+                reply = await self._call_replicas(endpoint, request, timeout, authorize)
                 if isinstance(reply, SiteProfile | VersionOffer):
                     self._watch.is_supported = reply.feature_level >= 2
                 if isinstance(reply, VersionOffer):
@@ -101,11 +106,16 @@ class LeaderClient:
         return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
 
     async def _call_replicas(
-        self, endpoint: Call[Request, Reply], request: Request, timeout: float
+        self,
+        endpoint: Call[Request, Reply],
+        request: Request,
+        timeout: float,
+        authorize: Callable[[Request], Awaitable[Request]] | None,
     ) -> Reply:
         backoff = Backoff(max_seconds=self.load_factor)
         while True:
             for _ in self.replicas:
+                request = await authorize(request) if authorize else request
                 address = self.presumed_leader
                 try:
                     reply = await self._call_replica(address, endpoint, request, timeout)

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.stream import TlsStream
+from blockfed.transport.thread_pool import create_event_loop
 
 Result = TypeVar("Result")
 
@@ -35,7 +36,7 @@ class TransferThread(threading.Thread):
     def __init__(self, network: HttpNetwork) -> None:
         super().__init__(name="blockfed-transfer", daemon=True)
         self.network = network
-        self.loop = asyncio.new_event_loop()
+        self.loop = create_event_loop()
         self.cancelled_transfers: set[asyncio.Future[object]] = set()  # that have not ended yet
         self._stop_requested = asyncio.Event()
         self.start()

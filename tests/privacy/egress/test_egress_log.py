@@ -106,3 +106,13 @@ def test_command_finds_a_truncation_from_an_earlier_digest(tmp_path):
     assert "Records: 3" in summary
     assert result.returncode == 2
     assert "truncated" in result.stderr
+
+
+def test_command_shows_a_record_whose_digest_was_cut_off(tmp_path):
+    (tmp_path / "connection.json").touch()
+    first, second = append_sizes(tmp_path, 1234, 2)
+    (tmp_path / "egress.jsonl").write_bytes(first[: first.rindex(b',"digest"')] + b"\n" + second)
+
+    output = run_blockfed("site", "log", tmp_path).stdout
+
+    assert "1,234 bytes; its digest is missing" in output

@@ -18,6 +18,7 @@ POLLING_SITES_PER_SECOND = 200
 
 
 async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfile:
+    await context.confirm_leadership()
     modalities = await _get_modalities(context, peer)
     return SiteProfile(
         encoded_schema=context.federation.encoded_schema,

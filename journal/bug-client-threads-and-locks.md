@@ -1,0 +1,16 @@
+# Blocked locks and the interpreter's exit broke the client
+
+**Found by** independent tests of the client, by models.
+
+**Symptom.** `blockfed report --timeout 2` hung beside a suspended process. A thread that outlived the main thread got
+`cannot schedule new futures after shutdown`. `exit_timeout=inf` raised `OverflowError`, and `close()` in a destructor
+at the exit hung.
+
+**Cause.** The egress log was locked on the event loop. Python stops its executors before it joins threads, and stops
+daemon threads before it finalizes objects.
+
+**Fix.** The client has its own `ThreadPool`, in which a cancellation ends a wait for a file lock. It runs a job inline
+where Python 3.12.0 to 3.12.2 start no thread at the exit. During finalization, a session counts as closed.
+
+**Test.** `tests/control/test_update_delivery.py`: `test_timeout_expires_while_another_process_holds_the_log`, and
+`test_client_works_while_the_interpreter_exits` in `tests/cluster/test_client_resources.py`.

@@ -1,0 +1,11 @@
+# Malformed tensors got no clear refusal
+
+**Found by** an independent test of the site, by a model.
+
+**Symptom.** A ragged list raised NumPy's `ValueError`, and values for an empty tensor were ignored.
+
+**Cause.** The conversion was unguarded, and an empty tensor has no chunk.
+
+**Fix.** Both are `schema_mismatch`, with the tensor's name.
+
+**Test.** `tests/control/test_update_delivery.py`: `test_malformed_tensor_is_named`.

@@ -1,0 +1,40 @@
+"""`masked-updates.json`: the ID under which each recent masked update was first submitted.
+
+A masked update's ID covers the masking parameters, which a registration can change. Its retry must
+still have the first ID, unless that was refused.
+"""
+
+from pathlib import Path
+
+from blockfed.model.record import Record
+from blockfed.storage.files import hold_file_lock
+from blockfed.storage.records import read_record, write_record
+
+FILE_NAME = "masked-updates.json"
+MAX_ID_COUNT = 256
+
+
+class _UpdateIds(Record):
+    by_content_id: dict[str, str] = {}  # the oldest first
+
+
+def assign_update_id(site_directory: Path, content_id: str, new_id: str) -> str:
+    """Return the ID that `content_id` has, or else store and return `new_id`."""
+    path = site_directory / FILE_NAME
+    with hold_file_lock(path.with_suffix(".lock")):
+        if content_id not in (ids := _read_ids(path)):
+            ids = dict([*ids.items(), (content_id, new_id)][-MAX_ID_COUNT:])
+            write_record(path, _UpdateIds(by_content_id=ids))
+    return ids[content_id]
+
+
+def release_update_id(site_directory: Path, update_id: str) -> None:
+    """Let the content of a refused or withdrawn update be submitted with other parameters."""
+    path = site_directory / FILE_NAME
+    with hold_file_lock(path.with_suffix(".lock")):
+        ids = {key: other for key, other in _read_ids(path).items() if other != update_id}
+        write_record(path, _UpdateIds(by_content_id=ids))
+
+
+def _read_ids(path: Path) -> dict[str, str]:
+    return read_record(path, _UpdateIds).by_content_id if path.exists() else {}

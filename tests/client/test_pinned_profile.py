@@ -1,0 +1,58 @@
+"""`profile.json` keeps every pin, whichever client writes it last."""
+
+import threading
+from dataclasses import replace
+
+import pytest
+
+from blockfed import PolicyError
+from blockfed.client.fetch import Profile
+from blockfed.model.config import BlockConfig
+from blockfed.model.layout import Layout
+from blockfed.model.schema import SchemaExtension
+from blockfed.site import pinned_profile
+from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
+from tests.client.test_file_changes import SCHEMA
+
+
+def build_profile(block_name=None, tensor_name="head.weight", is_private=False):
+    extensions = ()
+    if block_name:
+        block = BlockConfig(name=block_name, tensors=[tensor_name], private=is_private)
+        tensors = {tensor_name: SCHEMA.tensors["weight"].replace(block=block_name)}
+        extensions = (SchemaExtension(version_number=1, blocks=(block,), tensors=tensors),)
+    return Profile(Layout(SCHEMA, extensions), "0" * 64, ())
+
+
+@pytest.mark.parametrize("block_name", ["local", "renamed"])
+def test_lost_extension_stays_pinned_beside_a_new_one(tmp_path, block_name):
+    pin_profile(tmp_path, build_profile("local", is_private=True))
+    pin_profile(tmp_path, build_profile("second", "second.weight"))
+
+    assert "second" in read_pinned_profile(tmp_path).layout.blocks
+    with pytest.raises(PolicyError, match="'local'"):
+        pin_profile(tmp_path, build_profile(block_name))
+
+
+def test_slow_write_does_not_replace_a_newer_profile(tmp_path, monkeypatch):
+    write_record = pinned_profile.write_record
+    newer = threading.Thread(target=pin_profile, args=(tmp_path, build_profile("head")))
+
+    def write_after_newer_client(*arguments):
+        if threading.current_thread() is not newer:
+            newer.start()
+            newer.join(0.5)
+        write_record(*arguments)
+
+    monkeypatch.setattr(pinned_profile, "write_record", write_after_newer_client)
+    pin_profile(tmp_path, build_profile())
+    newer.join()
+
+    assert "head" in read_pinned_profile(tmp_path).layout.blocks
+
+
+def test_client_that_does_not_fetch_keeps_the_stored_settings(tmp_path):
+    pin_profile(tmp_path, build_profile())
+    pin_profile(tmp_path, replace(build_profile("head"), frozen_blocks=("head",)))
+
+    assert read_pinned_profile(tmp_path).frozen_blocks == ()
