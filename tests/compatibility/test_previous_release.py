@@ -1,4 +1,4 @@
-"""The previous release's own sites and servers, together with those of this one."""
+"""The earlier releases' own sites and servers, together with those of this one."""
 
 import os
 import subprocess
@@ -17,8 +17,9 @@ from blockfed.server.cluster.process import NodeProcess
 from blockfed.testing import LocalCluster
 from tests.compatibility import programs
 from tests.compatibility.previous_release import (
-    PREVIOUS_PROTOCOL_VERSION,
-    PREVIOUS_RELEASE,
+    COMMITS,
+    OLDEST_RELEASE,
+    PROTOCOL_VERSIONS,
     write_previous_release,
 )
 from tests.compatibility.programs import TIMEOUT
@@ -33,8 +34,19 @@ blocks = [{ name = "shared", tensors = ["*"] }]
 
 
 @pytest.fixture(scope="module")
-def previous_source(tmp_path_factory):
-    return str(write_previous_release(tmp_path_factory.mktemp("previous")))
+def sources(tmp_path_factory):
+    """The package's directory by earlier release."""
+    return {r: str(write_previous_release(tmp_path_factory.mktemp("source"), r)) for r in COMMITS}
+
+
+@pytest.fixture(params=COMMITS)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def previous_source(sources, release):
+    return sources[release]
 
 
 @pytest.fixture
@@ -72,7 +84,7 @@ class Program:
     ids=["lossless", "int8"],
 )
 def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
-    tmp_path, monkeypatch, previous_source, resources, settings, tolerance
+    tmp_path, monkeypatch, sources, release, previous_source, resources, settings, tolerance
 ):
     weight = np.random.default_rng(0).normal(0, 0.02, programs.ELEMENT_COUNT).astype(np.float32)
     inputs = write_init_inputs(tmp_path, CONFIG + settings, {"weight": weight})
@@ -88,8 +100,10 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
             node = nodes[path.name] = NodeProcess([role, str(path)], path / "log.txt")
             resources.callback(node.kill)
             node.start()
-    for name in programs.SCALES:
-        path, source = tmp_path / "sites" / name, previous_source if "old" in name else None
+    site_releases = {name: release if "old" in name else RELEASE for name in programs.SCALES}
+    site_releases["oldest"] = OLDEST_RELEASE
+    for name, site_release in site_releases.items():
+        path, source = tmp_path / "sites" / name, sources.get(site_release)
         sites[name] = Program(resources, path, source, programs.train_in_rounds, path, tolerance)
     operator = resources.enter_context(Operator(directory))
 
@@ -105,20 +119,32 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         releases = {name: r.release for name, r in status.replicas.items() if r and r.is_caught_up}
         return releases | {w.address.node: w.release for w in status.workers if w.is_assigned}
 
-    expected_releases = dict.fromkeys(nodes, PREVIOUS_RELEASE)
+    def export_version(number, **options):
+        path = tmp_path / "export.safetensors"
+        path.unlink(missing_ok=True)
+        arguments = "version", "export", number, "--output", path, "--directory", directory
+        run_blockfed(*arguments, check=True, **options)
+        return path.read_bytes()
+
+    expected_releases = dict.fromkeys(nodes, release)
     wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
     wait_for_rounds(2)
-    assert PREVIOUS_RELEASE in run_blockfed("status", "--directory", directory, check=True).stdout
+    assert release in run_blockfed("status", "--directory", directory, check=True).stdout
+    operator.pause_rounds(TIMEOUT)
+    operator.pin_version(pinned_number := operator.get_status(TIMEOUT).latest.number, TIMEOUT)
+    operator.resume_rounds(TIMEOUT)
+    # An export of release 0.2.0 lacks the version's metadata.
+    exported = export_version(pinned_number, env=os.environ | {"PYTHONPATH": sources["0.3.0"]})
     # An old leader commands a new worker, and then a new leader commands an old one.
     status = operator.get_status(TIMEOUT)
     for name in ["worker-0", *sorted(status.replicas, key=status.leader.__eq__), "worker-1"]:
-        assert operator.get_status(TIMEOUT).feature_level == PREVIOUS_PROTOCOL_VERSION
+        assert operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSIONS[release]
         nodes[name].stop()
         nodes[name].start()
         expected_releases[name] = RELEASE
         wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
         wait_for_rounds(3)
-        if name == status.leader:
+        if name == status.leader and PROTOCOL_VERSIONS[release] < 2:
             with pytest.raises(RequestError, match="needs feature level 2"):
                 operator.change_settings({"encodings.download": "int4"}, TIMEOUT)
             with pytest.raises(RequestError, match="needs feature level 2"):
@@ -127,17 +153,18 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
                 operator.extend_model(*inputs, TIMEOUT)
     wait_until(lambda: operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSION, TIMEOUT)
     wait_for_rounds(5)
-    if settings:  # the old sites keep sending int8
+    if settings:  # sites with protocol version 1 keep sending int8
         operator.change_settings({"encodings.upload": None, "encodings.download": None}, TIMEOUT)
         wait_for_rounds(4)
         updates = operator.get_record(operator.get_status(TIMEOUT).latest.number).ledger.updates
-        encodings = {(u.site[:3], u.encoding.precision) for u in updates}
-        assert encodings == {("old", "int8"), ("new", "float32")}
+        assert {update.site: update.encoding.precision for update in updates} == {
+            name: "int8" if site_release == OLDEST_RELEASE else "float32"
+            for name, site_release in site_releases.items()
+        }
 
-    assert operator.get_status(TIMEOUT).sites_by_release == {
-        PREVIOUS_RELEASE: ["old", "old-batch"],
-        RELEASE: ["new", "new-batch"],
-    }
+    sites_by_release = operator.get_status(TIMEOUT).sites_by_release
+    assert {name: r for r, names in sites_by_release.items() for name in names} == site_releases
+    assert export_version(pinned_number) == exported
     run_blockfed("backup", tmp_path / "backup", "--directory", directory, check=True)
     for node in nodes.values():
         assert "Traceback" not in node.log_path.read_text()
@@ -145,10 +172,10 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         assert "not persisted" not in site.read_log()
 
 
-def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, resources):
+def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, release, previous_source, resources):
     tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
     config = CONFIG + 'model = { lookup_tables = ["0.weight"] }\n'
-    config += 'encodings = { upload = "int4", download = "int4" }'  # unknown to the old sites
+    config += 'encodings = { upload = "int4", download = "int4" }'  # unknown to release 0.2.0
     inputs = write_init_inputs(tmp_path, config, tensors)
     cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 2, partitionable=False))
     sites = [
@@ -161,11 +188,11 @@ def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, 
     losses, other_losses = ([float(line) for line in site.read_lines()[:4]] for site in sites)
     assert losses == pytest.approx(other_losses)
     assert all(loss > next_loss for loss, next_loss in pairwise(losses))
-    assert cluster.operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}
+    assert cluster.operator.get_status(TIMEOUT).sites_by_release == {release: ["a", "b"]}
 
 
 def test_old_sites_keep_training_in_both_loops_across_an_extension(
-    tmp_path, previous_source, resources
+    tmp_path, release, previous_source, resources
 ):
     tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
     # The ratio of the two sites' step counts depends on the machine's speed.
@@ -196,4 +223,4 @@ def test_old_sites_keep_training_in_both_loops_across_an_extension(
         wait_until(are_both_accepted, TIMEOUT)
         blocks = operator.get_record(cluster.close_round(TIMEOUT)).manifest.blocks
         assert {name: b.revision for name, b in blocks.items()} == {"shared": revision, "head": 0}
-    assert operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}
+    assert operator.get_status(TIMEOUT).sites_by_release == {release: ["a", "b"]}

@@ -22,6 +22,12 @@ TIMEOUT = 120
 EXPECTED_OFFSETS = [0, 1.5, 4.75, 11.375]
 
 
+def extract_fixture(name, directory):
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
+        archive.extractall(directory, filter="data")
+    return directory
+
+
 def restart_on_stored_data(cluster, stored):
     """Give the cluster's nodes the stored data. Only their keys and ports are new."""
     for node in cluster.nodes:
@@ -36,24 +42,25 @@ def restart_on_stored_data(cluster, stored):
         node.start()
     cluster.wait_until_ready()
 
-    site = Peer(Role.SITE, "st-anne", (stored / "credential-id").read_text())
+
+def connect_stored_site(cluster, directory, name, credential_id):
     authority = CertificateAuthority(cluster.federation_directory / "authority")
-    authority.issue_credentials(site, stored / "site")
-    connection = read_record(stored / "site" / "connection.json", Connection)
+    authority.issue_credentials(Peer(Role.SITE, name, credential_id), directory)
+    connection = read_record(directory / "connection.json", Connection)
     replicas = cluster.operator.connection.replicas
-    write_record(stored / "site" / "connection.json", connection.replace(replicas=replicas))
+    write_record(directory / "connection.json", connection.replace(replicas=replicas))
 
 
-@pytest.mark.parametrize("fixture_name", ["format-1", "release-0.2.0"])
+@pytest.mark.parametrize("fixture_name", ["format-1", "release-0.2.0", "release-0.3.0"])
 def test_stored_directories_open_whole(tmp_path, fixture_name):
     """From 0.2.0 on, version 3 is right only if the update on the workers' disks counts too."""
-    stored = tmp_path / "stored"
-    with tarfile.open(Path(__file__).with_name(f"{fixture_name}.tar.xz")) as archive:
-        archive.extractall(stored, filter="data")
+    stored = extract_fixture(fixture_name, tmp_path / "stored")
     inputs = stored / "federation.toml", stored / "model.safetensors"
 
     with LocalCluster(*inputs, tmp_path, replica_count=1, worker_count=2) as cluster:
         restart_on_stored_data(cluster, stored)
+        credential_id = (stored / "credential-id").read_text()
+        connect_stored_site(cluster, stored / "site", "st-anne", credential_id)
         status = cluster.operator.get_status(TIMEOUT)
         assert (status.latest.number, status.is_paused) == (2, True)
         assert status.update_counts["refused"] == 1
