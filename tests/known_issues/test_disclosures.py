@@ -1,0 +1,93 @@
+"""What versions and uploads reveal under the default settings. See docs/known-issues.md."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from benchmarks.token_scores import count_recovered, score_inputs, score_rows
+from blockfed import Client
+from tests.privacy.test_token_recovery import (
+    CANDIDATES,
+    COMMON_TOKEN_COUNT,
+    PLANTED_TOKENS,
+    SITE_COUNT,
+    TIMEOUT_SECONDS,
+    VOCABULARY_SIZE,
+    ReportClassifier,
+    enroll_sites,
+    recover_tokens,
+    run_round,
+    start_federation,
+)
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+def train_on_two_reports(model, directory, encode_tokens, declared_count):
+    """Return the step of a version to which each site contributes two reports."""
+
+    def create_train_function(site_index):
+        def train_model():
+            tokens = torch.randint(COMMON_TOKEN_COUNT, (2, 4))
+            tokens[0, :2] = torch.tensor(PLANTED_TOKENS[site_index::SITE_COUNT])
+            model.zero_grad()
+            (model(encode_tokens(tokens)) - 1).square().mean().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+            return declared_count
+
+        return train_model
+
+    with start_federation(model, directory, trained_table=None) as cluster:
+        functions = [create_train_function(index) for index in range(SITE_COUNT)]
+        return run_round(cluster, model, enroll_sites(cluster, allowed_table=None), functions)
+
+
+def test_templated_reports_reveal_no_word_at_the_threshold(tmp_path):
+    torch.manual_seed(0)
+    model = ReportClassifier()
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        sites = enroll_sites(cluster, allowed_table=None)
+        _, recovered_counts = recover_tokens(cluster, model, sites, [8192] * 3, 40)
+
+    assert recovered_counts == [0, 0]
+
+
+def test_overstated_example_counts_reveal_no_word(tmp_path):
+    torch.manual_seed(0)
+    model = ReportClassifier()
+
+    steps = train_on_two_reports(model, tmp_path, lambda tokens: tokens, declared_count=8192)
+
+    scores = score_inputs(steps["hidden.weight"], model.lexicon.weight.detach()[CANDIDATES])
+    assert count_recovered(scores, CANDIDATES, PLANTED_TOKENS) == 0
+
+
+def test_linear_layer_over_token_counts_reveals_no_word(tmp_path):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(VOCABULARY_SIZE, 8), nn.Linear(8, 1))
+
+    def count_tokens(tokens):
+        return torch.zeros(len(tokens), VOCABULARY_SIZE).scatter_(1, tokens, 1)
+
+    steps = train_on_two_reports(model, tmp_path, count_tokens, declared_count=2)
+
+    scores = score_rows(steps["0.weight"].T[CANDIDATES])
+    assert count_recovered(scores, CANDIDATES, PLANTED_TOKENS) == 0
+
+
+def test_upload_size_does_not_depend_on_the_count_of_changed_rows(tmp_path):
+    sizes, model = [], nn.Sequential(nn.Linear(2048, 100, bias=False))
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        for row_count in (5, 40):
+            with Client(directory := cluster.enroll_site(f"site-{row_count}")) as client:
+                base = client.fetch_version(timeout=TIMEOUT_SECONDS)
+                weight = base.tensors["0.weight"].copy()
+                weight[:row_count] += np.random.default_rng(0).normal(0, 1e-3, (row_count, 2048))
+                client.submit_update(
+                    base, {"0.weight": weight}, {"0": 100}, timeout=TIMEOUT_SECONDS
+                )
+                (path,) = (directory / "outbox").glob("*.chunks")
+                sizes.append(path.stat().st_size)
+
+    assert min(sizes) > 0.9 * max(sizes)

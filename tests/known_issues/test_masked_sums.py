@@ -1,0 +1,58 @@
+"""What secure aggregation does not conceal or count. See docs/known-issues.md."""
+
+import numpy as np
+import pytest
+
+from blockfed import Client
+from blockfed.protocol import masks
+from tests.deterministic.masked import MaskAuditor
+from tests.deterministic.test_masked_rounds import (
+    crash_workers,
+    get_hold_reasons,
+    run_with_history,
+)
+from tests.deterministic.test_operator_commands import delay_commit, wait_for_record
+from tests.masks.harness import PARAMETERS, TIMEOUT, ServiceClient, create_cluster
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+def test_operator_cannot_choose_the_members_of_a_sum(tmp_path):
+    with create_cluster(tmp_path) as cluster, (service := ServiceClient(cluster)).administrator:
+        envelopes = service.build_envelopes(9)
+        service.prepare_masks(1, envelopes)
+
+        replies = [service.seal_round(n + 1, envelopes[3 * n : 3 * n + 3]) for n in range(3)]
+
+    assert [reply.released for reply in replies] != [(PARAMETERS.id,)] * 3
+
+
+def test_sum_does_not_resemble_its_largest_member(tmp_path):
+    deltas = np.random.default_rng(0).normal(0, 0.01, (3, 100)).astype(np.float32)
+    with create_cluster(tmp_path) as cluster:
+        for index, example_count in enumerate((79, 11, 10)):
+            with Client(cluster.enroll_site(f"site-{index}")) as client:
+                base = client.fetch_version(timeout=TIMEOUT)
+                tensors, counts = {"weight": deltas[index]}, {"trunk": example_count}
+                client.submit_update(base, tensors, counts, timeout=TIMEOUT)
+        number = cluster.close_round(TIMEOUT)
+        with Client(cluster.enroll_site("reader")) as client:
+            mean = client.fetch_version(number, timeout=TIMEOUT).tensors["weight"].copy()
+
+    assert not mean.any() or np.corrcoef(mean, deltas[0])[0, 1] < 0.9
+
+
+def test_other_members_count_although_a_sealed_update_is_lost():
+    hold_reasons = {}
+
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        number = await delay_commit(simulation, masks.SEAL_ROUND.path)
+        (node := simulation.workload.sites[3].node).crash()
+        crash_workers(simulation)
+        hold_reasons.update(get_hold_reasons(await wait_for_record(simulation, number)))
+        node.start()
+
+    run_with_history(scenario)
+
+    assert "trunk" not in hold_reasons
