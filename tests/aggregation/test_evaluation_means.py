@@ -10,7 +10,7 @@ from blockfed.model.evaluation import EvaluationReport
     ("honest_counts", "inflated_counts"),
     [
         ([1000], [10**12]),
-        ([1000, 900, 1100], [10**6]),
+        ([1000, 900, 1100], [10**7]),
         ([1000, 900, 1100], [10**12, 10**11]),
         ([7000, 1000, 1000, 1000], []),
         ([1, 1, 2000], []),
@@ -30,3 +30,16 @@ def test_only_inflated_counts_are_left_out_in_any_order(honest_counts, inflated_
             sum(honest_counts),
             len(honest_counts),
         )
+
+
+@pytest.mark.parametrize(("count", "weight"), [(4000, 4000), (5000, 4000), (20_000, 4000)])
+def test_report_of_a_large_site_counts_with_a_limited_weight(count, weight):
+    reports = [
+        EvaluationReport(site=str(i), version_number=0, example_count=n, metrics={"auc": value})
+        for i, (n, value) in enumerate([(20, 0.9), (20, 0.9), (20, 0.9), (count, 0.6)])
+    ]
+
+    summary = summarize_reports(reports, 200)["auc"]
+
+    assert (summary.site_count, summary.example_count) == (4, 60 + weight)
+    assert summary.mean == pytest.approx(0.604, abs=1e-3)

@@ -25,6 +25,9 @@ name = "test"
 duration_seconds = {duration_seconds}
 max_staleness = {max_staleness}
 
+[retention]
+recent_versions = {recent_versions}
+
 [cluster]
 chunk_bytes = 4096
 batch_delay_seconds = 0.1
@@ -75,7 +78,10 @@ def build_model():
 
 def write_inputs(directory, duration_seconds=3600, max_staleness=2, fusion=""):
     config = CONFIG.format(
-        duration_seconds=duration_seconds, max_staleness=max_staleness, fusion=fusion
+        duration_seconds=duration_seconds,
+        max_staleness=max_staleness,
+        recent_versions=max_staleness + 1,
+        fusion=fusion,
     )
     return write_init_inputs(directory, config, build_model(), {"format": "pt"})
 

@@ -14,6 +14,7 @@ min_contributors = 2
 max_staleness = 1
 
 [retention]
+recent_versions = 2
 daily_versions = 0
 
 [cluster]

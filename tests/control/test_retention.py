@@ -18,6 +18,7 @@ from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster, run_command
+from tests.support import wait_until
 
 
 @pytest.fixture
@@ -56,6 +57,7 @@ def export_trunk_value(cluster, number, tmp_path, **options):
 
 
 def test_best_versions_follow_late_reports_and_outlast_a_restart(cluster, client, tmp_path):
+    change_settings(cluster, {"retention.recent_versions": None})
     versions = {}
     for number, auc, loss in [(1, 0.6, 3), (2, 0.9, 2), (3, 0.8, 2), (4, 0.7, 1), (5, 0.5, 2)]:
         versions[number] = run_rounds(cluster, client, 1)
@@ -72,7 +74,7 @@ def test_best_versions_follow_late_reports_and_outlast_a_restart(cluster, client
         cluster.close_round()
     cluster.replicas[0].kill()
     cluster.replicas[0].start()
-    change_settings(cluster, {"retention.recent_versions": None})
+    change_settings(cluster, {"retention.recent_versions": 2})
     latest = cluster.close_round()
 
     assert list_retained(cluster) == (0, 3, 4, latest - 1, latest)
@@ -147,6 +149,7 @@ def test_backup_outlasts_retention_and_a_restart(cluster, client, tmp_path, monk
 def test_restore_keeps_pending_reports_and_archived_versions(
     cluster, client, tmp_path, uses_survivor
 ):
+    change_settings(cluster, {"retention.recent_versions": None})
     client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.9}, 10)
     change_settings(cluster, {"retention.daily_versions": 2})  # version 2 is the day's first
     version = run_rounds(cluster, client, 2)
@@ -200,16 +203,58 @@ def restore_cluster(cluster, tmp_path, highest_number, uses_survivor):
 
 
 def test_only_a_retention_setting_shortens_retention(cluster, client, tmp_path):
+    change_settings(cluster, {"retention.recent_versions": None})
     change_settings(cluster, {"rounds.max_staleness": 500})  # corrected before any commit
-    change_settings(cluster, {"rounds.max_staleness": 4})
+    change_settings(cluster, {"rounds.max_staleness": 35})
     run_rounds(cluster, client, 2)
     change_settings(cluster, {"rounds.max_staleness": 0})
-    run_rounds(cluster, client, 4)
+    for _ in range(35):
+        cluster.close_round()
 
-    assert list_retained(cluster) == (0, 2, 3, 4, 5, 6)
+    assert list_retained(cluster) == (0, *range(2, 38))
     assert export_trunk_value(cluster, 2, tmp_path) == 2
     change_settings(cluster, {"retention.recent_versions": None})
-    assert (cluster.close_round(), list_retained(cluster)) == (7, (0, 7))
+    assert (cluster.close_round(), list_retained(cluster)) == (38, (0, *range(6, 39)))
+
+
+def test_lower_retention_frees_the_disk_without_a_commit(cluster, client):
+    change_settings(cluster, {"retention.recent_versions": 5})
+    run_rounds(cluster, client, 1)
+    client.report_evaluation(evaluated := run_rounds(cluster, client, 1), {"auc": 0.9}, 10)
+    run_rounds(cluster, client, 2)
+    client.report_evaluation(run_rounds(cluster, client, 0), {"dice": 0.9}, 10)
+    chunk_directory = cluster.replicas[0].data_directory / "chunks"
+    digest = cluster.operator.get_record(3, 60).manifest.blocks["trunk"].chunks[0].digest
+
+    change_settings(cluster, {"retention.recent_versions": 1})
+
+    assert list_retained(cluster) == (0, evaluated.number, 4)
+    wait_until(lambda: not (chunk_directory / digest).exists(), 60)
+
+
+def test_first_report_of_a_federation_finds_its_version(cluster, client):
+    change_settings(cluster, {"retention.recent_versions": None})
+    version = run_rounds(cluster, client, 1)
+    for _ in range(15):
+        cluster.close_round()
+
+    client.report_evaluation(version, {"auc": 0.9}, 10)
+
+    assert cluster.operator.find_best_version("auc", timeout=60) == 1
+
+
+def test_provisional_mean_does_not_displace_a_version_that_is_no_longer_recent(cluster, client):
+    client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.8}, 10)
+    with Client(cluster.enroll_site("late")) as late_client:
+        late_client.report_evaluation(late_client.fetch_version(timeout=60), {"auc": 0.8}, 10)
+        client.report_evaluation(version := run_rounds(cluster, client, 3), {"auc": 0.9}, 10)
+        late_client.report_evaluation(version, {"auc": 0.9}, 10)
+    cluster.close_round()
+
+    with Client(cluster.enroll_site("last")) as last_client:
+        last_client.report_evaluation(version, {"auc": 0.1}, 10)
+
+    assert cluster.operator.find_best_version("auc", timeout=60) == 1
 
 
 def test_survivor_keeps_its_recent_versions_and_its_settings(cluster, client, tmp_path):

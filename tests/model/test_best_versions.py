@@ -4,6 +4,7 @@ from blockfed.model.best_versions import (
     compute_regressions,
     select_best_versions,
     select_comparable,
+    select_retained_versions,
 )
 from blockfed.model.evaluation import MetricSummary
 
@@ -74,3 +75,19 @@ def test_regressions_count_significantly_worse_versions(means, example_count, ex
     regressions = compute_regressions({}, recent)
 
     assert {name: value.version_count for name, value in regressions.items()} == expected
+
+
+@pytest.mark.parametrize("max_count", [1, 16])
+def test_retention_keeps_the_selected_version_while_the_typical_site_count_changes(max_count):
+    """Version 1 is the best of the comparable ones, although one site has rated version 0 higher."""
+    samples = [(0.95, 1), (0.9, 2), *[(0.7, 2)] * 30, *[(0.8, 2), (0.8, 2), (0.8, 4)] * 11]
+    means, site_counts = zip(*samples, strict=True)
+    summaries = build_summaries({"auc": means}, site_counts)
+
+    assert 1 in select_retained_versions(summaries, summaries, range(32, 65), 64, max_count)
+
+
+def test_retention_keeps_the_best_final_version_of_each_site_count():
+    summaries = build_summaries({"auc": [0.95, 0.9, 0.85, 0.8, 0.7]}, [1, 2, 2, 3, 4])
+
+    assert select_retained_versions(summaries, summaries, (), 100, 16) == {0, 1, 3, 4}

@@ -1,10 +1,10 @@
-"""The means of the sites' evaluations, without the reports whose example count is inflated."""
+"""The means of the sites' evaluations, whose example counts are limited like those of updates."""
 
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
-from blockfed.aggregation.norm_guard import CountLimit, compute_median
+from blockfed.aggregation.norm_guard import CountLimit, compute_median, is_count_implausible
 from blockfed.model.evaluation import (
     MAX_METRICS_PER_VERSION,
     EvaluationReport,
@@ -31,11 +31,14 @@ def summarize_reports(reports: Iterable[EvaluationReport], max_count_ratio: floa
     """Return the means of all `reports` on one version, for the metrics with the most sites."""
     groups, summaries = group_by_metric(reports), {}
     for name in sorted(groups, key=lambda name: -len(groups[name]))[:MAX_METRICS_PER_VERSION]:
-        limit = _compute_count_limit([r.example_count for r in groups[name]], max_count_ratio)
+        counts = [report.example_count for report in groups[name]]
+        limit = _compute_count_limit(counts, max_count_ratio)
+        largest_count = max(count for count in counts if count <= limit)
         summary = MetricSummary()
         for report in groups[name]:
-            if report.example_count <= limit:
-                summary = summary.add_value(report.metrics[name], report.example_count)
+            count = report.example_count
+            if not is_count_implausible(count, largest_count, 1, max_count_ratio):
+                summary = summary.add_value(report.metrics[name], int(min(count, limit)))
         summaries[name] = summary
     return summaries
 
@@ -58,3 +61,14 @@ def add_reports(
         for number in sorted({report.version_number for report in new_reports})
     }
     return Evaluations(reports=tuple(new_reports), summaries=evaluations.summaries | summaries)
+
+
+def extend_summaries(summaries: Summaries, reports: Iterable[EvaluationReport]) -> Summaries:
+    """Return `summaries` with further `reports`, for a version whose earlier reports are lost."""
+    summaries = dict(summaries)
+    for name, group in group_by_metric(reports).items():
+        if name in summaries or len(summaries) < MAX_METRICS_PER_VERSION:
+            for report in group:
+                summary = summaries.get(name, MetricSummary())
+                summaries[name] = summary.add_value(report.metrics[name], report.example_count)
+    return summaries

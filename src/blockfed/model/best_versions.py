@@ -3,12 +3,12 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.evaluation import MetricSummary, Summaries
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, MetricSummary, Summaries
 from blockfed.model.schema import format_names
 
 MINIMIZED_METRICS = frozenset(
@@ -39,6 +39,7 @@ class Regression(NamedTuple):
 class _Rank(NamedTuple):
     """The order in which optimal versions fill a limited number of slots."""
 
+    alternative_index: int  # 0 for an optimum; otherwise it is selected only after further reports
     is_discontinued: bool
     has_few_sites: bool
     is_loss: bool
@@ -91,7 +92,7 @@ def select_comparable(series: MetricSeries) -> MetricSeries:
 
 def find_optimum(series: MetricSeries, sign: int) -> int:
     """Return the version with the largest `sign * mean`; of equal ones, the earliest."""
-    return min(series, key=lambda number: (-sign * series[number].mean, number))
+    return _sort_by_mean(series, sign)[0]
 
 
 def resolve_sign(metric_name: str, direction: Direction | None) -> int:
@@ -113,31 +114,90 @@ def resolve_sign(metric_name: str, direction: Direction | None) -> int:
     return signs[0]
 
 
-def select_best_versions(
-    summaries: Mapping[int, Summaries], current_metric_names: Container[str], max_count: int
+def select_retained_versions(
+    summaries: Mapping[int, Summaries],
+    stored_numbers: Collection[int],
+    recent_numbers: Container[int],
+    latest_number: int,
+    max_count: int,
 ) -> set[int]:
-    """Return up to `max_count` versions of `summaries` that are optimal in at least one metric.
+    """Return the `stored_numbers` that `--best` selects now, or can select after further reports.
 
-    Each metric selects among its comparable versions and, with a lower rank, among all.
+    `summaries` has the versions that `--best` compares. The final and the provisional versions each
+    get `max_count` slots. `recent_numbers` are retained anyway, so they need none as alternatives.
     """
+    last_final = latest_number - MAX_REPORT_DELAY_ROUNDS
+    final_numbers = {n for n in stored_numbers if n <= last_final}
+    metric_names = {name for n, value in summaries.items() if n >= last_final for name in value}
+
+    def list_provisional_alternatives(series: MetricSeries, sign: int) -> list[int]:
+        """A later report can lower a provisional mean, so only a final one displaces another."""
+        numbers, min_site_count = [], 0
+        for number in _sort_by_mean(series, sign):
+            if number in final_numbers:
+                min_site_count = max(min_site_count, series[number].site_count + 1)
+            elif number not in recent_numbers and series[number].site_count >= min_site_count:
+                numbers.append(number)
+        return numbers
+
+    return select_best_versions(
+        summaries, metric_names, max_count, final_numbers, _list_pareto_front
+    ) | select_best_versions(
+        summaries, metric_names, max_count, stored_numbers, list_provisional_alternatives
+    )
+
+
+def select_best_versions(
+    summaries: Mapping[int, Summaries],
+    current_metric_names: Container[str],
+    max_count: int,
+    candidate_numbers: Container[int] | None = None,
+    list_alternatives: Callable[[MetricSeries, int], list[int]] = lambda series, sign: [],
+) -> set[int]:
+    """Return up to `max_count` candidates, by default of all `summaries`, that are optimal.
+
+    Each metric selects among its comparable versions and, with a lower rank, among all. The
+    results of `list_alternatives(series, sign)` fill the remaining slots.
+    """
+    candidate_numbers = summaries if candidate_numbers is None else candidate_numbers
     ranks = []
-    for name, series in group_by_metric(summaries).items():
+    for name, all_series in group_by_metric(summaries).items():
+        if not (series := {n: s for n, s in all_series.items() if n in candidate_numbers}):
+            continue
+        comparable = {n: s for n, s in select_comparable(all_series).items() if n in series}
         site_count = max(summary.site_count for summary in series.values())
-        signs = list_directions(name)
-        ranks += [
-            _Rank(
-                is_discontinued=name not in current_metric_names,
-                has_few_sites=has_few_sites,
-                is_loss=is_loss_metric(name),
-                direction_count=len(signs),
-                negative_site_count=-site_count,
-                metric_name=name,
-                version_number=find_optimum(candidates, sign),
-            )
-            for has_few_sites, candidates in ((False, select_comparable(series)), (True, series))
-            for sign in signs
-        ]
+        signs, is_loss = list_directions(name), is_loss_metric(name)
+        for sign in signs:
+            entries = [(0, find_optimum(s, sign)) for s in (comparable, series) if s]
+            entries += enumerate([] if is_loss else list_alternatives(series, sign), start=1)
+            ranks += [
+                _Rank(
+                    alternative_index=index,
+                    is_discontinued=name not in current_metric_names,
+                    has_few_sites=number not in comparable,
+                    is_loss=is_loss,
+                    direction_count=len(signs),
+                    negative_site_count=-site_count,
+                    metric_name=name,
+                    version_number=number,
+                )
+                for index, number in entries
+            ]
     return set(list(dict.fromkeys(rank.version_number for rank in sorted(ranks)))[:max_count])
+
+
+def _list_pareto_front(series: MetricSeries, sign: int) -> list[int]:
+    """Return the versions that are optimal for some minimum site count, most sites first."""
+    numbers: list[int] = []
+    for number in _sort_by_mean(series, sign):
+        if not numbers or series[number].site_count > series[numbers[-1]].site_count:
+            numbers.append(number)
+    return numbers[::-1]
+
+
+def _sort_by_mean(series: MetricSeries, sign: int) -> list[int]:
+    """Sort by descending `sign * mean`, and equal means by ascending version."""
+    return sorted(series, key=lambda number: (-sign * series[number].mean, number))
 
 
 def compute_regressions(

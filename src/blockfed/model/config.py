@@ -86,7 +86,7 @@ class OptimizerSettings(Record):
 
 
 class RetentionConfig(Record):
-    recent_versions: PositiveCount | None = None  # None: see ClusterState.apply_commit
+    recent_versions: PositiveCount | None = None  # None: see ClusterState.apply_retention
     daily_versions: Count = 30
     best_versions: Count = 16
     initial_version: bool = True

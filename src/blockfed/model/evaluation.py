@@ -31,7 +31,7 @@ class EvaluationReport(Record):
 
 
 class MetricSummary(Record):
-    mean: float = 0  # weighted by example count; a report with an inflated count is left out
+    mean: float = 0  # weighted by example count; an inflated count is limited
     example_count: int = 0
     site_count: int = 0
 

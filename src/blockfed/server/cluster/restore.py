@@ -159,8 +159,6 @@ def _repeat_history(
             if action not in snapshot.actions:
                 state = _repeat_action(layout, action, values, state)
         if is_restored:
-            if record.ledger.evaluations.summaries:
-                state = state.replace(has_recent_evaluations=True)
             state = state.apply_commit(version, record.manifest, record.manifest.created_at)
     return state
 

@@ -1,10 +1,11 @@
 """The evaluations in committed ledgers: each site's reports, and the best versions."""
 
+import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
-from blockfed.aggregation.evaluation_means import add_reports
-from blockfed.model.best_versions import Regression, compute_regressions, select_best_versions
+from blockfed.aggregation.evaluation_means import add_reports, extend_summaries
+from blockfed.model.best_versions import Regression, compute_regressions, select_retained_versions
 from blockfed.model.evaluation import (
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
@@ -12,7 +13,12 @@ from blockfed.model.evaluation import (
     Summaries,
 )
 from blockfed.model.version import VersionRecord
-from blockfed.server.coordinator.history import VersionHistory
+from blockfed.protocol.errors import RequestError
+from blockfed.server.coordinator.history import (
+    MissingRecordError,
+    VersionHistory,
+    read_unless_lost,
+)
 from blockfed.server.coordinator.state import ClusterState
 
 _ReportIndex = Mapping[int, Sequence[EvaluationReport]]  # by evaluated version
@@ -24,7 +30,7 @@ class EvaluationHistory:
     def __init__(self, history: VersionHistory) -> None:
         self._history = history
         self._report_indexes: dict[int, _ReportIndex] = {}  # by the ledger's version
-        self._final_summaries: dict[int, Summaries] = {}  # of the best versions
+        self._final_summaries: dict[int, Summaries] = {}  # of the retained versions
 
     async def list_reports(self, number: int, latest: VersionRecord) -> list[EvaluationReport]:
         """Return the reports on version `number` in the ledgers up to `latest`."""
@@ -47,21 +53,37 @@ class EvaluationHistory:
         """Return the evaluations of the ledger after `parent`, with the pending `reports`."""
         committed = parent.ledger.evaluations
         new_reports, committed_reports = committed.list_new_reports(reports), []
+        incomplete_numbers = []
         for number in sorted({report.version_number for report in new_reports}):
-            committed_reports += await self.list_reports(number, parent)
-        return add_reports(
+            try:
+                committed_reports += await self.list_reports(number, parent)
+            except MissingRecordError:
+                incomplete_numbers.append(number)
+        evaluations = add_reports(
             committed.build_successor(parent.manifest.number + 1),
             new_reports,
             committed_reports,
             state.settings.rounds.max_count_ratio,
         )
+        summaries = {  # the parent's means include the reports of the missing ledger
+            n: extend_summaries(
+                committed.summaries[n], (r for r in new_reports if r.version_number == n)
+            )
+            for n in incomplete_numbers
+        }
+        return evaluations.replace(summaries=evaluations.summaries | summaries)
 
     async def read_final_summaries(self, number: int) -> Summaries:
-        """Return the means of a version at least `MAX_REPORT_DELAY_ROUNDS` below the latest."""
+        """Return the means of a version at least `MAX_REPORT_DELAY_ROUNDS` below the latest.
+
+        If the ledger with the final means is lost, the nearest earlier one supplies them.
+        """
         if number in self._final_summaries:
             return self._final_summaries[number]
-        record = await self._history.read_version(number + MAX_REPORT_DELAY_ROUNDS)
-        return record.ledger.evaluations.summaries.get(number, {})
+        for ledger_number in range(number + MAX_REPORT_DELAY_ROUNDS, number, -1):
+            if record := await read_unless_lost(self._history, ledger_number):
+                return record.ledger.evaluations.summaries.get(number, {})
+        return {}
 
     def find_regressions(self, latest: VersionRecord) -> dict[str, Regression]:
         """Compare the recent versions with the best.
@@ -78,26 +100,28 @@ class EvaluationHistory:
     async def update_retention(
         self, state: ClusterState, record: VersionRecord, reports: Sequence[EvaluationReport]
     ) -> ClusterState:
-        """Return `state` with the best versions as of `record`, which is about to commit."""
+        """Return `state` with the best versions as of `record`, its latest or the next version."""
         latest = record.manifest.number
         last_final = latest - MAX_REPORT_DELAY_ROUNDS
-        recent = record.ledger.evaluations.summaries
-        if record.ledger.evaluations.list_new_reports(reports):  # they arrived during the vote
+        summaries = dict(record.ledger.evaluations.summaries)
+        if record.ledger.evaluations.list_new_reports(reports):  # they arrived after the ledger
             parent = await self._history.read_record(state.latest)
-            recent = (await self.build_evaluations(state, parent, reports)).summaries
-        summaries = {n: recent[n] for n in state.retained_versions if n in recent}
-        for number in state.best_versions:
+            summaries |= (await self.build_evaluations(state, parent, reports)).summaries
+        retained_numbers, unknown_numbers = state.retained_versions, set[int]()
+        for number in retained_numbers if summaries or state.best_versions else ():
             if number < last_final:
-                summaries[number] = await self.read_final_summaries(number)
-        final_summaries = {n: value for n, value in summaries.items() if n <= last_final}
-        metric_names = {name for value in recent.values() for name in value}
+                try:
+                    summaries[number] = await self.read_final_summaries(number)
+                except RequestError:  # no commit waits for an old record
+                    unknown_numbers.add(number)
         max_count = state.settings.retention.best_versions
-        # A later report can lower a provisional mean, so it never displaces a final one.
-        best_numbers = select_best_versions(final_summaries, metric_names, max_count)
-        best_numbers |= select_best_versions(summaries, metric_names, max_count)
-        self._final_summaries = {n: summaries[n] for n in best_numbers if n <= last_final}
-        self._report_indexes = {n: i for n, i in self._report_indexes.items() if n > last_final}
-        return state.replace(
-            best_versions=tuple(sorted(best_numbers)),
-            has_recent_evaluations=state.has_recent_evaluations or bool(recent),
+        recent_numbers = (
+            state.replace(latest=record.id).apply_retention(time.time()).recent_versions
         )
+        best_numbers = select_retained_versions(
+            summaries, set(retained_numbers), recent_numbers, latest, max_count
+        )
+        best_numbers |= unknown_numbers.intersection(state.best_versions if max_count else ())
+        self._final_summaries = {n: value for n, value in summaries.items() if n <= last_final}
+        self._report_indexes = {n: i for n, i in self._report_indexes.items() if n > last_final}
+        return state.replace(best_versions=tuple(sorted(best_numbers)))

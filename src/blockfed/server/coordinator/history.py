@@ -6,7 +6,17 @@ from blockfed.model.ledger import HoldReason
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import Declaration, Outcome
+
+
+class MissingRecordError(RequestError):
+    """A majority of the replicas has answered, and none of those has an intact record."""
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether every replica lacks it, so that waiting cannot help."""
+        return self.code is ErrorCode.NOT_FOUND
 
 
 class VersionHistory(Protocol):
@@ -21,6 +31,16 @@ class VersionHistory(Protocol):
     async def read_record(self, version: VersionId) -> VersionRecord: ...
 
     async def read_version(self, number: int) -> VersionRecord: ...
+
+
+async def read_unless_lost(history: VersionHistory, number: int) -> VersionRecord | None:
+    """Return the record of version `number`, or None if every replica has lost it."""
+    try:
+        return await history.read_version(number)
+    except MissingRecordError as error:
+        if not error.is_lost:
+            raise
+        return None
 
 
 async def find_outcome(
@@ -41,7 +61,11 @@ async def find_outcome(
     record, low, high = latest, base + 1, latest.manifest.number
     while low < high:
         middle = (low + high) // 2
-        candidate = await history.read_version(middle)
+        while (candidate := await read_unless_lost(history, middle)) is None and middle > low:
+            middle -= 1
+        if candidate is None:  # this raises if only lost records can hold the update
+            middle = high - 1
+            candidate = await history.read_version(middle)
         if has_reached_base(candidate):
             record, high = candidate, middle
         else:

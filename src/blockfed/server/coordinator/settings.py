@@ -26,8 +26,6 @@ def apply_change(
         # Release 0.1.0 did not store the peak.
         age = state.latest.number - state.oldest_recent_version
         peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
-    else:
-        state = state.replace(has_recent_evaluations=False)  # the next commit recomputes it
     encodings = state.settings.get_encodings(layout.schema.encodings)
     settings = _build_settings(state.settings.replace(encodings=encodings), values)
     state = replace_encodings(layout, state, settings.encodings or encodings)

@@ -96,7 +96,7 @@ class ClusterState(_StateHeader):
     version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # from feature level 2
     best_versions: tuple[int, ...] = ()
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
-    has_recent_evaluations: bool = False  # at any commit since `recent_versions` was last changed
+    has_recent_evaluations: bool = False  # only releases up to 0.3.0 use it
     leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
 
     @classmethod
@@ -171,19 +171,11 @@ class ClusterState(_StateHeader):
 
     def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""
-        rounds, retention = self.settings.rounds, self.settings.retention
+        rounds = self.settings.rounds
         # A round that reached its deadline keeps the schedule; an early close restarts it.
         overdue_seconds = max(0, now - self.deadline) % rounds.duration_seconds
         if overdue_seconds > (1 - MIN_ROUND_FRACTION) * rounds.duration_seconds:
             overdue_seconds -= rounds.duration_seconds
-        # A version can become the best one for as long as it accepts reports.
-        evaluated_count = MAX_REPORT_DELAY_ROUNDS if self.has_recent_evaluations else 0
-        peak_staleness = max(self.peak_staleness, rounds.max_staleness)
-        recent_count = retention.recent_versions or max(peak_staleness + 1, evaluated_count)
-        last_skipped_number = self.lost_versions[-1][1] + 1 if self.lost_versions else 0
-        free_count = max(0, recent_count - max(0, version.number - last_skipped_number))
-        daily_versions = {int(now // SECONDS_PER_DAY): version.number} | self.daily_versions
-        kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
         is_rollback = manifest.rollback_of is not None
         new_pins = [version.number] if manifest.new_extension else []  # for a rollback across it
         return self.replace(
@@ -192,12 +184,23 @@ class ClusterState(_StateHeader):
             min_base_version=version.number if is_rollback else self.min_base_version,
             voided_sites=(),
             pinned_versions=(*self.pinned_versions, *new_pins),
-            oldest_recent_version=max(
-                self.oldest_recent_version, version.number - recent_count + 1
-            ),
+            peak_staleness=max(self.peak_staleness, rounds.max_staleness),
+            daily_versions={int(now // SECONDS_PER_DAY): version.number} | self.daily_versions,
+        ).apply_retention(now)
+
+    def apply_retention(self, now: float) -> Self:
+        """Return the state without the recent, daily and leased versions that exceed the limits."""
+        retention, number = self.settings.retention, self.latest.number
+        staleness = max(self.peak_staleness, self.settings.rounds.max_staleness)
+        # A version can become the best one for as long as it accepts reports.
+        recent_count = retention.recent_versions or max(staleness + 1, MAX_REPORT_DELAY_ROUNDS)
+        last_skipped_number = self.lost_versions[-1][1] + 1 if self.lost_versions else 0
+        free_count = max(0, recent_count - max(0, number - last_skipped_number))
+        kept_days = sorted(self.daily_versions, reverse=True)[: retention.daily_versions]
+        return self.replace(
+            oldest_recent_version=max(self.oldest_recent_version, number - recent_count + 1),
             versions_before_loss=self.versions_before_loss[-free_count:] if free_count else (),
-            peak_staleness=peak_staleness,
-            daily_versions={day: daily_versions[day] for day in kept_days},
+            daily_versions={day: self.daily_versions[day] for day in kept_days},
             has_initial_version=retention.initial_version and 0 in self.retained_versions,
             leases={key: lease for key, lease in self.leases.items() if lease.expires_at > now},
         )

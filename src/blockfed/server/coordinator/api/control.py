@@ -16,6 +16,7 @@ from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.encodings import validate_encodings
 from blockfed.server.coordinator.optimizer_resets import RESET_ARGUMENT
+from blockfed.server.coordinator.retention import apply_retention
 from blockfed.server.coordinator.settings import apply_change, validate_optimizers
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.metadata.leadership import LEADER_KEY
@@ -102,6 +103,8 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         await context.state_store.change_state(replace_settings, action)
         context.schedule.deadline = context.build_schedule().deadline
         context.refresh_update_bytes()
+        if any(key.startswith("retention.") for key in request.values):
+            await apply_retention(context.state_store, context.leadership)
 
     await context.confirm_leadership()
     await run_to_completion(apply_settings())  # the caller may disconnect between its two steps

@@ -18,6 +18,7 @@ from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.history import MissingRecordError
 from blockfed.server.coordinator.state_store import StateStore, serialize_requests
 
 MAX_VALUES_PER_ROUND = 256  # for each site
@@ -66,9 +67,15 @@ async def _record_report(
     if latest - number >= EVALUATION_WINDOW:
         detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
-    committed_reports = await state_store.evaluation_history.list_reports(
-        number, state_store.round.parent
-    )
+    try:
+        committed_reports = await state_store.evaluation_history.list_reports(
+            number, state_store.round.parent
+        )
+    except MissingRecordError as error:
+        if not error.is_lost:
+            raise
+        detail = f"version {number} accepts no further report, which could count twice"
+        return build_refusal(RefusalReason.STALE_BASE_VERSION, f"{detail}: {error.detail}")
     reports = [
         report
         for report in (*committed_reports, *state_store.evaluations)

@@ -24,8 +24,7 @@ async def set_lease(context: LeaderContext, peer: Peer, request: LeaseRequest) -
         lease = Lease(numbers=numbers, expires_at=time.time() + LEASE_SECONDS, site=site)
         if numbers and site is None:
             leases[key] = lease
-        # An explicit `recent_versions` is a disk budget, which sites cannot extend.
-        elif numbers and state.settings.retention.recent_versions is None:
+        elif numbers:
             leases = add_site_lease(leases, key, lease)
         return state.replace(leases=leases)
 

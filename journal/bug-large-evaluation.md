@@ -1,0 +1,11 @@
+# A large site's evaluation was left out of the mean
+
+**Found by** an independent test of the documented limits, by a model. Three sites reported 0.9 on 20 examples and one 0.6 on 5,000. The mean was 0.9, although every report was acknowledged.
+
+**Cause.** `summarize_reports` omitted each count above the limit at which an update only loses weight.
+
+**Fix.** Such a report counts with the limit as its weight, which gives 0.604. Only a count that would refuse an update, over 1,000 times the largest other, is left out.
+
+**Test.** `test_report_of_a_large_site_counts_with_a_limited_weight`.
+
+The first attempt limited every count. A report with 10^12 examples then had 97% of the weight and decided the best version, which an existing test forbids. It cannot be refused instead, because it may be the first report.
