@@ -79,7 +79,7 @@ def test_regressions_count_significantly_worse_versions(means, example_count, ex
 
 @pytest.mark.parametrize("max_count", [1, 16])
 def test_retention_keeps_the_selected_version_while_the_typical_site_count_changes(max_count):
-    """Version 1 is the best of the comparable ones, although one site has rated version 0 higher."""
+    """Version 1 is the best of the comparable ones, although one site rates version 0 higher."""
     samples = [(0.95, 1), (0.9, 2), *[(0.7, 2)] * 30, *[(0.8, 2), (0.8, 2), (0.8, 4)] * 11]
     means, site_counts = zip(*samples, strict=True)
     summaries = build_summaries({"auc": means}, site_counts)

@@ -58,6 +58,7 @@ class ReplicaStatus(Record):
     etcd_state: str | None  # of its own member; None with an external etcd
     corrupt_chunk_count: int  # found since the process started
     alerts: tuple[str, ...]
+    is_term_starting: bool = False  # it is the leader, but does not serve yet
     release: str = RELEASE  # of the replica, which builds this record
     protocol_version: int = PROTOCOL_VERSION
 
@@ -66,6 +67,8 @@ class ReplicaStatus(Record):
         faults = list(self.alerts)
         if self.leader is None:
             faults.append("no quorum")
+        if self.is_term_starting:
+            faults.append("it leads, but does not serve yet")
         if self.etcd_state not in (None, "running"):
             faults.append(f"etcd: {self.etcd_state}")
         if not self.is_caught_up:

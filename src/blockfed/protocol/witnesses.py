@@ -19,6 +19,12 @@ class AttestationClaims(Record):
     version: VersionId  # committed
     # By disk ID: a generation that the disk of a current etcd member has stored.
     disk_generations: Annotated[dict[Name, Count], Field(max_length=MAX_ATTESTED_DISK_COUNT)]
+    action_count: Count = 0  # of the audit log, with the entries that no ledger has yet
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """Orders the attestations of one cluster."""
+        return self.version.number, self.action_count
 
 
 class Attestation(SignedRecord):
@@ -35,7 +41,7 @@ class Attestation(SignedRecord):
         return (
             other is None
             or other.claims.cluster_id != self.claims.cluster_id
-            or other.claims.version.number <= self.claims.version.number
+            or other.claims.position <= self.claims.position
         )
 
 

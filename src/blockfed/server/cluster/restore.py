@@ -88,7 +88,7 @@ def restore_backup(
         for action in new_actions:
             state = _repeat_action(federation.layout, action, values, state)
         evaluations = _build_evaluations(source, backup_number, snapshot, state)
-        state = state.mark_lost_versions(latest.number + 1, highest_number)
+        state = state.mark_lost_versions(highest_number)
         if survivor_directory is None:
             numbers = state.recent_versions | read_earlier_backups(backup_directory).numbers
             state = state.replace(versions_before_loss=tuple(sorted(numbers)))

@@ -6,9 +6,10 @@ continues from the last checkpoint. See journal/dashboard.md.
 
 import asyncio
 import contextlib
+import logging
 import zlib
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NoReturn
 
 from blockfed.model.record import Record
@@ -24,6 +25,9 @@ SHARD_COUNT = 64
 CHECKPOINT_INTERVAL_SECONDS = 2
 CHECKPOINT_BYTES_PER_SECOND = 16_000  # bounds the growth of etcd's history
 MAX_ROLLBACK_COUNT = 100
+MAX_SHARD_BYTES = 1 << 20  # below the limit of a transaction
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -107,7 +111,12 @@ class ObservationTable:
     async def _write_shard(self, store: MetadataStore, name: str, shard: _Shard) -> None:
         key = OBSERVATION_PREFIX + name
         value = shard.model_dump_json(exclude_defaults=True).encode()
-        if value != self._checkpoint.get(key, b"{}"):
+        if len(value) > MAX_SHARD_BYTES:  # a new leader then knows only the last round's blocks
+            sites = {name: replace(site, contributions=()) for name, site in shard.sites.items()}
+            value = shard.replace(sites=sites).model_dump_json(exclude_defaults=True).encode()
+        if len(value) > MAX_SHARD_BYTES:
+            logger.warning("%s is not stored: it has %d bytes", key, len(value))
+        elif value != self._checkpoint.get(key, b"{}"):
             self._checkpoint[key] = b""  # unknown, if the transaction gets no answer
             await store.transact(Transaction(puts={key: value}))
             self._checkpoint[key] = value

@@ -1,22 +1,22 @@
 """Lets a cluster with an empty etcd continue from a restored backup."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from blockfed.model.evaluation import Evaluations
 from blockfed.model.ledger import Action, Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.membership import GET_REVOCATIONS
+from blockfed.protocol.membership import GET_REVOCATIONS, SiteRecord, SiteState
 from blockfed.protocol.rpc import Address, Empty, Network
 from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.state import STATE_KEY, ClusterState
 from blockfed.server.metadata.leadership import Leadership
+from blockfed.server.metadata.messages import split_puts
 from blockfed.server.metadata.store import Transaction
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
-KEYS_PER_TRANSACTION = 100
 # The workers' files have the epochs of the lost history in their names, and a worker deletes only
 # what is older than the leader's epoch. So a restored cluster's epochs start at the Unix time in
 # microseconds, which also exceeds those after an earlier restore.
@@ -36,10 +36,9 @@ async def load_restore_point(
             if leadership.epoch < MIN_RESTORED_EPOCH:
                 skipped_epoch_count = max(MIN_RESTORED_EPOCH, time.time_ns() // 1000)
                 await leadership.end_term(Transaction(), skipped_epoch_count)
-            puts = [(k, value.encode()) for k, value in snapshot.values.items() if k != STATE_KEY]
-            for start in range(0, len(puts), KEYS_PER_TRANSACTION):
-                batch = dict(puts[start : start + KEYS_PER_TRANSACTION])
-                await leadership.write_transaction(Transaction(puts=batch))
+            puts = {k: value.encode() for k, value in snapshot.values.items() if k != STATE_KEY}
+            for transaction in split_puts(puts):
+                await leadership.write_transaction(transaction)
             state = ClusterState.decode(snapshot.values[STATE_KEY])
             return await _add_later_revocations(network, replicas, state)
     return None
@@ -59,6 +58,11 @@ async def _add_later_revocations(
         else:
             state = state.add_revocations(revocations, time.time())
     return state
+
+
+def expire_invitations(sites: Iterable[SiteRecord]) -> list[SiteRecord]:
+    """Return the invited `sites` with expired tokens, which a lost history may have used."""
+    return [s.replace(invitation_expires_at=0) for s in sites if s.state is SiteState.INVITED]
 
 
 def build_successor(

@@ -1,12 +1,13 @@
 """The coordinator of one replica: it campaigns, leads for a term, and campaigns again."""
 
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NoReturn
 
-from blockfed.concurrency import Signal, run_until_first
+from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.activity import GET_SITE_ACTIVITY
 from blockfed.protocol.budget import MERGE_CHARGES
@@ -44,6 +45,7 @@ from blockfed.transport.leader import Backoff
 
 TERM_START_TIMEOUT_SECONDS = 1
 BOOTSTRAP_ATTEMPT_COUNT = 10
+ACCEPTANCE_SECONDS = 60  # for which a request to accept a loss applies; the command repeats it
 
 logger = logging.getLogger(__name__)
 
@@ -71,8 +73,17 @@ class Coordinator:
         self._witnesses = witnesses
         self._throttle = throttle
         self._loss_guard: LossGuard | None = None  # while this replica leads
+        self._acceptance: tuple[Peer, int, float] | None = None  # with its monotonic time
         self._term_started = Signal()
         self._revoked_nodes = RevokedNodeCache()
+        self._has_term_started = True  # the last one that this replica acquired
+
+    @property
+    def is_term_starting(self) -> bool:
+        """Whether this replica holds the leader key, but has not served in its term."""
+        return self.election.leader == self._name and not (
+            self._has_term_started or self.find_loss()
+        )
 
     def add_routes(self, router: Router) -> None:
         if self._federation.secure_aggregation:  # for a leader that cannot reach the mask service
@@ -143,14 +154,16 @@ class Coordinator:
         return self._loss_guard.find_loss() if self._loss_guard else None
 
     def accept_loss(self, operator: Peer, highest_number: int) -> None:
+        """A term that starts soon applies it too, before it can commit a lost number again."""
         if self._loss_guard:
             self._loss_guard.accept_loss(operator, highest_number)
+        self._acceptance = operator, highest_number, get_monotonic_time()
 
     async def run(self) -> NoReturn:
         has_been_leader = False
         while True:
             leadership = await self.election.acquire_leadership(prefer_others=has_been_leader)
-            has_been_leader = True
+            has_been_leader, self._has_term_started = True, False
             try:
                 await run_until_first(leadership.keep_alive(), self._run_term(leadership))
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
@@ -183,6 +196,9 @@ class Coordinator:
         placed_workers = state_store.placement.workers if state_store.placement else ()
         await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
         self._loss_guard = guard = LossGuard(self._witnesses, leadership, state_store)
+        if self._acceptance and get_monotonic_time() - self._acceptance[2] < ACCEPTANCE_SECONDS:
+            with contextlib.suppress(RequestError):  # the operator's next request gets this error
+                guard.accept_loss(*self._acceptance[:2])
         await guard.resolve_loss(self._store, self._network, self._replicas)
         self.context = LeaderContext(
             self._federation,
@@ -195,6 +211,7 @@ class Coordinator:
             self._throttle,
             observations,
         )
+        self._has_term_started = True
         self._term_started.notify()
         await run_until_first(
             Driver(self.context).run(),
@@ -255,7 +272,7 @@ async def _get_attested_version(
 ) -> sites.VersionOffer:
     offer = await api.versions.get_version(context, peer, request)
     state = context.state_store.state
-    attestation = context.witnesses.issue_attestation(state)
+    attestation = context.witnesses.issue_attestation(state, context.state_store.action_count)
     return offer.replace(
         attestation=attestation,
         feature_level=state.feature_level,

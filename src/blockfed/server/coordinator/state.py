@@ -81,7 +81,7 @@ class ClusterState(_StateHeader):
     min_base_version: int = 0  # the last rollback's version
     # By upload encoding that the operator has removed: the latest version at that time.
     removed_encodings: Annotated[dict[Encoding, int], OMIT_IF_EMPTY] = {}
-    lost_versions: tuple[tuple[int, int], ...] = ()  # each restore's first and last lost number
+    lost_versions: tuple[tuple[int, int], ...] = ()  # first and last numbers that may be lost
     voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
     revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
     # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
@@ -161,13 +161,20 @@ class ClusterState(_StateHeader):
         )
         return self.add_revocations(revocations, now)
 
-    def mark_lost_versions(self, first_number: int, last_number: int) -> Self:
-        """Return the paused state that skips the numbers up to `last_number`."""
+    def mark_lost_versions(self, highest_number: int) -> Self:
+        """Return the paused state that skips the numbers up to `highest_number`.
+
+        The range starts at 1: an earlier loss may be unrecorded, or its range too short.
+        """
+        last_number = max([highest_number, *(last for _, last in self.lost_versions)])
         return self.replace(
             is_paused=True,  # until the operator has repeated the lost changes
-            lost_versions=(*self.lost_versions, (first_number, last_number)),
+            lost_versions=((1, last_number),),
             versions_before_loss=tuple(sorted(self.recent_versions)),
         )
+
+    def is_loss_accepted(self, number: int) -> bool:
+        return any(number <= last for _, last in self.lost_versions)
 
     def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""

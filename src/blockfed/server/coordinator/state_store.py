@@ -154,6 +154,10 @@ class StateStore:
         return await self.history.read_version(number)
 
     @property
+    def action_count(self) -> int:
+        return self.round.parent.ledger.action_count + len(self.actions)
+
+    @property
     def encodings(self) -> EncodingSettings:
         return self.state.settings.get_encodings(self.round.layout.schema.encodings)
 
@@ -364,7 +368,7 @@ class StateStore:
 
     async def write_with_action(self, transaction: Transaction, action: Action) -> None:
         """Apply `transaction` and log `action`, atomically. The caller holds the lock."""
-        action = action.replace(sequence=self.round.parent.ledger.action_count + len(self.actions))
+        action = action.replace(sequence=self.action_count)
         key = f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"
         puts = {**transaction.puts, key: action.encode()}
         if await self._leadership.write_transaction(replace(transaction, puts=puts)):

@@ -11,12 +11,13 @@ from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.rpc import Address, Network, Peer
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator.audit import build_action
-from blockfed.server.coordinator.restore import build_successor
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.restore import build_successor, expire_invitations
+from blockfed.server.coordinator.state import SITE_PREFIX
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.votes import collect_votes
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
+from blockfed.server.metadata.messages import split_puts
 from blockfed.server.metadata.store import MetadataStore, Transaction
 
 VERSION_LOSS_KEY = "version-loss"  # VersionLoss
@@ -34,8 +35,8 @@ class VersionLoss(Record):
     def __str__(self) -> str:
         return (
             f"{self.witness} proves that version {self.number} was committed, but the replicas' "
-            "history lacks it, so the service is suspended; run `blockfed restore` or "
-            "`blockfed version accept-loss`"
+            "history lacks it or later changes, so the service is suspended; run "
+            "`blockfed restore` or `blockfed version accept-loss`"
         )
 
 
@@ -50,24 +51,30 @@ class LossGuard:
         self._leadership = leadership
         self._state_store = state_store
         self._acceptance: tuple[int, Action] | None = None
+        self._declared_loss: VersionLoss | None = None  # by an operator, without a witness
 
     def find_loss(self) -> VersionLoss | None:
         """Return the highest missing version, even if it is not stored in etcd yet."""
-        state_store = self._state_store
-        numbers = self._witnesses.find_missing_versions(state_store.state, state_store.history)
+        numbers = self._witnesses.find_missing_versions(self._state_store)
         losses = [VersionLoss(number=n, witness=witness) for witness, n in numbers.items()]
-        return max(filter(None, [self.loss, *losses]), key=lambda loss: loss.number, default=None)
+        known_losses = filter(None, [self.loss, self._declared_loss, *losses])
+        return max(known_losses, key=lambda loss: loss.number, default=None)
 
     def accept_loss(self, operator: Peer, highest_number: int) -> None:
-        """Give up the missing versions up to `highest_number`, if there are any."""
-        if self.loss is None or self._is_accepted(self.loss):
+        """Give up the numbers up to `highest_number`, unless the history has passed them."""
+        loss, latest_number = self.find_loss(), self._state_store.state.latest.number
+        if self._is_accepted(loss) if loss else highest_number < latest_number:
             return
-        if not 0 <= highest_number - self.loss.number <= MAX_EXTRA_VERSION_COUNT:
+        kind, number = ("attested", loss.number) if loss else ("latest", latest_number)
+        if not 0 <= highest_number - number <= MAX_EXTRA_VERSION_COUNT:
             raise RequestError(
                 ErrorCode.BAD_REQUEST,
-                f"the highest version must be between the attested version {self.loss.number} and "
-                f"{self.loss.number + MAX_EXTRA_VERSION_COUNT}; got {highest_number}",
+                f"the highest version must be between the {kind} version {number} and "
+                f"{number + MAX_EXTRA_VERSION_COUNT}; got {highest_number}",
             )
+        if loss is None:  # the witness of an outdated disk need not have seen a lost version
+            witness = f"{operator.role}/{operator.name}"
+            self._declared_loss = VersionLoss(number=highest_number, witness=witness)
         action = build_action(operator, "version accept-loss", highest_number=highest_number)
         self._acceptance = highest_number, action
         self._witnesses.changed.notify()
@@ -98,8 +105,7 @@ class LossGuard:
                 await self._witnesses.changed.wait()
 
     def _is_accepted(self, loss: VersionLoss) -> bool:
-        lost_versions = self._state_store.state.lost_versions
-        return any(first <= loss.number <= last for first, last in lost_versions)
+        return self._state_store.state.is_loss_accepted(loss.number)
 
     async def _store_loss(self) -> None:
         loss = self.find_loss()
@@ -111,11 +117,12 @@ class LossGuard:
         logger.error("%s", loss)
 
     async def _store_acceptance(self, highest_number: int, action: Action) -> None:
-        def mark_lost(state: ClusterState) -> ClusterState:
-            # The version at which the histories diverge is unknown, so the range starts at 1.
-            return state.mark_lost_versions(1, highest_number)
-
-        await self._state_store.change_state(mark_lost, action)
+        sites = expire_invitations(self._state_store.registry.values())
+        for transaction in split_puts({SITE_PREFIX + site.name: site.encode() for site in sites}):
+            await self._leadership.write_transaction(transaction)  # this term serves no request
+        await self._state_store.change_state(
+            lambda state: state.mark_lost_versions(highest_number), action
+        )
 
     async def _skip_lost_numbers(self, network: Network, replicas: Sequence[Address]) -> None:
         """Repeat the latest content until neither the version nor its parent has a lost number."""

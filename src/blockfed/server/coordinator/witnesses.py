@@ -7,8 +7,8 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.witnesses import Attestation, AttestationClaims
-from blockfed.server.coordinator.history import VersionHistory
 from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.metadata.evidence import DiskEvidence
 
 # A worker reports 2 s after its last contact with a leader, and a waiting site every second.
@@ -28,13 +28,14 @@ class WitnessTable:
         self._created_at = get_monotonic_time()
 
     def issue_attestation(
-        self, state: ClusterState, version: VersionId | None = None
+        self, state: ClusterState, action_count: int, version: VersionId | None = None
     ) -> Attestation:
-        """Attest that `version`, by default the latest of `state`, is committed."""
+        """Attest `action_count` actions, and `version`: by default, the latest of `state`."""
         claims = AttestationClaims.model_construct(
             cluster_id=_compute_cluster_id(state),
             version=version or state.latest,
             disk_generations=self.disk_evidence.member_generations,
+            action_count=action_count,
         )
         return Attestation.sign_claims(claims, self._key)
 
@@ -57,25 +58,28 @@ class WitnessTable:
                 lambda: self._attesting_workers.issuperset(worker_names), timeout
             )
 
-    def find_missing_versions(self, state: ClusterState, history: VersionHistory) -> dict[str, int]:
-        """Return, by witness, an attested number that the chain up to `state.latest` lacks.
+    def find_missing_versions(self, state_store: StateStore) -> dict[str, int]:
+        """Return, by witness, the number in an attestation that `state_store` contradicts.
 
-        A deposed leader's `state` also lacks versions. Its next write fails.
+        A deposed leader's state also lacks versions. Its next write fails.
         """
         self._attestations = {
             witness: attestation
             for witness, attestation in self._attestations.items()
-            if _is_missing(attestation.claims, state, history)
+            if _is_missing(attestation.claims, state_store)
         }
         return {witness: a.claims.version.number for witness, a in self._attestations.items()}
 
 
-def _is_missing(claims: AttestationClaims, state: ClusterState, history: VersionHistory) -> bool:
-    number, digest = claims.version.number, claims.version.digest
-    if number <= state.latest.number and history.get_digest(number) in (digest, None):
+def _is_missing(claims: AttestationClaims, state_store: StateStore) -> bool:
+    state, number = state_store.state, claims.version.number
+    if (
+        number <= state.latest.number
+        and state_store.history.get_digest(number) in (claims.version.digest, None)
+        and claims.action_count <= state_store.action_count
+    ):
         return False
-    is_loss_accepted = any(first <= number <= last for first, last in state.lost_versions)
-    return not is_loss_accepted and claims.cluster_id == _compute_cluster_id(state)
+    return not state.is_loss_accepted(number) and claims.cluster_id == _compute_cluster_id(state)
 
 
 def _compute_cluster_id(state: ClusterState) -> Digest:

@@ -31,6 +31,14 @@ class DiskEvidence:
         is_outdated = generation > disk.generation and not self._is_outdated_disk_accepted
         return witness if is_outdated else None
 
+    def is_accepted_as_outdated(self, disk: DiskIdentity) -> bool:
+        generation, _ = self._attested.get(disk.disk_id, (0, ""))
+        return self._is_outdated_disk_accepted and generation > disk.generation
+
+    def list_disk_ids(self, own: DiskIdentity) -> set[str]:
+        """Return every disk that `own` or a witness knows."""
+        return {own.disk_id, *own.founder_disk_ids, *own.seen_generations, *self._attested}
+
     def accept_outdated_disk(self) -> None:
         """Let etcd start without the absent members, if only a witness prevents that."""
         self._is_outdated_disk_accepted |= self.blocking_witness is not None

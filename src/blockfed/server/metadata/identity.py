@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Self
 
@@ -12,6 +12,8 @@ from pydantic import Field, ValidationError
 
 from blockfed.model.record import Record
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
+
+ABANDONED_GENERATION = 1 << 52  # above any that a disk reaches
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +56,11 @@ class DiskIdentity(Record):
         """Return the identity of this disk after its data was discarded."""
         disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self
         return disk.replace(founder_disk_ids=founder_disk_ids, has_started=True)
+
+    def abandon_disks(self, disk_ids: Iterable[str]) -> Self:
+        """Return this outdated disk under a new ID, as one that exposes each of `disk_ids`."""
+        generations = self.seen_generations | dict.fromkeys(sorted(disk_ids), ABANDONED_GENERATION)
+        return self.replace(disk_id=DiskIdentity().disk_id, seen_generations=generations)
 
     def advance_generation(self) -> Self:
         # An outdated disk must not overtake the generation that exposes it.

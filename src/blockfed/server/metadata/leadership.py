@@ -16,6 +16,8 @@ from typing import NoReturn
 from blockfed.concurrency import Signal, get_monotonic_time
 from blockfed.errors import BlockfedError
 from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.server.metadata.messages import find_size_fault
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
 LEADER_KEY = "leader"
@@ -23,6 +25,7 @@ POLL_INTERVAL_SECONDS = 0.25
 RENEWAL_INTERVAL_SECONDS = 0.5
 DEFERRAL_SECONDS = 30  # longer than the term of a successor that resigns too
 RESIGNATION_TIMEOUT_SECONDS = 2
+MAX_KEY_PREFIX_BYTES = 32  # in an external etcd, with some slack for a longer sequence number
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +61,11 @@ class Leadership:
 
         An unknown outcome is resolved by repeating the transaction. If that is not possible, or
         the call is cancelled, the term ends; the next term's first write fences the transaction.
+        One that etcd would reject for its size is not sent, and raises `too_large`.
         """
+        fenced = _add_fence(transaction, self._record, self._record)
+        if fault := find_size_fault(fenced, MAX_KEY_PREFIX_BYTES):
+            raise RequestError(ErrorCode.TOO_LARGE, f"etcd cannot store the change: its {fault}")
         async with self._lock:
             if self.is_lost:
                 raise LeadershipLostError(f"epoch {self.epoch} has ended")

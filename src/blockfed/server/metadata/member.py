@@ -220,6 +220,7 @@ class MemberSupervisor:
             case StartupAction.START:
                 self._set_state("waiting for quorum")
                 if view.has_log:
+                    await self._abandon_absent_disks(view, identity_file)
                     return InitialCluster(self._peer_urls, None)
                 await asyncio.to_thread(self._launcher.discard_data)  # of an interrupted start
                 founders = ",".join(view.identity.founder_disk_ids)
@@ -227,6 +228,16 @@ class MemberSupervisor:
                     self._peer_urls, hashlib.sha256(founders.encode()).hexdigest()
                 )
         return None
+
+    async def _abandon_absent_disks(self, view: StartupView, identity_file: IdentityFile) -> None:
+        """After an operator has accepted this outdated disk, the absent ones must rejoin.
+
+        Their Raft logs diverge from now on, and they would expose this disk under its old ID.
+        """
+        if self.disk_evidence.is_accepted_as_outdated(view.identity):
+            peers = (*view.peers.values(), *(self._peers.latest_identities[n] for n in view.peers))
+            disk_ids = self.disk_evidence.list_disk_ids(view.identity) - {p.disk_id for p in peers}
+            await identity_file.commit_change(lambda own: own.abandon_disks(disk_ids))
 
     async def _rejoin_cluster(
         self, identity_file: IdentityFile, required_version: EtcdVersion | None = None

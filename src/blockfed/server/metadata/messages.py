@@ -5,6 +5,7 @@ unconditional. In replies it omits false, zero and empty fields, hence the defau
 """
 
 from base64 import b64encode
+from collections.abc import Iterator, Mapping
 from typing import Literal, TypedDict
 
 from pydantic import Base64Bytes, BaseModel, ConfigDict, Field
@@ -14,6 +15,8 @@ from blockfed.server.metadata.store import Transaction
 MAX_OPERATION_COUNT = 128
 MAX_TRANSACTION_BYTES = (3 << 19) - 1024  # the default --max-request-bytes, less a header
 _OPERATION_OVERHEAD_BYTES = 32  # an upper bound on the protobuf framing
+_MAX_SPLIT_KEY_COUNT = 100
+_MAX_SPLIT_BYTES = 1 << 20
 
 
 class KeyRange(TypedDict, total=False):
@@ -112,19 +115,41 @@ def _build_comparison(key: str, value: bytes | None) -> Comparison:
     )
 
 
-def _check_transaction(transaction: Transaction) -> None:
+def find_size_fault(transaction: Transaction, key_prefix_bytes: int = 0) -> str | None:
+    """Return the limit of etcd that `transaction` exceeds if each key gains `key_prefix_bytes`."""
     expected, puts, prefixes = transaction.expected, transaction.puts, transaction.deleted_prefixes
     changed_keys = [*puts, *transaction.deletes, *prefixes]
     if (operation_count := max(len(expected), len(changed_keys))) > MAX_OPERATION_COUNT:
-        raise ValueError(f"transaction has {operation_count=}, limit is {MAX_OPERATION_COUNT}")
+        return f"transaction has {operation_count=}, limit is {MAX_OPERATION_COUNT}"
     # A compared key is also read in the failure branch, and a prefix is sent as two bounds.
     sent_keys = [*changed_keys, *expected, *expected, *prefixes]
-    if "" in sent_keys:
-        raise ValueError("transaction has an empty key or prefix")
-    size_bytes = sum(len(key.encode()) + _OPERATION_OVERHEAD_BYTES for key in sent_keys)
+    overhead_bytes = _OPERATION_OVERHEAD_BYTES + key_prefix_bytes
+    size_bytes = sum(len(key.encode()) + overhead_bytes for key in sent_keys)
     size_bytes += sum(len(value) for value in (*expected.values(), *puts.values()) if value)
     if size_bytes > MAX_TRANSACTION_BYTES:
-        raise ValueError(f"transaction has {size_bytes=}, limit is {MAX_TRANSACTION_BYTES}")
+        return f"transaction has {size_bytes=}, limit is {MAX_TRANSACTION_BYTES}"
+    return None
+
+
+def split_puts(puts: Mapping[str, bytes]) -> Iterator[Transaction]:
+    """Yield transactions that together write `puts`, each with space for the leader's fence."""
+    batch, size_bytes = dict[str, bytes](), 0
+    for key, value in puts.items():
+        size_bytes += len(key) + len(value)
+        if batch and (len(batch) == _MAX_SPLIT_KEY_COUNT or size_bytes > _MAX_SPLIT_BYTES):
+            yield Transaction(puts=batch)
+            batch, size_bytes = {}, len(key) + len(value)
+        batch[key] = value
+    if batch:
+        yield Transaction(puts=batch)
+
+
+def _check_transaction(transaction: Transaction) -> None:
+    puts, prefixes = transaction.puts, transaction.deleted_prefixes
+    if fault := find_size_fault(transaction):
+        raise ValueError(fault)
+    if "" in (*transaction.expected, *puts, *transaction.deletes, *prefixes):
+        raise ValueError("transaction has an empty key or prefix")
     for key in puts:
         if key in transaction.deletes or key.startswith(tuple(prefixes)):
             raise ValueError(f"transaction both puts and deletes {key=}")

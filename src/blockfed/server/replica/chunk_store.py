@@ -1,8 +1,11 @@
 """Immutable chunks on disk, one file each, named by digest. Every method blocks."""
 
 import contextlib
+import errno
 import logging
 import os
+import re
+import shutil
 from collections.abc import Container, Iterable, Mapping
 from pathlib import Path
 
@@ -17,25 +20,36 @@ from blockfed.storage.files import (
     sync_directory,
 )
 
+FILE_NAME_PATTERN = re.compile("[0-9a-f]{64}")  # which excludes a mount point's lost+found
+# A replica leaves this to etcd and the records, so that a command can still lower the retention.
+RESERVED_DISK_FRACTION = 0.02
+MAX_RESERVED_BYTES = 256 << 20
+
 logger = logging.getLogger(__name__)
 
 
 class ChunkStore:
-    def __init__(self, directory: Path) -> None:
-        self.directory = create_directory(directory)
+    def __init__(
+        self, directory: Path, *, keeps_reserve: bool = False, is_read_only: bool = False
+    ) -> None:
+        self.directory = directory if is_read_only else create_directory(directory)
         self.corrupt_count = 0
+        self._keeps_reserve = keeps_reserve
+        self._is_read_only = is_read_only
         # These count as missing. They are not deleted, because an I/O error may be temporary.
         self._unreadable_digests: set[Digest] = set()
-        for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
+        for path in () if is_read_only else directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
 
     def write_chunk(self, digest: Digest, payload: memoryview) -> None:
         """Store a chunk. It is durable after the next `sync_chunks`."""
+        self._check_reserve(payload.nbytes)
         replace_file(self._get_path(digest), payload, keep_cached=False)
         self._unreadable_digests.discard(digest)
 
     def write_small_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
         """Like `write_chunk` for each of `payloads`."""
+        self._check_reserve(sum(payload.nbytes for payload in payloads.values()))
         replace_small_files({self._get_path(d): payload for d, payload in payloads.items()})
         self._unreadable_digests.difference_update(payloads)
 
@@ -59,7 +73,8 @@ class ChunkStore:
         if compute_digest(payload) == digest:
             return payload
         logger.error("chunk %s is corrupt", path)
-        self._remove_chunk(digest)
+        if not self._is_read_only:
+            self._remove_chunk(digest)
         self.corrupt_count += 1
         return None
 
@@ -70,7 +85,7 @@ class ChunkStore:
         return None
 
     def list_digests(self) -> list[Digest]:
-        return [name for name in os.listdir(self.directory) if not name.endswith(TEMPORARY_SUFFIX)]
+        return list(filter(FILE_NAME_PATTERN.fullmatch, os.listdir(self.directory)))
 
     def list_readable_digests(self) -> set[Digest]:
         return set(self.list_digests()) - self._unreadable_digests
@@ -82,6 +97,14 @@ class ChunkStore:
         for digest in self.list_digests():
             if digest not in kept_digests:
                 self._remove_chunk(digest)
+
+    def _check_reserve(self, size: int) -> None:
+        if self._keeps_reserve:
+            usage = shutil.disk_usage(self.directory)
+            if usage.free - size < min(RESERVED_DISK_FRACTION * usage.total, MAX_RESERVED_BYTES):
+                raise OSError(
+                    errno.ENOSPC, f"{os.strerror(errno.ENOSPC)}, apart from etcd's reserve"
+                )
 
     def _remove_chunk(self, digest: Digest) -> None:
         self._unreadable_digests.discard(digest)

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from blockfed.concurrency import Result, run_all
+from blockfed.concurrency import Result, get_monotonic_time, run_all
 from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
@@ -12,8 +13,9 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import LIST_ANCESTORS, READ_CHAIN, AncestorList, ChainRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply
+from blockfed.server.coordinator.history import MissingRecordError
 from blockfed.server.replica.digest_table import DIGEST_BYTES, DigestTable, EntryState
-from blockfed.server.replica.record_store import RecordStore
+from blockfed.server.replica.record_store import UNKNOWN_DIGEST, RecordStore
 
 CACHED_RECORD_COUNT = 8
 MAX_CHAIN_LENGTH = 64  # records that are read in one call, and then synced concurrently
@@ -21,6 +23,8 @@ RECENT_RECORD_COUNT = 64  # that a replica verifies before it leads, and stores 
 MAX_LISTED_DIGEST_COUNT = 1 << 16  # in one call
 MAX_SKIPPED_RECORD_COUNT = 16  # in one pass; more suggest that the peers are down
 PEER_TIMEOUT_SECONDS = 3
+DISK_TIMEOUT_SECONDS = 3  # of a read, after which the peers are asked
+SLOW_DISK_SECONDS = 60  # for which they are then asked first
 
 _UNSAVED_STATES = (EntryState.LISTED, EntryState.UNSAVED)
 
@@ -51,6 +55,8 @@ class History:
             number = table.find_last(number, EntryState.SAVED)
         self._cache: dict[Digest, VersionRecord] = {}
         self._save_lock = asyncio.Lock()
+        self._missing_records: dict[int, bool] = {}  # by number: whether every replica lacks it
+        self._disk_slow_until = -math.inf
 
     @property
     def highest_number(self) -> int:
@@ -70,7 +76,8 @@ class History:
         return max(self.highest_number + 1 - RECENT_RECORD_COUNT, 0)
 
     def get_digest(self, number: int) -> Digest | None:
-        return self._table.get_digest(number)
+        digest = self._table.get_digest(number)
+        return None if digest == UNKNOWN_DIGEST else digest
 
     def append_record(self, record: VersionRecord) -> None:
         self._mark_committed(record.id)
@@ -80,17 +87,37 @@ class History:
         self._mark_committed(latest)
         while number := max((n for n in self._unlinked_numbers if n <= latest.number), default=0):
             is_old = latest.number - number >= RECENT_RECORD_COUNT
-            if not (is_old and self.feature_level >= 2 and await self._load_digests(number)):
+            if is_old and self.feature_level >= 2 and await self._load_digests(number):
+                continue
+            try:
                 await self._read_unsaved_chain(number)
+            except MissingRecordError as error:
+                if number == latest.number or not await self._link_without_record(number, error):
+                    raise
 
-    async def save_records(self, retained_numbers: Iterable[int] = ()) -> None:
-        """Put the recent versions' records, and those of `retained_numbers`, on this disk."""
-        first_number = self._first_recent_number
-        numbers = {*retained_numbers, *range(first_number, self.highest_number + 1)}
+    async def save_records(self, retained_numbers: Sequence[int] = ()) -> list[int]:
+        """Put the recent versions' records, and those of `retained_numbers`, on this disk.
+
+        Returns those that no answering replica has. Only the highest one is required. A vote
+        passes no `retained_numbers`, and does not ask again for a missing record.
+        """
+        first_number, missing_numbers = self._first_recent_number, []
+        numbers = set(range(first_number, self.highest_number + 1))
+        if retained_numbers:
+            numbers.update(retained_numbers)
+        else:
+            numbers -= self._missing_records.keys() - {self.highest_number}
         async with self._save_lock:
             for number in sorted(numbers, reverse=True):
-                if self._table.get_state(number) in _UNSAVED_STATES:
+                if self._table.get_state(number) not in _UNSAVED_STATES:
+                    continue
+                try:
                     await self._write_records(await self._read_unsaved_chain(number, first_number))
+                except MissingRecordError:
+                    if number == self.highest_number:
+                        raise
+                    missing_numbers.append(number)
+        return missing_numbers
 
     async def save_old_records(self) -> None:
         """Copy and verify all other records. One that no peer has does not block older ones."""
@@ -148,22 +175,33 @@ class History:
 
     async def _load_digests(self, number: int) -> bool:
         """Return whether a peer has listed the unknown digests below version `number`."""
-
-        def count_unknown_ancestors() -> int:
-            return number - 1 - self._table.find_last(number, EntryState.SAVED, *_UNSAVED_STATES)
-
-        if not (count := min(count_unknown_ancestors(), MAX_LISTED_DIGEST_COUNT)):
+        if not (count := min(self._count_unknown_ancestors(number), MAX_LISTED_DIGEST_COUNT)):
             return False
         request = ChainRequest(newest=self._get_version(number), max_count=count)
-        digests = await self._call_peers(
+        digests, _ = await self._call_peers(
             LIST_ANCESTORS, request, lambda reply: bytes.fromhex(reply.digests)
         )
-        # A concurrent call may have found some of them.
-        if not digests or (count := len(digests) // DIGEST_BYTES) > count_unknown_ancestors():
+        count = len(digests or b"") // DIGEST_BYTES
+        if not digests or count > self._count_unknown_ancestors(number):  # a concurrent call's
             return False
         self._table.set_digests(number - count, digests, EntryState.LISTED)
         self._unlinked_numbers.discard(number)
         self._unlinked_numbers.add(number - count)  # its record exposes a disk of another history
+        return True
+
+    def _count_unknown_ancestors(self, number: int) -> int:
+        return number - 1 - self._table.find_last(number, EntryState.SAVED, *_UNSAVED_STATES)
+
+    async def _link_without_record(self, number: int, error: MissingRecordError) -> bool:
+        """Continue the chain below version `number` with the digests in the files' names."""
+        if await self._load_digests(number):
+            return True
+        if count := self._count_unknown_ancestors(number):
+            if not error.is_lost or count > MAX_SKIPPED_RECORD_COUNT:
+                return False
+            digests = bytes.fromhex(UNKNOWN_DIGEST) * count
+            self._table.set_digests(number - count, digests, EntryState.LISTED)
+        self._unlinked_numbers.discard(number)
         return True
 
     async def _read_unsaved_chain(self, number: int, min_number: int = 0) -> list[VersionRecord]:
@@ -181,30 +219,66 @@ class History:
         return records
 
     async def _read_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
-        request = ChainRequest(newest=newest, max_count=max_count)
-        records = await self.read_local_chain(newest, max_count) or await self._call_peers(
-            READ_CHAIN, request, lambda reply: list(_verify_chain(reply.records, newest))
-        )
+        local_records = await self._read_with_timeout(newest, max_count)
+        records, silent_count = local_records, 0
         if not records:
-            detail = f"no reachable replica has the record of version {newest.number}"
-            raise RequestError(ErrorCode.UNAVAILABLE, detail)
+            records, silent_count = await self._call_peers(
+                READ_CHAIN,
+                ChainRequest(newest=newest, max_count=max_count),
+                lambda reply: list(_verify_chain(reply.records, newest)),
+            )
+        if not records and local_records is None:
+            records = await self.read_local_chain(newest, max_count)
+        if not records:
+            raise self._record_missing(newest.number, silent_count)
+        for record in records:
+            self._missing_records.pop(record.header.number, None)
         return records
+
+    async def _read_with_timeout(
+        self, newest: VersionId, max_count: int
+    ) -> list[VersionRecord] | None:
+        """Return None if the disk blocks: a leader reads while it holds the state's lock."""
+        is_cached = max_count == 1 and newest.digest in self._cache
+        if is_cached or get_monotonic_time() >= self._disk_slow_until:
+            try:
+                async with asyncio.timeout(DISK_TIMEOUT_SECONDS if self._peers else None):
+                    return await self.read_local_chain(newest, max_count)
+            except TimeoutError:
+                self._disk_slow_until = get_monotonic_time() + SLOW_DISK_SECONDS
+        return None
+
+    def _record_missing(self, number: int, silent_count: int) -> RequestError:
+        """Return the error for a record that this disk and each answering peer lack."""
+        is_lost = not silent_count or self._missing_records.get(number, False)
+        detail = f"no {'' if is_lost else 'reachable '}replica has the record of version {number}"
+        if not is_lost and 2 * silent_count > len(self._peers):
+            return RequestError(ErrorCode.UNAVAILABLE, detail)
+        self._missing_records[number] = is_lost
+        return MissingRecordError(ErrorCode.NOT_FOUND if is_lost else ErrorCode.UNAVAILABLE, detail)
 
     async def _call_peers(
         self,
         endpoint: Call[ChainRequest, Reply],
         request: ChainRequest,
         parse_reply: Callable[[Reply], Result],
-    ) -> Result | None:
-        """Return the first result that is not empty. A peer without one is asked last next time."""
+    ) -> tuple[Result | None, int]:
+        """Return the first result that is not empty, and the number of failed calls.
+
+        A peer without a result is asked last next time.
+        """
+        silent_count = 0
         for peer in list(self._peers):
-            with contextlib.suppress(RequestError):
+            try:
                 reply = await self._network.call(peer, endpoint, request, PEER_TIMEOUT_SECONDS)
+            except RequestError:
+                silent_count += 1
+            else:
                 if result := parse_reply(reply):
-                    return result
+                    return result, silent_count
             self._peers.remove(peer)
             self._peers.append(peer)
-        return None
+        return None, silent_count
 
     async def _write_records(self, records: Sequence[VersionRecord]) -> None:
         await run_all(asyncio.to_thread(self._store.commit_record, record) for record in records)
@@ -213,7 +287,7 @@ class History:
             self._table.set_state(record.header.number, EntryState.SAVED)
 
     def _get_version(self, number: int) -> VersionId:
-        if (digest := self.get_digest(number)) is None:
+        if (digest := self._table.get_digest(number)) is None:
             raise KeyError(number)
         return VersionId(number=number, digest=digest)
 
@@ -221,7 +295,7 @@ class History:
         state = self._table.get_state(version.number)
         if state is EntryState.UNKNOWN:
             self._unlinked_numbers.add(version.number)
-        if state in (EntryState.UNKNOWN, EntryState.LISTED):
+        if state is EntryState.LISTED or self.get_digest(version.number) is None:
             digest = bytes.fromhex(version.digest)
             self._table.set_digests(version.number, digest, EntryState.UNSAVED)
         elif (known_digest := self.get_digest(version.number)) != version.digest:

@@ -19,6 +19,7 @@ FILE_NAME_PATTERN = re.compile(r"(\d{8,})-([0-9a-f]{64})\.jsonl(\.gz)?")
 COMPRESSED_SUFFIX = ".gz"
 MIN_COMPRESSED_RECORD_BYTES = 64 << 10
 COMPRESSION_LEVEL = 6
+UNKNOWN_DIGEST = "0" * 64  # of a version whose record is lost, together with its successor's
 
 logger = logging.getLogger(__name__)
 

@@ -31,6 +31,7 @@ from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.server.replica.charges import ChargesCopy
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.extension_api import add_extension_routes
 from blockfed.server.replica.history import History
@@ -93,7 +94,7 @@ class Replica:
 
         peers = [address for address in replicas if address.node != name]
         records = RecordStore(data_directory)
-        self._chunks = ChunkStore(data_directory / "chunks")
+        self._chunks = ChunkStore(data_directory / "chunks", keeps_reserve=True)
         self.history = History(records, network, peers)
         downloader = ChunkDownloader(
             network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
@@ -101,7 +102,8 @@ class Replica:
         self._version_store = VersionStore(
             federation.layout, self._chunks, records, self.history, downloader
         )
-        self._version_at_start = self.history.highest_version
+        self._version_before_read = self.history.highest_version  # which `state` must include
+        self._charges = ChargesCopy(data_directory, store)
         self._witnesses = witnesses = WitnessTable(
             attestation_key, supervisor.disk_evidence if supervisor else None
         )
@@ -139,6 +141,7 @@ class Replica:
             try:
                 if not self._is_registered:
                     await self._register_incarnation()
+                known_version = self.history.highest_version
                 value = await self._store.get(STATE_KEY)
             except StoreUnavailableError:
                 pass
@@ -149,6 +152,7 @@ class Replica:
                 if numbers != old_numbers or not self._is_registered:  # not for each lease
                     self._request_maintenance()
                 self.state, self._is_registered = state, True
+                self._version_before_read = known_version
                 self.history.feature_level = state.feature_level if state else 1
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
@@ -195,15 +199,21 @@ class Replica:
         self._alerts.pop("synchronize", None)
         if state:
             await self._check_state_not_outdated(state)
+            await self._charges.copy_charges(state.latest.number)
             vote_job = self._vote_job
             copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
-            incomplete_numbers = await self._version_store.synchronize_versions(
+            incomplete_numbers, missing_numbers = await self._version_store.synchronize_versions(
                 state, copying_number
             )
             # During a long copy, the oldest versions expire and the peers delete them.
             retained_numbers = (self.state or state).retained_versions
             if numbers := [n for n in incomplete_numbers if n in retained_numbers]:
                 self._raise_alert("synchronize", f"versions {numbers} are incomplete on this disk")
+            if missing_numbers:
+                detail = f"no reachable replica has the records of versions {missing_numbers}"
+                self._raise_alert("recent records", detail)
+            else:
+                self._alerts.pop("recent records", None)
             if vote_job and vote_job.number <= (self._version_store.stored_version or -1):
                 self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
@@ -211,9 +221,9 @@ class Replica:
 
     async def _check_state_not_outdated(self, state: ClusterState) -> None:
         """Raise if this disk has versions that etcd has lost, so that they are not deleted."""
-        version = self._version_at_start
+        version = self._version_before_read
         if version and version.number > state.latest.number:
-            attestation = self._witnesses.issue_attestation(state, version)
+            attestation = self._witnesses.issue_attestation(state, 0, version)
             await report_attestation(self._network, self._replicas, attestation)
             detail = f"this disk has version {version.number}, etcd only {state.latest.number}"
             raise RequestError(ErrorCode.FORKED_HISTORY, detail)
@@ -334,7 +344,12 @@ class Replica:
         return ReplicaStatus(
             name=self.name,
             stored_version=self._version_store.stored_version,
-            is_caught_up=self._is_caught_up and self.history.has_old_records,
+            # `_is_caught_up` also holds while etcd is empty, which the first vote requires.
+            is_caught_up=self._is_caught_up
+            and self.state is not None
+            and self._version_store.has_retained_versions(self.state)
+            and self.history.has_old_records,
+            is_term_starting=self.coordinator.is_term_starting,
             free_disk_bytes=disk_usage.free,
             total_disk_bytes=disk_usage.total,
             leader=self.coordinator.election.leader,

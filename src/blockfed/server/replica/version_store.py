@@ -18,6 +18,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing
+from blockfed.server.coordinator.history import MissingRecordError
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.history import History
@@ -75,6 +76,7 @@ class VersionStore:
         downloader: ChunkDownloader,
     ) -> None:
         self.stored_version: int | None = None  # the latest whose chunks are all on this disk
+        self._stored_numbers: set[int] = set()  # the retained and voted versions that are whole
         self._layout = layout
         self._chunks = chunks
         self._records = records
@@ -116,34 +118,53 @@ class VersionStore:
                 {digest: routing.get_address(content.lossy_steps[digest]) for digest in new_steps}
             )
         await asyncio.to_thread(self._records.write_candidate, record)
+        if not is_early:
+            self._stored_numbers.add(record.manifest.number)
+
+    def has_retained_versions(self, state: ClusterState) -> bool:
+        """Return whether this disk has every version of `state`, apart from a copy in progress."""
+        missing_numbers = set(state.retained_versions) - self._stored_numbers
+        return self.stored_version is not None and missing_numbers <= {state.latest.number}
 
     async def synchronize_versions(
         self, state: ClusterState, skipped_number: int | None
-    ) -> list[int]:
+    ) -> tuple[list[int], list[int]]:
         """Delete what `state` does not retain and copy what it does, newest first.
 
-        Returns the versions that are still incomplete. A vote is copying `skipped_number`.
+        Returns the versions that are still incomplete, and those whose record no answering replica
+        has. A vote is copying `skipped_number`.
         """
         await self._history.load_chain(state.latest)
-        self._retained = {
-            number: self._retained.get(number)
-            or _VersionContent(self._layout, await self._history.read_version(number))
-            for number in state.retained_versions
-        }
-        await self._collect_garbage(state.latest.number)
-        await self._history.save_records(state.retained_versions)
+        retained, errors = {}, dict[int, MissingRecordError]()
+        for number in state.retained_versions:
+            try:
+                retained[number] = self._retained.get(number) or _VersionContent(
+                    self._layout, await self._history.read_version(number)
+                )
+            except MissingRecordError as error:
+                errors[number] = error
+        self._retained = retained
+        # The chunks of a version are unknown while only an absent replica may have its record.
+        if all(error.is_lost for error in errors.values()):
+            await self._collect_garbage(state.latest.number)
+        missing_numbers = await self._history.save_records(state.retained_versions)
         await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
 
         all_digests = set[Digest]().union(*(c.chunk_digests for c in self._retained.values()))
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, all_digests)
+        self._stored_numbers = {
+            n for n in self._stored_numbers if n in retained or n > state.latest.number
+        }
         incomplete_numbers = []
         for number, content in sorted(self._retained.items(), reverse=True):
             if number == skipped_number:
                 continue
             try:
                 if digests := content.chunk_digests.intersection(missing_digests):
+                    self._stored_numbers.discard(number)
                     record = await self._history.read_version(number)
                     await self._copy_chunks(record, content, digests, None)
+                self._stored_numbers.add(number)
                 self.stored_version = max(number, self.stored_version or 0)
             except RequestError as error:
                 logger.warning("cannot copy version %d: %s", number, error)
@@ -152,7 +173,7 @@ class VersionStore:
             await self._copy_steps(
                 {d: None for c in self._retained.values() for d in c.lossy_steps}
             )
-        return incomplete_numbers
+        return incomplete_numbers, sorted({*errors, *missing_numbers})
 
     def find_exact_step(self, digest: Digest) -> tuple[StoredStep, Digest] | None:
         """Return the step `digest` and the digest of its result, if a stored version lists it."""

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
+from blockfed.client.attestation import read_attestation
 from blockfed.codec.kernels import view_bytes, view_values
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.model.layout import MutableLayout
@@ -22,6 +23,7 @@ from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import create_aggregator
+from blockfed.server.worker.attestation import persist_attestations
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
 from blockfed.server.worker.finalizer import Finalizer
 from blockfed.server.worker.persistence import PersistedChunks
@@ -52,6 +54,7 @@ class Worker:
     ) -> None:
         self.info = info
         self._state = WorkerState(info)
+        self._state.attestation = read_attestation(spill_directory)
         self._layout = MutableLayout(federation.layout.schema)
         self._replicas = replicas
         self._network = network
@@ -103,6 +106,7 @@ class Worker:
             *map(self._maintain_registration, self._replicas),
             self._warm_cache(),
             self._persistence_handlers.monitor_mirror(),
+            persist_attestations(self.disk.directory, self._state, self._changed),
             self._persisted.run(self._state.is_persisted_obsolete),
         )
 

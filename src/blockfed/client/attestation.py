@@ -1,4 +1,4 @@
-"""The attestation in a site's directory, with which the site exposes outdated replicas."""
+"""The attestation on a site's or a worker's disk, with which it exposes outdated replicas."""
 
 from pathlib import Path
 
