@@ -98,6 +98,7 @@ def test_regression_alert_outlasts_the_window_and_a_restart(cluster, client):
 
 
 def test_late_report_after_a_long_gap_finds_its_version(cluster, client):
+    cluster.operator.change_settings({"retention.recent_versions": None}, 60)
     client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.5}, 10)
     for _ in range(MAX_REPORT_DELAY_ROUNDS + 2):
         cluster.close_round()

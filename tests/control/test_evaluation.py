@@ -173,6 +173,7 @@ def test_training_metric_that_names_a_modality_has_the_weight_of_its_examples(tm
 
 def test_inflated_example_count_decides_neither_a_mean_nor_the_best_version(tmp_path):
     with create_cluster(tmp_path, replica_count=1, leader_timeout_seconds=2) as cluster:
+        cluster.operator.change_settings({"retention.recent_versions": None}, 60)
         sites = {name: cluster.enroll_site(name) for name in ("a", "b", "c", "faulty")}
 
         def report(name, number, metrics, example_count):

@@ -125,11 +125,15 @@ def test_restore_refuses_bad_input_and_a_too_low_number_is_detected(tmp_path):
         with pytest.raises(RequestError, match="forked_history"):
             fetch_trunk_value(site)
         with pytest.raises(ConfigurationError, match="another backup"):
-            write_backup(cluster.operator, write_foreign_record(corrupt_directory), 60)
+            write_backup(cluster.operator, write_foreign_version(corrupt_directory), 60)
 
 
-def write_foreign_record(backup_directory):
-    (backup_directory / "versions" / f"00000001-{'0' * 64}.jsonl").touch()
+def write_foreign_version(backup_directory):
+    path, digest = (
+        backup_directory / "snapshot.json",
+        next(backup_directory.glob("versions/*")).stem[9:],
+    )
+    path.write_text(path.read_text().replace(digest, "f" * 64))
     return backup_directory
 
 

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from blockfed.protocol.control import SET_PAUSED, SET_PINNED, PauseRequest, PinRequest
 from blockfed.server.coordinator.version_loss import VERSION_LOSS_KEY, VersionLoss
-from tests.deterministic.test_regressions import run_scenario
+from tests.deterministic.test_regressions import block_links, connect_operator, run_scenario
 
 
 def copy_replicas(cluster):
@@ -26,8 +27,8 @@ async def start_replicas(cluster, values, images):
         node.start()
 
 
-@pytest.mark.parametrize("has_worker_witnesses", [True, False], ids=["workers", "sites"])
-def test_outdated_replicas_commit_nothing(has_worker_witnesses):
+@pytest.mark.parametrize("witnesses", ["workers", "restarted workers", "sites"])
+def test_outdated_replicas_commit_nothing(witnesses):
     async def scenario(simulation):
         cluster, auditor = simulation.cluster, simulation.auditor
         await simulation.wait_for_progress()
@@ -37,8 +38,11 @@ def test_outdated_replicas_commit_nothing(has_worker_witnesses):
         auditor.is_void_justified = True
         await crash_replicas(cluster)
         newest, state = copy_replicas(cluster), auditor.state
-        for node in () if has_worker_witnesses else cluster.workers:
+        for node in () if witnesses == "workers" else cluster.workers:
+            image = node.disk.read_durable_image()
+            image.pop("attestation.json" if witnesses == "sites" else None, None)
             node.crash()
+            node.disk.restore_image(image)
             node.start()
 
         await start_replicas(cluster, *outdated)
@@ -48,9 +52,47 @@ def test_outdated_replicas_commit_nothing(has_worker_witnesses):
         assert not cluster.list_leaders()
         loss = VersionLoss.decode(cluster.consensus.values[VERSION_LOSS_KEY])
         assert loss.number == state.latest.number
-        assert has_worker_witnesses or loss.witness.startswith("site/")
+        assert witnesses != "sites" or loss.witness.startswith("site/")
         await crash_replicas(cluster)
         await start_replicas(cluster, *newest)
         await simulation.wait_for_progress()
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("has_power_loss", [False, True])
+def test_lost_action_suspends_the_service(has_power_loss):
+    """No site has seen the action, and no version has followed it."""
+
+    async def scenario(simulation):
+        cluster, operator = simulation.cluster, connect_operator(simulation)
+        await simulation.wait_for_progress()
+        await operator.call(SET_PAUSED, PauseRequest(is_paused=True))
+        await asyncio.sleep(5)
+        outdated = copy_replicas(cluster)
+        await operator.call(SET_PINNED, PinRequest(number=1, is_pinned=True))
+        await asyncio.sleep(2)
+        simulation.auditor.is_void_justified = True
+        for node in simulation.workload.sites:
+            block_links(simulation, node.node, cluster.replicas)
+        await crash_replicas(cluster)
+        newest = copy_replicas(cluster)
+        for node in cluster.workers if has_power_loss else ():
+            node.crash(node.disk.read_durable_image())
+        await asyncio.sleep(1)
+        for node in cluster.workers if has_power_loss else ():
+            node.start()
+
+        await start_replicas(cluster, *outdated)
+        await asyncio.sleep(30)
+
+        assert not cluster.list_leaders()
+        assert (
+            VersionLoss.decode(cluster.consensus.values[VERSION_LOSS_KEY]).witness[:6] == "worker"
+        )
+        await crash_replicas(cluster)
+        await start_replicas(cluster, *newest)
+        cluster.fabric.blocked_until.clear()
+        await operator.call(SET_PAUSED, PauseRequest(is_paused=False))
 
     run_scenario(scenario)

@@ -3,11 +3,13 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from unittest import mock
 
 import psutil
 import pytest
 
 from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.leases import VersionLease
 from blockfed.server.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.faults.experiment import wait_until
@@ -47,8 +49,11 @@ def list_chunk_digests(scenario):
 @pytest.mark.parametrize("is_numbered", [False, True], ids=["latest", "numbered"])
 @pytest.mark.parametrize("received_chunk_count", [0, 3])
 def test_fetch_across_garbage_collection_gives_a_whole_version_or_a_typed_error(
-    scenario, is_numbered, received_chunk_count
+    scenario, is_numbered, received_chunk_count, monkeypatch
 ):
+    # As if the sites had reached their limit of leases, which would prevent the collection.
+    monkeypatch.setattr(VersionLease, "select_version", mock.AsyncMock())
+
     def run_round():
         scenario.submit_updates(scenario.sites[:3])
         scenario.close_round()

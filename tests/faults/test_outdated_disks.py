@@ -9,6 +9,10 @@ import pytest
 
 from blockfed import Client
 from blockfed.operator.audit import list_actions, verify_history
+from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.roster import RosterEntry
+from blockfed.protocol.errors import RequestError
+from blockfed.server.metadata.identity import DiskIdentity
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import run_blockfed, wait_until
 
@@ -39,6 +43,11 @@ def restore_disk(node):
     node.kill()
     shutil.rmtree(node.data_directory)
     (node.directory / "disk-copy").rename(node.data_directory)
+
+
+def erase_worker(node):
+    node.kill()
+    shutil.rmtree(node.data_directory)
 
 
 def lose_first_version(cluster, sites):
@@ -74,13 +83,49 @@ def test_operator_continues_without_the_newer_replica(tmp_path):
         run_command(cluster, "health", "--wait=60")
 
 
+def test_absent_replica_that_returns_after_an_accepted_loss_must_rejoin(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        newer, outdated, lagging = lose_first_version(cluster, sites)
+        identity_paths = [node.data_directory / "etcd/identity.json" for node in (newer, outdated)]
+        newer_identity, old_identity = (DiskIdentity.decode(p.read_bytes()) for p in identity_paths)
+        seen_generations = newer_identity.seen_generations | {old_identity.disk_id: 10**6}
+        identity_paths[0].write_bytes(  # as if the copy were days old
+            newer_identity.replace(seen_generations=seen_generations).encode()
+        )
+        outdated.start()
+        lagging.start()
+        wait_until(lambda: "outdated disk" in outdated.read_log(), 60)
+        run_command(cluster, "version", "accept-loss", "--highest-version=1")
+
+        newer.start()
+        wait_until(lambda: "rejoining" in newer.read_log() + outdated.read_log(), 60)
+
+        assert "rejoining" not in outdated.read_log()
+        assert commit_round(cluster, sites) == 4
+
+
+def test_accepted_loss_needs_no_attested_version_and_expires_the_tokens(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        operator = cluster.operator
+        operator.invite_sites([RosterEntry(name="invited", modalities=())], timeout=60)
+        assert cluster.close_round() == 1
+        with pytest.raises(RequestError, match="between the latest version 1 and 10001"):
+            operator.accept_loss(20_000, 60)
+
+        assert [operator.accept_loss(4, 120) for _ in range(2)] == [6, 6]
+
+        assert operator.get_status(60).is_paused
+        assert list(map(is_invitation_expired, operator.get_registry(60).sites)) == [True]
+
+
 @pytest.mark.parametrize("witness_role", ["worker", "site"])
 def test_outdated_disk_waits_for_the_newer_replica(tmp_path, witness_role):
     with create_cluster(tmp_path) as cluster:
         sites = [cluster.enroll_site(name) for name in "ab"]
         newer, outdated, lagging = lose_first_version(cluster, sites)
         if witness_role == "site":
-            cluster.workers[0].kill()
+            erase_worker(cluster.workers[0])
             cluster.workers[0].start()
         outdated.start()
         lagging.start()
@@ -111,7 +156,7 @@ def test_lost_versions_suspend_the_service_until_an_operator_accepts(tmp_path, w
         time.sleep(1.5)  # for the worker's next reconcile
         restore_disk(replica)
         if witness_role == "site":
-            worker.kill()
+            erase_worker(worker)
             worker.start()
         replica.start()
         if witness_role == "site":  # the cluster commits another version 2 before the site returns
@@ -119,7 +164,8 @@ def test_lost_versions_suspend_the_service_until_an_operator_accepts(tmp_path, w
 
         with pytest.raises(TimeoutError, match=f"{witness_role}/.* proves that version 3"):
             fetch_trunk_value(sites[0] if witness_role == "site" else reader, timeout=10)
-        for node in (worker, replica):  # the suspension needs no witness once it is stored
+        erase_worker(worker)  # the suspension needs no witness once it is stored
+        for node in (worker, replica):
             node.kill()
             node.start()
         wait_until(lambda: "proves that version 3" in read_health(cluster), 30)

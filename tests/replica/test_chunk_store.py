@@ -81,3 +81,26 @@ def test_chunk_of_any_size_and_alignment_is_read_back(tmp_path, monkeypatch, siz
 
     assert (tmp_path / digest).read_bytes() == payload
     assert store.read_chunk(digest, bypass_cache=True) == payload
+
+
+def test_chunks_leave_a_reserve_on_the_disk(tmp_path):
+    store, payload = ChunkStore(tmp_path, keeps_reserve=True), memoryview(bytes(1000))
+    digest = compute_digest(payload)
+
+    with mock.patch("shutil.disk_usage", return_value=mock.Mock(total=100_000, free=2999)):
+        with pytest.raises(OSError, match="No space left"):
+            store.write_chunk(digest, payload)
+        with pytest.raises(OSError, match="No space left"):
+            store.write_small_chunks({digest: payload})
+    with mock.patch("shutil.disk_usage", return_value=mock.Mock(total=100_000, free=3000)):
+        store.write_chunk(digest, payload)
+
+    assert store.list_digests() == [digest]
+
+
+def test_garbage_collection_ignores_other_entries(tmp_path):
+    (tmp_path / "lost+found").mkdir()
+
+    ChunkStore(tmp_path).remove_except(())
+
+    assert (tmp_path / "lost+found").is_dir()

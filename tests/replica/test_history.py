@@ -3,6 +3,7 @@ import errno
 import gc
 import gzip
 import sys
+import threading
 
 import pytest
 
@@ -11,6 +12,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import LIST_ANCESTORS, Chain
 from blockfed.protocol.rpc import Address
+from blockfed.server.coordinator.history import MissingRecordError, read_unless_lost
 from blockfed.server.replica import record_store
 from blockfed.server.replica.history import (
     MAX_CHAIN_LENGTH,
@@ -295,3 +297,64 @@ def test_history_keeps_under_100_bytes_for_each_version(tmp_path):
     asyncio.run(append_records(version_count))
 
     assert 30 < (measure_history_bytes() - initial_bytes) / version_count < 100
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True], ids=["same disk", "empty disk"])
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["corrupt", "deleted"])
+@pytest.mark.parametrize("lost_numbers", [[7], [150], [150, 151]], ids=str)
+def test_vote_continues_without_a_record_that_every_replica_has_lost(
+    tmp_path, lost_numbers, is_deleted, is_disk_empty
+):
+    for name in ("peer", "own"):
+        create_store(tmp_path / name, [] if name == "own" and is_disk_empty else RECORDS)
+        for path in (tmp_path / name / "versions").iterdir():
+            if int(path.name[:8]) in lost_numbers:
+                path.unlink() if is_deleted else path.write_text("corrupt")
+    network = PeerNetwork(RecordStore(tmp_path / "peer"))
+
+    async def prepare_votes():
+        await network._histories[0].load_chain(RECORDS[-1].id)
+        history = await prepare_vote(RecordStore(tmp_path / "own"), network, RECORDS[-1])
+        for number in lost_numbers:
+            assert not await history.verify_record(number)
+        assert await history.save_records([7]) == lost_numbers[::-1]
+        assert await history.read_version(6) == RECORDS[6]
+        assert await history.read_version(149) == RECORDS[149]
+        assert await read_unless_lost(history, lost_numbers[0]) is None
+
+    asyncio.run(prepare_votes())
+
+
+@pytest.mark.parametrize("silent_count", [1, 2])
+def test_record_is_not_lost_while_a_peer_is_silent(tmp_path, silent_count):
+    def fail_calls(records):
+        if network.call_count <= silent_count:
+            raise RequestError(ErrorCode.UNREACHABLE, "the peer is down")
+        return records
+
+    stores = [create_store(tmp_path / name, RECORDS[:3]) for name in "abc"]
+    for path in tmp_path.glob("*/versions/00000001-*"):
+        path.write_text("corrupt")
+    network = PeerNetwork(*stores[1:], alter_reply=fail_calls)
+
+    with pytest.raises(RequestError, match="unavailable: no reachable replica") as error:
+        asyncio.run(read_unless_lost(History(stores[0], network, network.peers), 1))
+
+    assert isinstance(error.value, MissingRecordError) == (silent_count == 1)
+
+
+def test_peer_supplies_a_record_while_the_disk_blocks(tmp_path, monkeypatch):
+    network = PeerNetwork(create_store(tmp_path / "peer", RECORDS[:3]))
+    store, is_released = create_store(tmp_path / "own", RECORDS[:3]), threading.Event()
+    history = History(store, network, network.peers)
+    monkeypatch.setattr(store, "read_chain", lambda *_: is_released.wait() and [])
+    monkeypatch.setattr("blockfed.server.replica.history.DISK_TIMEOUT_SECONDS", 0.01)
+
+    async def read_records():
+        try:
+            async with asyncio.timeout(30):
+                return [await history.read_version(number) for number in range(3)]
+        finally:
+            is_released.set()
+
+    assert asyncio.run(read_records()) == RECORDS[:3]

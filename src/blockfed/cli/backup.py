@@ -73,6 +73,6 @@ def restore_replica(
     print(
         f"Version {new_number} has the content of version {restored_number}.\n"
         "The revocations in each replica's revocations.json stay in force.\n"
-        "Start every node, repeat the lost enrollments and settings, check `blockfed site list`, "
-        "and run `blockfed round resume`."
+        "Start every node, wait for `blockfed health --wait 3600`, repeat the lost invitations and "
+        "settings, check `blockfed site list`, and run `blockfed round resume`."
     )

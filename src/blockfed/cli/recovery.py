@@ -26,4 +26,7 @@ def accept_loss(
         is_paused = operator.get_status(timeout).is_paused
     print(f"The cluster serves version {number}.")
     if is_paused:
-        print("Repeat the lost revocations and settings, then run `blockfed round resume`.")
+        print(
+            "Unused tokens have expired. Repeat the lost invitations and settings, then run "
+            "`blockfed round resume`."
+        )

@@ -1,14 +1,17 @@
 """Copies a running cluster to a directory."""
 
 import asyncio
+import logging
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
-from blockfed.operator.audit import walk_chain
+from blockfed.model.version import VersionRecord
+from blockfed.operator.audit import BrokenChainError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.cluster.backup_directory import (
     EARLIER_BACKUPS_FILE_NAME,
@@ -22,11 +25,14 @@ from blockfed.server.coordinator.state import (
     STATE_KEY,
     ClusterState,
 )
+from blockfed.server.replica.record_store import UNKNOWN_DIGEST
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record, write_record
 
 MARKER_FILE_NAME = "blockfed-backup"  # without it, no file in the directory is ever deleted
 DEFAULT_KEPT_BACKUP_COUNT = 30
+
+logger = logging.getLogger(__name__)
 
 
 def write_backup(
@@ -64,18 +70,23 @@ def _replace_snapshot(
     backup: VersionDirectory, snapshot: Snapshot, numbers: set[int], kept_backup_count: int
 ) -> None:
     """Store `snapshot`, and delete the chunks that neither it nor a kept backup needs."""
-    snapshot_path = backup.path / SNAPSHOT_FILE_NAME
     entries = dict(read_earlier_backups(backup.path).numbers_by_backup)
-    if snapshot_path.exists():
-        state = ClusterState.decode(read_record(snapshot_path, Snapshot).values[STATE_KEY])
+    if state := _read_saved_state(backup):
         number = state.latest.number
         entries[number] = entries.get(number, set()) | _list_saved_numbers(state)
     kept_entries = sorted(entries.items(), reverse=True)[:kept_backup_count]
     earlier_backups = EarlierBackups(numbers_by_backup=dict(kept_entries))
     write_record(backup.path / EARLIER_BACKUPS_FILE_NAME, earlier_backups)
-    write_record(snapshot_path, snapshot)
-    records = (backup.read_record(backup.versions[n]) for n in numbers | earlier_backups.numbers)
-    backup.chunks.remove_except({digest for record in records for digest in record.chunk_digests})
+    write_record(backup.path / SNAPSHOT_FILE_NAME, snapshot)
+    versions = backup.list_versions()
+    records = (backup.records.read_record(versions[n]) for n in numbers | earlier_backups.numbers)
+    backup.chunks.remove_except({d for r in filter(None, records) for d in r.chunk_digests})
+
+
+def _read_saved_state(backup: VersionDirectory) -> ClusterState | None:
+    if not (path := backup.path / SNAPSHOT_FILE_NAME).exists():
+        return None
+    return ClusterState.decode(read_record(path, Snapshot).values[STATE_KEY])
 
 
 def _copy_cluster(
@@ -87,15 +98,9 @@ def _copy_cluster(
 ) -> None:
     """Store every record up to the latest version of `snapshot`, and the chunks of `numbers`."""
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
-    if newest := backup.versions.get(max(backup.versions, default=0)):
-        is_ancestor = newest.number <= state.latest.number and (
-            operator.get_record(newest.number, timeout).id == newest
-        )
-        if not is_ancestor:
-            detail = f"its version {newest.number} is not in this cluster's history"
-            raise ConfigurationError(f"{directory} holds another backup: {detail}")
-
-    digests = {d for number in numbers for d in operator.get_record(number, timeout).chunk_digests}
+    _prepare_directory(operator, backup, state.latest, timeout)
+    records = filter(None, (_fetch_record(operator, number, timeout) for number in numbers))
+    digests = {digest for record in records for digest in record.chunk_digests}
 
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
         await asyncio.to_thread(backup.chunks.write_chunk, digest, payload)
@@ -104,12 +109,55 @@ def _copy_cluster(
         [d for d in digests if backup.chunks.read_chunk(d) is None], store_chunk, timeout
     )
     backup.chunks.sync_chunks()
-    saved_numbers = {
-        n for n, version in backup.versions.items() if backup.records.read_record(version)
-    }
-    oldest_missing = min(set(range(state.latest.number + 2)) - saved_numbers)
-    for record in walk_chain(operator, state.latest, timeout):
-        if record.manifest.number < oldest_missing:
-            break
-        backup.records.commit_record(record)
+    _copy_records(operator, backup, state.latest, timeout)
+
+
+def _prepare_directory(
+    operator: Operator, backup: VersionDirectory, latest: VersionId, timeout: float | None
+) -> None:
+    """Raise unless `backup` has an ancestor of `latest`, and undo an interrupted update."""
+    versions, state = backup.records.list_committed_versions(), _read_saved_state(backup)
+    if not (newest := state.latest if state else versions[-1] if versions else None):
+        return
+    if newest.number > latest.number or (
+        (record := _fetch_record(operator, newest.number, timeout)) and record.id != newest
+    ):
+        detail = f"its version {newest.number} is not in this cluster's history"
+        raise ConfigurationError(f"{backup.path} holds another backup: {detail}")
+    for version in versions:
+        if version.number > newest.number:  # a restore since then may have used its number again
+            backup.records.remove_record(version)
+
+
+def _copy_records(
+    operator: Operator, backup: VersionDirectory, latest: VersionId, timeout: float | None
+) -> None:
+    """Store each missing record up to `latest`, verified against the digest in its successor."""
+    versions = backup.list_versions()
+    expected: VersionId | None = latest  # None below a lost record
+    for number in range(latest.number, -1, -1):
+        version = expected or versions.get(number, VersionId(number=number, digest=UNKNOWN_DIGEST))
+        if (record := backup.records.read_record(version)) is None:
+            if (record := _fetch_record(operator, number, timeout)) is None:
+                logger.warning(
+                    "no replica has the record of version %d, nor does the backup", number
+                )
+                backup.records.mark_lost(version)
+            elif record.matches_digest(expected.digest if expected else record.digest):
+                backup.records.commit_record(record)
+            else:
+                raise BrokenChainError(
+                    f"version {number} does not have the digest {version.digest}"
+                )
+        expected = record.header.parent_id if record else None
     backup.records.sync_records()
+
+
+def _fetch_record(operator: Operator, number: int, timeout: float | None) -> VersionRecord | None:
+    """Return None for a committed version whose record every replica has lost."""
+    try:
+        return operator.get_record(number, timeout)
+    except RequestError as error:
+        if error.code is not ErrorCode.NOT_FOUND:
+            raise
+        return None

@@ -4,8 +4,7 @@ from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Digest, Record
-from blockfed.model.version import VersionRecord
+from blockfed.model.record import Record
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.record_store import RecordStore
 from blockfed.storage.records import read_record
@@ -32,24 +31,13 @@ def read_earlier_backups(directory: Path) -> EarlierBackups:
 class VersionDirectory:
     """The records and the chunks in a backup, or in a replica's data directory."""
 
-    def __init__(self, path: Path, fallback_path: Path | None = None) -> None:
-        """`fallback_path` supplies the old records that a replica had not copied yet."""
+    def __init__(self, path: Path, *, is_read_only: bool = False) -> None:
+        if is_read_only and not all((path / name).is_dir() for name in ("versions", "chunks")):
+            raise ConfigurationError(f"{path} is not a backup or a replica's data directory")
         self.path = path
-        self._fallback_records = [RecordStore(fallback_path)] if fallback_path else []
-        self.records = RecordStore(path)
-        self.chunks = ChunkStore(path / "chunks")
-        self.versions = {
-            version.number: version for version in self.records.list_committed_versions()
-        }
+        self.records = RecordStore(path, is_read_only=is_read_only)
+        self.chunks = ChunkStore(path / "chunks", is_read_only=is_read_only)
 
-    def read_record(self, version: VersionId) -> VersionRecord:
-        for records in (self.records, *self._fallback_records):
-            if record := records.read_record(version):
-                return record
-        detail = f"the record of version {version.number} is missing or corrupt"
-        raise ConfigurationError(f"{self.path}: {detail}")
-
-    def read_chunk(self, digest: Digest) -> memoryview:
-        if (payload := self.chunks.read_chunk(digest)) is not None:
-            return payload
-        raise ConfigurationError(f"{self.path}: chunk {digest} is missing or corrupt")
+    def list_versions(self) -> dict[int, VersionId]:
+        """Return the versions in the files' names, by number."""
+        return {version.number: version for version in self.records.list_committed_versions()}

@@ -5,13 +5,16 @@ import logging
 from functools import partial
 from typing import NoReturn
 
+from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.status import get_replica_statuses
+from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state import ClusterState
 
 CHECK_INTERVAL_SECONDS = 1
+FEATURE_LEVEL_COMMAND = "feature-level raise"  # in the audit log, from which a restore repeats it
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +38,9 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
         }
         if not (names := sorted(name for name, version in versions.items() if version <= level)):
             new_level = min(versions.values())  # this replica is among them
-            await context.state_store.change_state(partial(_set_feature_level, new_level), None)
+            actor = Peer(Role.REPLICA, context.leadership.replica, credential_id="")
+            action = build_action(actor, FEATURE_LEVEL_COMMAND, level=new_level)
+            await context.state_store.change_state(partial(_set_feature_level, new_level), action)
             logger.info("the feature level is now %d", new_level)
         elif names != logged_names:
             logger.info("the feature level stays %d: %s are older or down", level, names)

@@ -27,10 +27,13 @@ logger = logging.getLogger(__name__)
 class RecordStore:
     """A record is a candidate until this replica learns that it is committed."""
 
-    def __init__(self, data_directory: Path) -> None:
-        self._committed_directory = create_directory(data_directory / "versions")
-        self._candidate_directory = create_directory(data_directory / "candidates")
-        for directory in (self._committed_directory, self._candidate_directory):
+    def __init__(self, data_directory: Path, *, is_read_only: bool = False) -> None:
+        self._committed_directory = data_directory / "versions"
+        self._candidate_directory = data_directory / "candidates"
+        for directory in (
+            () if is_read_only else (self._committed_directory, self._candidate_directory)
+        ):
+            create_directory(directory)
             for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
                 path.unlink()
 
@@ -74,6 +77,13 @@ class RecordStore:
             os.replace(candidate_path, _get_path(self._committed_directory, record.id))
         else:
             _write_record(self._committed_directory, record)
+
+    def mark_lost(self, version: VersionId) -> None:
+        """Keep the digest of a version without a record, as the name of an empty file."""
+        Path(_get_path(self._committed_directory, version)).touch(0o600)
+
+    def remove_record(self, version: VersionId) -> None:
+        Path(_get_path(self._committed_directory, version)).unlink(missing_ok=True)
 
     def compress_record(self, version: VersionId) -> None:
         """Replace a large committed record with its gzip file, once that is durable and intact."""

@@ -1,0 +1,126 @@
+"""Brings a backup's snapshot up to the restored version, and reports what it cannot repeat."""
+
+import json
+import logging
+from collections.abc import Iterable
+from typing import Any
+
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import Action
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.announcements import Announcement
+from blockfed.protocol.control import Snapshot
+from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.server.cluster.restore_source import RestoreSource
+from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
+from blockfed.server.coordinator.settings import apply_change
+from blockfed.server.coordinator.state import (
+    EXTEND_COMMAND,
+    RENEWAL_COMMAND,
+    SITE_PREFIX,
+    STATE_KEY,
+    ClusterState,
+)
+
+# These apply even from a ledger above the restored version.
+REVOKING_COMMANDS = frozenset({RENEWAL_COMMAND, "site revoke", "node revoke", "revocations repeat"})
+# The manifests have their effect, or they have none on a cluster that starts paused.
+IGNORED_COMMANDS = frozenset(
+    {"round pause", "round resume", "round close", "version rollback", "certificate self-renew"}
+)
+MAX_REPORTED_CHARACTERS = 500  # of one action's arguments
+
+logger = logging.getLogger(__name__)
+
+
+class ActionReplay:
+    """The state and the sites of a snapshot, as later actions change them."""
+
+    def __init__(self, layout: Layout, snapshot: Snapshot) -> None:
+        self.state = ClusterState.decode(snapshot.values[STATE_KEY])
+        site_values = (v for key, v in snapshot.values.items() if key.startswith(SITE_PREFIX))
+        self.sites = {site.name: site for site in map(SiteRecord.decode, site_values)}
+        self._layout = layout
+        self._seen_actions = {action.encode() for action in snapshot.actions}
+
+    def repeat_history(self, source: RestoreSource) -> None:
+        """Repeat every action up to `source.latest`, and the revocations of later ledgers."""
+        for number in range(self.state.latest.number + 1, source.latest.number + 1):
+            if (record := source.read_version(number)) is None:
+                logger.warning("any actions in the ledger of version %d are not repeated", number)
+                continue
+            self.repeat_actions(record.ledger.actions)
+            self.state = self.state.apply_commit(
+                record.id, record.manifest, record.manifest.created_at
+            )
+            if self.state.feature_level < 2 and self._needs_level_2(record):
+                self.state = self.state.replace(feature_level=2)
+        for record in source.read_later_records():
+            self.repeat_actions(record.ledger.actions, is_restored=False)
+
+    def repeat_actions(self, actions: Iterable[Action], *, is_restored: bool = True) -> None:
+        for action in actions:
+            if action.encode() in self._seen_actions or action.command in IGNORED_COMMANDS:
+                continue
+            self._seen_actions.add(action.encode())
+            may_apply = is_restored or action.command in REVOKING_COMMANDS
+            if not (may_apply and self._apply_action(action)):
+                arguments = json.dumps(action.arguments)[:MAX_REPORTED_CHARACTERS]
+                message = "`%s` by %s is lost, so repeat it if it still applies: %s"
+                logger.warning(message, action.command, action.actor, arguments)
+
+    def _apply_action(self, action: Action) -> bool:
+        """Return False for a command whose arguments lack a credential, or that is unknown."""
+        arguments: dict[str, Any] = action.arguments
+        command, state = action.command, self.state
+        if command == RENEWAL_COMMAND:
+            state = state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
+        elif command in ("version name", "version unname"):
+            state = state.set_version_name(**arguments)
+        elif command in ("config set", EXTEND_COMMAND):
+            state = apply_change(self._layout, state, arguments["values"])
+        elif command in ("version pin", "version unpin"):
+            numbers = set(state.pinned_versions) - {arguments["number"]}
+            numbers.update([arguments["number"]] if command == "version pin" else [])
+            state = state.replace(pinned_versions=tuple(sorted(numbers)))
+        elif command in REVOKING_COMMANDS:
+            credential_ids = {*state.revoked_credentials, *self._revoke_sites(command, arguments)}
+            state = state.replace(revoked_credentials=tuple(sorted(credential_ids)))
+        elif command == "site update" and (site := self.sites.get(arguments["name"])):
+            self.sites[site.name] = SiteRecord.model_validate(site.model_dump() | arguments)
+        elif command == "node announce":
+            replicas = Announcement.model_validate(arguments).replicas
+            state = state.replace(announcement=state.announcement.replace(replicas=replicas))
+        elif command in ("restore", "version accept-loss"):
+            state = state.mark_lost_versions(arguments["highest_number"])
+        elif command == FEATURE_LEVEL_COMMAND:
+            state = state.replace(feature_level=max(state.feature_level, arguments["level"]))
+        else:
+            return False
+        self.state = state
+        return True
+
+    def _revoke_sites(self, command: str, arguments: dict[str, Any]) -> list[str]:
+        """Mark the sites that `command` names as revoked. Returns every revoked credential ID."""
+        if command != "site revoke":
+            return list(arguments.get("credential_ids") or [arguments["credential_id"]])
+        names = self.sites.keys() & (arguments.get("names") or [arguments["name"]])
+        self.sites |= {name: self.sites[name].replace(state=SiteState.REVOKED) for name in names}
+        return [self.sites[name].credential_id for name in names]
+
+    def _needs_level_2(self, record: VersionRecord) -> bool:
+        """Release 0.3.0 logged no action when it raised the feature level."""
+        settings = self.state.settings
+        optional_values = [
+            settings.encodings,
+            settings.rounds.min_mixed_examples,
+            settings.training.max_local_epochs,
+            *(v for m in settings.modalities.values() for v in (m.has_tokens, m.max_local_epochs)),
+            *(update.encoding for update in record.ledger.updates),
+        ]
+        return (
+            any(value is not None for value in optional_values)
+            or bool(settings.frozen or settings.optimizers or record.manifest.extensions)
+            or bool(self.state.version_names or self.state.announcement.digest)
+            or any(site.is_read_only for site in self.sites.values())
+        )

@@ -1,0 +1,102 @@
+"""Copies a restore's records, and the chunks of the versions that it retains."""
+
+import logging
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.best_versions import select_retained_versions
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Digest
+from blockfed.server.cluster.backup_directory import VersionDirectory
+from blockfed.server.cluster.restore_source import RestoreSource
+from blockfed.server.coordinator.state import SECONDS_PER_DAY, ClusterState
+
+logger = logging.getLogger(__name__)
+
+
+class VersionCopy:
+    def __init__(self, source: RestoreSource, target: VersionDirectory) -> None:
+        self._source = source
+        self._target = target
+        self._complete_versions: dict[int, VersionId] = {}  # the source lists all of their chunks
+        self._days: dict[int, int] = {}  # of those, by number
+        self._summaries: dict[int, Summaries] = {}  # of those, and of the newest versions
+        self._copied_digests: set[Digest] = set()
+
+    def copy_records(self, initial: VersionId, latest_summaries: dict[int, Summaries]) -> None:
+        """Copy the verified chain. A lost record leaves a gap, which the replicas tolerate."""
+        source, summaries = self._source, dict(latest_summaries)
+        for version, record in source.walk_chain():
+            number = version.number
+            if number == 0 and version != initial:
+                detail = "does not belong to this node's federation"
+                raise ConfigurationError(f"the history in {source.description} {detail}")
+            if record is None:
+                logger.warning("the record of version %d is missing or corrupt, and lost", number)
+                self._target.records.mark_lost(version)
+                continue
+            self._target.records.commit_record(record)
+            summaries = record.ledger.evaluations.summaries | summaries  # later ledgers have more
+            version_summaries = summaries.pop(number, {})
+            if is_complete := record.chunk_digests <= source.chunk_digests:
+                self._complete_versions[number] = version
+                self._days[number] = int(record.manifest.created_at // SECONDS_PER_DAY)
+            if is_complete or number + MAX_REPORT_DELAY_ROUNDS > source.latest.number:
+                self._summaries[number] = version_summaries
+
+    def copy_chunks(self, state: ClusterState) -> ClusterState:
+        """Return `state` with the versions that are intact, and report those that are not."""
+        if not self._copy_version(state.latest.number):
+            detail = f"a chunk of version {state.latest.number} is missing or corrupt"
+            raise ConfigurationError(f"{self._source.description}: {detail}")
+        while True:
+            restored = self._select_versions(state)
+            numbers = restored.archived_versions.union(restored.versions_before_loss)
+            if not (corrupt_numbers := [n for n in numbers if not self._copy_version(n)]):
+                break
+            for number in corrupt_numbers:
+                del self._complete_versions[number], self._days[number]
+                logger.warning("version %d is not restored: it has a corrupt chunk", number)
+        self._target.chunks.sync_chunks()
+        labels = {
+            **{f"the name {name!r}": number for name, number in state.version_names.items()},
+            **{f"the pin of version {number}": number for number in state.pinned_versions},
+            **{f"the best version {number}": number for number in state.best_versions},
+        }
+        for label, number in labels.items():
+            if number not in self._complete_versions:
+                logger.warning("%s is lost: version %d has no intact copy", label, number)
+        return restored
+
+    def _select_versions(self, state: ClusterState) -> ClusterState:
+        numbers, retention = self._complete_versions.keys(), state.settings.retention
+        best_numbers = select_retained_versions(
+            self._summaries,
+            numbers,
+            state.versions_before_loss,
+            state.latest.number,
+            retention.best_versions,
+        )
+        daily_versions = {self._days[number]: number for number in sorted(numbers, reverse=True)}
+        daily_versions |= {day: n for day, n in state.daily_versions.items() if n in numbers}
+        kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
+        return state.replace(
+            daily_versions={day: daily_versions[day] for day in kept_days},
+            pinned_versions=tuple(n for n in state.pinned_versions if n in numbers),
+            version_names={name: n for name, n in state.version_names.items() if n in numbers},
+            best_versions=tuple(sorted(best_numbers | (numbers & state.best_versions))),
+            has_initial_version=retention.initial_version and 0 in numbers,
+            versions_before_loss=tuple(n for n in state.versions_before_loss if n in numbers),
+        )
+
+    def _copy_version(self, number: int) -> bool:
+        """Return whether the target now has every chunk of version `number`."""
+        version = self._complete_versions.get(number)
+        if version is None or (record := self._source.read_record(version)) is None:
+            return False
+        for digest in record.chunk_digests - self._copied_digests:
+            if (payload := self._source.read_chunk(digest)) is None:
+                return False
+            self._target.chunks.write_chunk(digest, payload)
+            self._copied_digests.add(digest)
+        return True

@@ -1,0 +1,252 @@
+"""What a restore yields from damaged and incomplete sources, and what it reports."""
+
+import getpass
+import shutil
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from safetensors.numpy import load_file
+
+from blockfed import Client
+from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.roster import RosterEntry
+from blockfed.protocol.budget import MERGE_CHARGES, Charge, Charges, Mechanism
+from blockfed.protocol.control import Snapshot
+from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.restore import restore_backup
+from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.deployment.federation import Federation
+from blockfed.storage.records import read_record, write_record
+from tests.control.harness import create_cluster, submit_increment
+
+TIMEOUT = 60
+CHARGE = Charge(mechanism=Mechanism(noise_multiplier=1, sample_rate=0.1), step_count=9)
+
+
+def commit_versions(cluster, site, count):
+    """Commit versions whose trunk equals their number."""
+    for _ in range(count):
+        submit_increment(site, {"trunk": 1})
+        cluster.close_round()
+
+
+def move_data_aside(cluster, target):
+    cluster.operator.verify_history(TIMEOUT)  # waits until the replica has every version
+    for node in cluster.nodes:
+        node.kill()
+    shutil.rmtree(cluster.replicas[0].data_directory / "etcd")
+    return cluster.replicas[0].data_directory.rename(target)
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    """The backup has version 3, and `clinical` is 1. The survivor has 6, and `clinical` is 4."""
+    directory = tmp_path_factory.mktemp("incident")
+    with create_cluster(directory, replica_count=1) as cluster:
+        operator, site = cluster.operator, cluster.enroll_site("trainer")
+        operator.change_settings({"rounds.min_contributors": 1}, TIMEOUT)
+        cluster.enroll_site("reader")
+        cluster.enroll_site("revoked")
+        operator.invite_sites([RosterEntry(name="invited", modalities=())], timeout=TIMEOUT)
+        commit_versions(cluster, site, 1)
+        operator.name_version(1, "clinical", timeout=TIMEOUT)
+        operator.pin_version(1, TIMEOUT)
+        commit_versions(cluster, site, 2)
+        write_backup(operator, directory / "backup", TIMEOUT)
+        operator.update_site("reader", is_read_only=True, weight_multiplier=2, timeout=TIMEOUT)
+        cluster.enroll_site("newcomer")
+        commit_versions(cluster, site, 1)
+        operator.name_version(4, "clinical", move=True, timeout=TIMEOUT)
+        commit_versions(cluster, site, 1)
+        operator.change_settings({"rounds.max_staleness": 7}, TIMEOUT)
+        operator.revoke_site("revoked", TIMEOUT)
+        with Client(site) as client:
+            call = client._leader.call(MERGE_CHARGES, Charges(jobs={"0" * 16: CHARGE}))
+            client.run_coroutine(call, TIMEOUT)
+        commit_versions(cluster, site, 1)
+        records = [operator.get_record(number, TIMEOUT) for number in range(7)]
+        move_data_aside(cluster, directory / "survivor")
+        federation = read_record(cluster.replicas[0].directory / "federation.json", Federation)
+    digests = [record.manifest.blocks["trunk"].chunks[0].digest for record in records]
+    return SimpleNamespace(directory=directory, federation=federation, digests=digests)
+
+
+@pytest.fixture
+def incident(original, tmp_path):
+    backup, survivor = (
+        shutil.copytree(original.directory / name, tmp_path / name)
+        for name in ("backup", "survivor")
+    )
+
+    def restore(uses_survivor=True):
+        data_directory = tmp_path / "data"
+        number, _ = restore_backup(
+            backup, original.federation, data_directory, 6, survivor if uses_survivor else None
+        )
+        values = read_record(data_directory / "restore-point.json", Snapshot).values
+        sites = [SiteRecord.decode(v) for key, v in values.items() if key.startswith("sites/")]
+        return SimpleNamespace(
+            number=number,
+            values=values,
+            state=ClusterState.decode(values["state"]),
+            sites={site.name: site for site in sites},
+            digests={path.name for path in (data_directory / "chunks").iterdir()},
+        )
+
+    return SimpleNamespace(
+        backup=backup, survivor=survivor, digests=original.digests, restore=restore
+    )
+
+
+def read_files(*directories):
+    return {p: p.is_file() and p.read_bytes() for each in directories for p in each.rglob("*")}
+
+
+def test_survivor_supplies_every_action_or_the_restore_names_it(incident, caplog):
+    result = incident.restore()
+
+    assert (result.number, result.state.version_names) == (6, {"clinical": 4})
+    assert (result.sites["reader"].is_read_only, result.sites["reader"].weight_multiplier) == (
+        True,
+        2,
+    )
+    assert result.sites["revoked"].state is SiteState.REVOKED
+    assert "`site add`" in caplog.text and '"newcomer"' in caplog.text
+
+
+def test_survivor_supplies_the_privacy_charges(incident):
+    charges = Charges.decode(incident.restore().values["budgets/trainer"])
+
+    assert list(charges.jobs.values()) == [CHARGE]
+
+
+@pytest.mark.parametrize("uses_survivor", [False, True])
+def test_restore_expires_the_tokens(incident, caplog, uses_survivor):
+    assert is_invitation_expired(incident.restore(uses_survivor).sites["invited"])
+    assert "the tokens of 'invited' expire" in caplog.text
+
+
+def test_backup_replaces_a_corrupt_chunk_of_the_survivor_and_no_source_changes(incident):
+    (incident.survivor / "chunks" / incident.digests[1]).write_bytes(b"corrupt")
+    (incident.survivor / "chunks" / "interrupted.tmp").touch()
+    files = read_files(incident.backup, incident.survivor)
+
+    result = incident.restore()
+
+    assert result.state.pinned_versions == (1,)
+    assert incident.digests[1] in result.digests
+    assert read_files(incident.backup, incident.survivor) == files
+
+
+def test_restore_names_a_release_without_an_intact_copy(incident, caplog):
+    (incident.survivor / "chunks" / incident.digests[4]).write_bytes(b"corrupt")
+
+    assert incident.restore().state.version_names == {}
+    assert "the name 'clinical' is lost: version 4 has no intact copy" in caplog.text
+
+
+def test_only_revocations_apply_above_the_newest_intact_version(incident, caplog):
+    (incident.survivor / "chunks" / incident.digests[6]).write_bytes(b"corrupt")
+
+    result = incident.restore()
+
+    assert (result.number, result.state.settings.rounds.max_staleness) == (5, 1)
+    assert result.sites["revoked"].state is SiteState.REVOKED
+    assert "versions 6 to 6 are not restored" in caplog.text
+    assert "rounds.max_staleness" in caplog.text
+
+
+def test_interrupted_backup_restores_its_snapshot(incident):
+    for path in incident.survivor.glob("versions/0000000[56]-*"):
+        shutil.copy(path, incident.backup / "versions")
+
+    result = incident.restore(uses_survivor=False)
+
+    assert result.state.version_names == {"clinical": 1}
+    assert result.state.settings.rounds.max_staleness == 1
+    assert result.sites["revoked"].state is SiteState.REVOKED
+
+
+def test_survivor_raises_the_feature_level_of_an_earlier_backup(incident):
+    snapshot = read_record(incident.backup / "snapshot.json", Snapshot)
+    state = ClusterState.decode(snapshot.values["state"]).replace(feature_level=1, version_names={})
+    values = snapshot.values | {"state": state.model_dump_json()}
+    write_record(incident.backup / "snapshot.json", snapshot.replace(values=values))
+
+    assert incident.restore().state.feature_level == 2
+
+
+def test_restore_needs_no_user_name_and_fills_a_linked_directory(incident, tmp_path):
+    (tmp_path / "disk" / "lost+found").mkdir(parents=True)
+    (tmp_path / "data").symlink_to(tmp_path / "disk")
+
+    with mock.patch.object(getpass, "getuser", side_effect=KeyError("uid not found")):
+        assert incident.restore().number == 6
+
+    names = {path.name for path in (tmp_path / "disk").iterdir()}
+    assert names == {"lost+found", "chunks", "versions", "restore-point.json"}
+
+
+def test_survivor_keeps_a_final_best_version_beside_a_provisional_one(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        write_backup(cluster.operator, tmp_path / "backup", TIMEOUT)
+        with Client(cluster.enroll_site("site")) as client:
+            for auc, round_count in ((0.9, 35), (0.92, 1)):
+                client.report_evaluation(
+                    client.fetch_version(cluster.close_round()), {"auc": auc}, 9
+                )
+                for _ in range(round_count):
+                    number = cluster.close_round()
+        restore_cluster(cluster, number, move_data_aside(cluster, tmp_path / "survivor"))
+
+        assert cluster.operator.get_status(TIMEOUT).best_versions == (1, number - 1)
+
+
+def restore_cluster(cluster, highest_number, survivor=None):
+    replica = cluster.replicas[0]
+    federation = read_record(replica.directory / "federation.json", Federation)
+    backup = cluster.directory / "backup"
+    restore_backup(backup, federation, replica.data_directory, highest_number, survivor)
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+
+
+def test_second_restore_excuses_the_versions_that_the_first_one_lost(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        site = cluster.enroll_site("site")
+        write_backup(cluster.operator, tmp_path / "backup", TIMEOUT)
+        with Client(site) as client:
+            client.fetch_version(cluster.close_round(), timeout=TIMEOUT)
+        move_data_aside(cluster, tmp_path / "old")
+        restore_cluster(cluster, 0)  # too low
+
+        restore_cluster(cluster, 10, move_data_aside(cluster, tmp_path / "survivor"))
+
+        with Client(site) as client:
+            assert client.fetch_version(timeout=TIMEOUT).number == 12
+
+
+def test_cluster_restores_and_updates_an_interrupted_backup_with_a_corrupt_record(tmp_path, caplog):
+    backup = tmp_path / "backup"
+    with create_cluster(tmp_path) as cluster:
+        cluster.operator.change_settings({"rounds.min_contributors": 1}, TIMEOUT)
+        commit_versions(cluster, site := cluster.enroll_site("site"), 4)
+        write_backup(cluster.operator, backup, TIMEOUT)
+        commit_versions(cluster, site, 2)
+        survivor = move_data_aside(cluster, tmp_path / "old")
+        for replica in cluster.replicas[1:]:
+            shutil.rmtree(replica.data_directory)
+        shutil.copy(next(survivor.glob("versions/00000006-*")), backup / "versions")
+        next(backup.glob("versions/00000002-*")).write_text("corrupt")
+
+        restore_cluster(cluster, 6)
+        commit_versions(cluster, site, 1)
+
+        assert "the record of version 2 is missing or corrupt" in caplog.text
+        assert write_backup(cluster.operator, backup, TIMEOUT).number == 9
+        assert [int(path.name[:8]) for path in sorted(backup.glob("versions/*"))] == list(range(10))
+        cluster.operator.export_version(tmp_path / "export", 9, timeout=TIMEOUT)
+        assert load_file(tmp_path / "export")["trunk"][0] == 5
