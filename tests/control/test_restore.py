@@ -113,7 +113,7 @@ def test_survivor_supplies_every_action_or_the_restore_names_it(incident, caplog
         2,
     )
     assert result.sites["revoked"].state is SiteState.REVOKED
-    assert "`site add`" in caplog.text and '"newcomer"' in caplog.text
+    assert any("`site add`" in line and '"newcomer"' in line for line in caplog.messages)
 
 
 def test_survivor_supplies_the_privacy_charges(incident):

@@ -4,9 +4,11 @@ from blockfed.model.config import RetentionConfig, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
+from blockfed.server.coordinator import lease_timer
 from blockfed.server.coordinator.api.leases import MAX_SITE_LEASED_VERSIONS, add_site_lease
+from blockfed.server.coordinator.lease_timer import LeaseTimer
 from blockfed.server.coordinator.schedule import Schedule
-from blockfed.server.coordinator.state import ClusterState, Lease
+from blockfed.server.coordinator.state import SECONDS_PER_DAY, ClusterState, Lease
 
 MANIFEST = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0).manifest
 SETTINGS = Settings(retention=RetentionConfig(recent_versions=1, daily_versions=0))
@@ -63,3 +65,36 @@ def test_round_after_an_outage_skips_a_deadline_that_leaves_no_time(now, expecte
     deadline = commit_version(build_state(5), now).deadline
 
     assert Schedule(now, deadline - now, 600).deadline == expected_deadline
+
+
+def test_lease_outlasts_a_wrong_clock_until_it_misses_two_renewals(monkeypatch):
+    lease = Lease(numbers=(5,), expires_at=7000, site=None)
+    state, timer = build_state(5, oldest_recent_version=5, leases={"backup": lease}), LeaseTimer()
+
+    for monotonic_time, expected in ((0, [5, 6]), (599, [5, 7]), (600, [8])):
+        monkeypatch.setattr(lease_timer, "get_monotonic_time", lambda now=monotonic_time: now)
+        version = state.latest.replace(number=state.latest.number + 1)
+        state = state.apply_commit(version, MANIFEST, 14_000, timer.list_live_leases(state))
+        assert state.retained_versions == expected
+
+
+@pytest.mark.parametrize("wrong_day", [142, 62])
+def test_commit_with_a_wrong_clock_deletes_no_daily_version(wrong_day):
+    settings = Settings(retention=RetentionConfig(recent_versions=1, daily_versions=3))
+    state = build_state(0).replace(settings=settings)
+    for day in (100, 101, 102, wrong_day, 102):
+        state = commit_version(state, day * SECONDS_PER_DAY)
+    assert {1, 2, 3} <= set(state.retained_versions)
+
+    state = commit_version(state, 103 * SECONDS_PER_DAY)
+
+    assert {1, 2, 3, 6}.intersection(state.retained_versions) == {2, 3, 6}
+
+
+def test_copies_that_skip_lost_numbers_are_not_retained():
+    state = build_state(1).replace(settings=Settings()).mark_lost_versions(4)
+
+    for _ in range(5):
+        state = commit_version(state)
+
+    assert state.retained_versions == [0, 1, 6]

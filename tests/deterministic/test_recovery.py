@@ -112,9 +112,10 @@ def test_replica_is_not_caught_up_until_it_has_the_retained_versions():
             return 1000 if name == sites.READ_CHUNKS.path and caller is node else None
 
         cluster.fabric.step_observers.append(delay_chunks)
-        await close_rounds(simulation, 1)
-        for _ in range(2):
+        for _ in range(3):
             await simulation.wait_for_progress()
+        await close_rounds(simulation, 1)
+        await asyncio.sleep(1)
         assert not simulation.auditor.is_disk_complete(node)
         assert "catching up" in node.service.get_status().list_faults()
         cluster.fabric.step_observers.remove(delay_chunks)
@@ -141,5 +142,24 @@ def test_replicas_are_not_healthy_before_the_leader_serves():
             await crash_replicas(cluster)
             await start_replicas(cluster, *copy_replicas(cluster))
             await asyncio.sleep(0.01)
+
+    run_scenario(scenario)
+
+
+def test_leader_that_accepts_no_connection_is_replaced():
+    async def scenario(simulation):
+        cluster = simulation.cluster
+        await simulation.wait_for_progress()
+        leader = cluster.find_leader()
+
+        def drop_requests(name, is_reply, caller, callee, _message):
+            return 1000 if callee is leader and caller is not leader and not is_reply else None
+
+        cluster.fabric.step_observers.append(drop_requests)
+        await asyncio.sleep(25)
+
+        assert cluster.find_leader() not in (None, leader)
+        await simulation.wait_for_progress()
+        cluster.fabric.step_observers.remove(drop_requests)
 
     run_scenario(scenario)

@@ -83,10 +83,12 @@ def test_old_disk_does_not_undo_another_operators_revocation(tmp_path):
         cluster.operator.call(REVOKE_SITE, SiteName(name="a"), 60)
         wait_until(lambda: read_revocations(replica.directory).revoked_credentials)
 
-        replica.kill()
-        shutil.rmtree(replica.data_directory)
+        for node in cluster.nodes:  # the worker's attestation would suspend the service
+            node.kill()
+            shutil.rmtree(node.data_directory)
         shutil.move(old_disk, replica.data_directory)
-        replica.start()
+        for node in cluster.nodes:
+            node.start()
 
         wait_until(lambda: get_site_states(cluster) == {"a": "revoked"}, 60)
         assert is_revoked(replica, site)

@@ -40,7 +40,8 @@ class VersionCopy:
             version_summaries = summaries.pop(number, {})
             if is_complete := record.chunk_digests <= source.chunk_digests:
                 self._complete_versions[number] = version
-                self._days[number] = int(record.manifest.created_at // SECONDS_PER_DAY)
+                if record.manifest.rollback_of is None:  # a copy may have a lost version's number
+                    self._days[number] = int(record.manifest.created_at // SECONDS_PER_DAY)
             if is_complete or number + MAX_REPORT_DELAY_ROUNDS > source.latest.number:
                 self._summaries[number] = version_summaries
 
@@ -55,7 +56,7 @@ class VersionCopy:
             if not (corrupt_numbers := [n for n in numbers if not self._copy_version(n)]):
                 break
             for number in corrupt_numbers:
-                del self._complete_versions[number], self._days[number]
+                del self._complete_versions[number]
                 logger.warning("version %d is not restored: it has a corrupt chunk", number)
         self._target.chunks.sync_chunks()
         labels = {
@@ -77,7 +78,7 @@ class VersionCopy:
             state.latest.number,
             retention.best_versions,
         )
-        daily_versions = {self._days[number]: number for number in sorted(numbers, reverse=True)}
+        daily_versions = {day: n for n, day in sorted(self._days.items())[::-1] if n in numbers}
         daily_versions |= {day: n for day, n in state.daily_versions.items() if n in numbers}
         kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
         return state.replace(

@@ -13,6 +13,7 @@ async def apply_retention(state_store: StateStore, leadership: Leadership) -> No
     state = await state_store.evaluation_history.update_retention(
         state_store.state, state_store.round.parent, state_store.evaluations
     )
-    if (state := state.apply_retention(time.time())) != state_store.state:
+    live_leases = state_store.lease_timer.list_live_leases(state)
+    if (state := state.apply_retention(time.time(), live_leases)) != state_store.state:
         await leadership.write_transaction(Transaction(puts={STATE_KEY: state.encode()}))
         state_store.state = state

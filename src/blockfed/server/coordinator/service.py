@@ -30,6 +30,7 @@ from blockfed.server.coordinator.feature_level import maintain_feature_level
 from blockfed.server.coordinator.history import VersionHistory
 from blockfed.server.coordinator.observations import ObservationTable
 from blockfed.server.coordinator.persisted import PersistedTable
+from blockfed.server.coordinator.reachability import Reachability
 from blockfed.server.coordinator.restore import load_restore_point
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
 from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY, ClusterState
@@ -64,6 +65,9 @@ class Coordinator:
     ) -> None:
         self.context: LeaderContext | None = None
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
+        self.reachability = Reachability(
+            name, replicas, network, federation.cluster.leader_timeout_seconds
+        )
         self._name = name
         self._federation = federation
         self._replicas = replicas
@@ -162,10 +166,15 @@ class Coordinator:
     async def run(self) -> NoReturn:
         has_been_leader = False
         while True:
+            await self.reachability.wait_until_reachable()
             leadership = await self.election.acquire_leadership(prefer_others=has_been_leader)
             has_been_leader, self._has_term_started = True, False
             try:
-                await run_until_first(leadership.keep_alive(), self._run_term(leadership))
+                await run_until_first(
+                    leadership.keep_alive(),
+                    self._run_term(leadership),
+                    self.reachability.end_unreachable_term(),
+                )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
             finally:

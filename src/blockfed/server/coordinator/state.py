@@ -1,5 +1,6 @@
 """The keys and values in etcd."""
 
+from collections.abc import Container, Iterable
 from typing import Annotated, Literal, Self
 
 from pydantic import Field
@@ -176,7 +177,9 @@ class ClusterState(_StateHeader):
     def is_loss_accepted(self, number: int) -> bool:
         return any(number <= last for _, last in self.lost_versions)
 
-    def apply_commit(self, version: VersionId, manifest: Manifest, now: float) -> Self:
+    def apply_commit(
+        self, version: VersionId, manifest: Manifest, now: float, live_leases: Container[str] = ()
+    ) -> Self:
         """Return the state after `version` commits at the Unix time `now`."""
         rounds = self.settings.rounds
         # A round that reached its deadline keeps the schedule; an early close restarts it.
@@ -185,6 +188,9 @@ class ClusterState(_StateHeader):
             overdue_seconds -= rounds.duration_seconds
         is_rollback = manifest.rollback_of is not None
         new_pins = [version.number] if manifest.new_extension else []  # for a rollback across it
+        # A copy that only skips a lost number must not be served in place of the lost version.
+        is_skipped = version.number < self._first_number_after_loss
+        new_days = {} if is_skipped else {int(now // SECONDS_PER_DAY): version.number}
         return self.replace(
             latest=version,
             deadline=now - overdue_seconds + rounds.duration_seconds,
@@ -192,22 +198,42 @@ class ClusterState(_StateHeader):
             voided_sites=(),
             pinned_versions=(*self.pinned_versions, *new_pins),
             peak_staleness=max(self.peak_staleness, rounds.max_staleness),
-            daily_versions={int(now // SECONDS_PER_DAY): version.number} | self.daily_versions,
-        ).apply_retention(now)
+            daily_versions=new_days | self.daily_versions,
+        ).apply_retention(now, live_leases)
 
-    def apply_retention(self, now: float) -> Self:
-        """Return the state without the recent, daily and leased versions that exceed the limits."""
+    def apply_retention(self, now: float, live_leases: Container[str] = ()) -> Self:
+        """Return the state without the recent, daily and leased versions that exceed the limits.
+
+        `live_leases` has the keys of leases that stay even if they have expired at `now`.
+        """
         retention, number = self.settings.retention, self.latest.number
         staleness = max(self.peak_staleness, self.settings.rounds.max_staleness)
         # A version can become the best one for as long as it accepts reports.
         recent_count = retention.recent_versions or max(staleness + 1, MAX_REPORT_DELAY_ROUNDS)
-        last_skipped_number = self.lost_versions[-1][1] + 1 if self.lost_versions else 0
-        free_count = max(0, recent_count - max(0, number - last_skipped_number))
-        kept_days = sorted(self.daily_versions, reverse=True)[: retention.daily_versions]
+        first_number = max(number - recent_count + 1, min(number, self._first_number_after_loss))
+        free_count = max(0, recent_count - max(0, number + 1 - self._first_number_after_loss))
+        kept_days = _select_days(self.daily_versions, now, retention.daily_versions)
         return self.replace(
-            oldest_recent_version=max(self.oldest_recent_version, number - recent_count + 1),
+            oldest_recent_version=max(self.oldest_recent_version, first_number),
             versions_before_loss=self.versions_before_loss[-free_count:] if free_count else (),
             daily_versions={day: self.daily_versions[day] for day in kept_days},
             has_initial_version=retention.initial_version and 0 in self.retained_versions,
-            leases={key: lease for key, lease in self.leases.items() if lease.expires_at > now},
+            leases={k: v for k, v in self.leases.items() if v.expires_at > now or k in live_leases},
         )
+
+    @property
+    def _first_number_after_loss(self) -> int:
+        """Neither that version nor its parent has a lost number."""
+        return self.lost_versions[-1][1] + 2 if self.lost_versions else 0
+
+
+def _select_days(days: Iterable[int], now: float, count: int) -> list[int]:
+    """Return the last `count` of `days`, such that a wrong clock displaces none of them.
+
+    A future day uses no slot, and neither does today if the day before it is missing.
+    """
+    today, days = int(now // SECONDS_PER_DAY), sorted(days, reverse=True)
+    past_days = [day for day in days if day <= today]
+    future_days = days[: len(days) - len(past_days)]
+    has_gap = today in past_days and today - 1 not in past_days
+    return [*future_days[: count + 1], *past_days[: count + has_gap]] if count else []

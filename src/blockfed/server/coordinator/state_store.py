@@ -25,6 +25,7 @@ from blockfed.server.coordinator.envelopes import check_masking
 from blockfed.server.coordinator.evaluations import EvaluationHistory
 from blockfed.server.coordinator.history import VersionHistory, find_outcome
 from blockfed.server.coordinator.multipliers import MultiplierHistory
+from blockfed.server.coordinator.lease_timer import LeaseTimer
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.refusals import RefusalTable
 from blockfed.server.coordinator.round import OpenRound
@@ -94,6 +95,7 @@ class StateStore:
         self.request_lock = asyncio.Lock()
         self.history = history
         self.evaluation_history = EvaluationHistory(history)
+        self.lease_timer = LeaseTimer()
         self.state = state
         self.round = open_round
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
@@ -297,7 +299,10 @@ class StateStore:
         await self._prune_refusals()
         await self.acceptances.prune_acceptances(self.is_acceptance_pending)
         state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
-        state = change_state(state.apply_commit(record.id, record.manifest, time.time()))
+        live_leases = self.lease_timer.list_live_leases(state)
+        state = change_state(
+            state.apply_commit(record.id, record.manifest, time.time(), live_leases)
+        )
         if record.manifest.new_extension:  # the next round waits for this one's updates
             await self._save_acceptances(self.round.updates)
             state = _set_voided_sites(state, {*self.state.voided_sites, *self.round.updates})

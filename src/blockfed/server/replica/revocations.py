@@ -55,6 +55,9 @@ class RevocationSynchronizer:
                 if state.feature_level >= 2 and (lost_ids or not has_repeated):
                     await self._leader.call(REPEAT_REVOCATIONS, self._revocations)
                     has_repeated = True
+                    if lost_ids:  # a leader whose clock is ahead drops replaced keys as expired
+                        await asyncio.sleep(RETRY_SECONDS)
+                        continue
                 synchronized = state.revoked_credentials, state.feature_level
             except (OSError, RequestError) as error:
                 logger.warning("cannot synchronize the revocations: %s", error)

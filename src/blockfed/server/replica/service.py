@@ -131,6 +131,7 @@ class Replica:
                 self._copy_old_records(),
                 self._scrub_disk(),
                 self.coordinator.run(),
+                self.coordinator.reachability.run_probes(),
             )
         finally:
             await cancel_tasks([self._vote_job.task] if self._vote_job else [])
@@ -360,6 +361,7 @@ class Replica:
         )
 
     def _check_peer(self, peer: Peer) -> None:
+        self.coordinator.reachability.record_request(peer)
         state = (
             self.coordinator.context.state_store.state if self.coordinator.context else self.state
         )
