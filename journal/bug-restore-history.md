@@ -1,0 +1,11 @@
+# A restore replayed an arbitrary part of the history
+
+**Found by** an independent test of backups and restores, by a model, and an independent test of the documented limits, by a model. After an interrupted backup, a restore lost a named version and combined Adam with a later learning rate of 0.5. With `--survivor`, a read-only site trained again, and the feature level fell under level-2 settings.
+
+**Cause.** The restore replayed every ledger that it found, across gaps and above the restored version. It silently ignored the commands that it did not know, and no ledger recorded the feature level.
+
+**Fix.** `ActionReplay` applies every action up to the restored version, and only revocations beyond it. Each other action is logged as lost. Raising the feature level is an action; for ledgers of 0.3.0, the level follows from the features in use. `backup` removes the records above its snapshot before it continues.
+
+**Test.** `tests/control/test_restore.py`.
+
+An existing test expected `backup` to refuse a directory for a foreign record above its snapshot, which was the bug. It now uses a foreign snapshot.

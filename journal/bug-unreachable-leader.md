@@ -1,0 +1,9 @@
+# A leader that accepted no connection kept its term
+
+**Found by** an independent test of the operator's tools and of clocks, by a model. With the forwarder in front of the leader dead, every call timed out while it committed empty versions.
+
+**Cause.** A leader resigned only if its own calls to the workers failed.
+
+**Fix.** Replicas call each other every 2 s. One whose peers answer, but that gets no request from a replica or a site for 12 s, ends its term and does not stand until it gets one. A takeover by followers would let one broken link depose a working leader.
+
+**Test.** `test_leader_that_accepts_no_connection_is_replaced`.
