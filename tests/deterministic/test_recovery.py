@@ -9,6 +9,7 @@ from blockfed.protocol import control, sites
 from blockfed.protocol.evaluation import GET_EVALUATION, REPORT_EVALUATION
 from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, VersionNumber
 from blockfed.protocol.rpc import Empty, Role
+from blockfed.server.coordinator.state import INCARNATION_PREFIX
 from blockfed.server.coordinator.version_loss import VERSION_LOSS_KEY
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.transport.leader import LeaderClient
@@ -161,5 +162,15 @@ def test_leader_that_accepts_no_connection_is_replaced():
         assert cluster.find_leader() not in (None, leader)
         await simulation.wait_for_progress()
         cluster.fabric.step_observers.remove(drop_requests)
+
+    run_scenario(scenario)
+
+
+def test_replicas_register_again_after_etcd_has_lost_their_processes():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        for node in simulation.cluster.replicas:
+            simulation.cluster.consensus.values[INCARNATION_PREFIX + node.name] = b"earlier"
+        await close_rounds(simulation, 2)
 
     run_scenario(scenario)

@@ -74,7 +74,9 @@ async def _serve_replica(
         endpoints = [supervisor.client_url] if supervisor else config.external_etcd_endpoints
         is_single_member = bool(supervisor) and len(config.members) == 1
         store: MetadataStore = await stack.enter_async_context(
-            EtcdStore(endpoints, etcd_credentials_directory, is_single_member)
+            EtcdStore(
+                endpoints, etcd_credentials_directory, is_single_member, is_external=not supervisor
+            )
         )
         if not supervisor:
             prefix = f"blockfed/{federation.initial_version.digest[:16]}/"

@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 async def maintain_feature_level(context: LeaderContext) -> NoReturn:
     placement = context.state_store.placement
-    # By node. One that is down counts with its last version, until it is revoked or the term ends.
+    # By node. One that is down counts with its last version, until it is revoked.
     workers = _index_oldest_processes(list(placement.workers) if placement else [])
     logged_names: list[str] = []
     while (level := context.state_store.state.feature_level) < PROTOCOL_VERSION:
@@ -31,10 +31,16 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
         workers |= _index_oldest_processes(
             [member.info for member in context.pool.members.values()]
         )
+        revoked_ids = context.state_store.state.revoked_credentials
+        versions |= {  # an earlier leader has lost it, so its version is unknown
+            name: level
+            for name, worker in context.observations.lost_workers.items()
+            if name not in workers and worker.credential_id not in revoked_ids
+        }
         versions |= {
             name: worker.protocol_version
             for name, worker in workers.items()
-            if worker.credential_id not in context.state_store.state.revoked_credentials
+            if worker.credential_id not in revoked_ids
         }
         if not (names := sorted(name for name, version in versions.items() if version <= level)):
             new_level = min(versions.values())  # this replica is among them

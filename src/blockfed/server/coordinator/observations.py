@@ -1,4 +1,4 @@
-"""What leaders have observed of sites and workers. Only monitoring reads it.
+"""What leaders have observed of sites and workers. Only monitoring and upgrades read it.
 
 It reaches etcd in the background and without a fence, so it delays no commit. A new leader
 continues from the last checkpoint. See journal/dashboard.md.
@@ -91,9 +91,11 @@ class ObservationTable:
     async def write_checkpoints(self, store: MetadataStore, state_store: StateStore) -> NoReturn:
         while True:
             await asyncio.sleep(CHECKPOINT_INTERVAL_SECONDS)
-            if state_store.state.feature_level >= 2:
-                with contextlib.suppress(StoreUnavailableError):
+            with contextlib.suppress(StoreUnavailableError):
+                if state_store.state.feature_level >= 2:
                     await self._write_checkpoint(store)
+                else:  # the lost workers hold the feature level, and release 0.2.0 ignores the key
+                    await self._write_cluster_shard(store)
 
     async def _write_checkpoint(self, store: MetadataStore) -> None:
         shards: defaultdict[int, dict[str, SiteObservation]] = defaultdict(dict)

@@ -34,6 +34,11 @@ def parse_version(text: str) -> EtcdVersion:
     return tuple(map(int, match.groups())) if match else ()
 
 
+def can_diverge(version: EtcdVersion) -> bool:
+    """Return whether the members of this release can differ after a crash."""
+    return (3, 5) <= version < (3, 5, 6)
+
+
 def find_etcd_binary(configured_path: Path | None = None) -> Path:
     """Return the first of: `configured_path`, $BLOCKFED_ETCD, `etcd` on PATH, the pinned build.
 

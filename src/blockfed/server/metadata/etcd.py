@@ -1,11 +1,13 @@
 """`MetadataStore` on etcd."""
 
+import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.server.metadata.binary import can_diverge, parse_version
 from blockfed.server.metadata.gateway import EtcdGateway, ReplyTooLargeError, create_session
 from blockfed.server.metadata.messages import (
     RangeReply,
@@ -28,18 +30,28 @@ FIRST_PAGE_KEY_COUNT = 32
 MAX_PAGE_KEY_COUNT = 4096
 TARGET_PAGE_BYTES = 2 << 20
 
+logger = logging.getLogger(__name__)
+
 
 class EtcdStore:
     """An async context manager. It uses one endpoint until that fails, and then the next."""
 
     def __init__(
-        self, endpoints: Sequence[str], credentials_directory: Path, is_single_member: bool = False
+        self,
+        endpoints: Sequence[str],
+        credentials_directory: Path,
+        is_single_member: bool = False,
+        *,
+        is_external: bool = False,
     ) -> None:
         if not endpoints or not all(url.startswith("https://") for url in endpoints):
             raise ValueError(f"etcd {endpoints=} must be one or more https URLs")
         self._endpoints = endpoints
         self._credentials_directory = credentials_directory
         self._is_single_member = is_single_member
+        self._is_external = is_external
+        self._needs_barrier = is_single_member
+        self._logged_version = ""
         self._endpoint_index = 0
         self._highest_revision = 0
         self._alarm_check_time = -math.inf
@@ -80,7 +92,7 @@ class EtcdStore:
         request = build_transaction_request(transaction)
         # Never repeated: after a first attempt that applied, a second would report a conflict.
         reply = await self._send_request(lambda gateway: gateway.transact(request))
-        if self._is_single_member:
+        if self._needs_barrier:
             # Before 3.4.21, a single member replies while it is still syncing its log. It serves
             # a linearizable read only after that sync. See journal/library-assumptions.md.
             await self.get(BARRIER_KEY)
@@ -128,6 +140,21 @@ class EtcdStore:
         now = get_monotonic_time()
         if now - self._alarm_check_time < ALARM_CHECK_INTERVAL_SECONDS:
             return
-        if (await gateway.get_status()).has_alarm("CORRUPT"):
+        status = await gateway.get_status()
+        if self._is_external:
+            self._check_release(gateway, status.version)
+        if status.has_alarm("CORRUPT"):
             raise StoreUnavailableError(f"{gateway.url}: CORRUPT alarm, the members' data differ")
         self._alarm_check_time = now
+
+    def _check_release(self, gateway: EtcdGateway, text: str) -> None:
+        version = parse_version(text)
+        self._needs_barrier |= version < (3, 4, 21)  # the cluster may have a single member
+        if can_diverge(version):
+            detail = (
+                f"{gateway.url} runs etcd {text}, whose members can diverge; install 3.5.6 or later"
+            )
+            if self._logged_version != text:
+                logger.error("%s", detail)
+            self._logged_version = text
+            raise StoreUnavailableError(detail)

@@ -15,7 +15,7 @@ from pathlib import Path
 from yarl import URL
 
 from blockfed.concurrency import run_all
-from blockfed.server.metadata.binary import EtcdBinaryError, EtcdVersion, parse_version
+from blockfed.server.metadata.binary import EtcdBinaryError, EtcdVersion, can_diverge, parse_version
 from blockfed.server.metadata.maintenance import compute_quota_bytes
 from blockfed.server.metadata.output import (
     ExitCause,
@@ -188,7 +188,7 @@ class EtcdLauncher:
         if (version := parse_version(version_text)) < (3, 4):
             detail = f"{self.binary} is not etcd 3.4 or later: --version printed {output[:100]!r}"
             raise EtcdBinaryError(detail)
-        if (3, 5) <= version < (3, 5, 6):
+        if can_diverge(version):
             raise EtcdBinaryError(
                 f"{self.binary} is etcd 3.5.{version[2]}, whose members can diverge after a "
                 "crash; install 3.5.6 or later"

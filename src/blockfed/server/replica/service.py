@@ -88,6 +88,7 @@ class Replica:
         self._is_caught_up = False
         self._alerts: dict[str, str] = {}  # by the activity that failed
         self._vote_job: _VoteJob | None = None
+        self._checked_vote_job: _VoteJob | None = None
         self._is_registered = False
         self._is_maintenance_due = False
         self._changed = Signal()
@@ -140,8 +141,10 @@ class Replica:
         """Register this process, and only then read: every commit by an earlier vote is seen."""
         while True:
             try:
-                if not self._is_registered:
+                if not self._is_registered or self._checked_vote_job is not self._vote_job:
+                    vote_job = self._vote_job  # a restore of etcd may have undone the registration
                     await self._register_incarnation()
+                    self._checked_vote_job = vote_job
                 known_version = self.history.highest_version
                 value = await self._store.get(STATE_KEY)
             except StoreUnavailableError:

@@ -1,0 +1,11 @@
+# The feature level rose past a stopped worker
+
+**Found by** an independent test of the documented limits, by a model. A worker of 0.2.0 that was stopped before a rolling upgrade was refused when it started.
+
+**Cause.** Only the memory of the leader that had seen the worker held the level.
+
+**Fix.** The lost workers in the observations, which leaders of 0.3.0 already store, hold the level until they return or are revoked. New leaders store them at level 1 too.
+
+**Test.** `tests/deterministic/test_feature_level.py`.
+
+**Open:** the case as found. A leader of 0.2.0 removes a stopped worker from the placement and stores nothing else, and neither `federation.json` nor `replica.json` lists workers. No later leader can know of it; a new etcd prefix would be empty too. The upgrade steps now start every worker first.

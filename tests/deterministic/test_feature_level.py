@@ -1,0 +1,49 @@
+"""A worker that is down holds the feature level, also after a change of the leader."""
+
+import asyncio
+
+import pytest
+
+from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
+from blockfed.protocol.versioning import PROTOCOL_VERSION
+from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY
+from tests.deterministic.test_regressions import connect_operator, run_scenario
+from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
+
+
+@pytest.mark.parametrize(
+    "has_observations",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="a leader of release 0.2.0 stores nothing about a lost worker"
+            ),
+        ),
+    ],
+    ids=["from 0.3.0", "from 0.2.0"],
+)
+def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observations):
+    async def scenario(simulation):
+        cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
+        await simulation.wait_for_progress()
+        auditor.is_void_justified = True
+        (worker := cluster.workers.pop()).crash()
+        await asyncio.sleep(20)
+        await crash_replicas(cluster)
+        values, images = copy_replicas(cluster)
+        values[STATE_KEY] = auditor.state.replace(feature_level=level).encode()
+        if not has_observations:
+            values = {k: v for k, v in values.items() if not k.startswith(OBSERVATION_PREFIX)}
+
+        await start_replicas(cluster, values, images)
+        await simulation.wait_for_progress()
+        await asyncio.sleep(10)
+
+        assert auditor.state.feature_level == level
+        revocation = Revocation(name=worker.name, credential_id=worker.peer.credential_id)
+        await connect_operator(simulation).call(REVOKE_CREDENTIAL, revocation)
+        await simulation.wait_until(lambda: auditor.state.feature_level > level, "the level rises")
+
+    run_scenario(scenario)
