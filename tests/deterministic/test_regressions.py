@@ -288,10 +288,12 @@ def test_version_that_expires_during_a_catch_up_raises_no_alert():
         node.start()
         await asyncio.sleep(1)
         oldest_number = auditor.state.oldest_recent_version
-        await simulation.wait_until(lambda: node.service.get_status().is_caught_up, "it catches up")
+        # Its reads are slower than the rounds, so its status says `catching up` until they are not.
+        await simulation.wait_until(lambda: node.service._is_caught_up, "its first pass ends")
         cluster.fabric.step_observers.remove(delay_chunk_reads)
 
         assert auditor.state.oldest_recent_version > oldest_number
+        await simulation.wait_until(lambda: node.service.get_status().is_caught_up, "it catches up")
 
     with mock.patch("blockfed.server.replica.service.logger") as logger:
         run_scenario(scenario, recent_versions=3)
