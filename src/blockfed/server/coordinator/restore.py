@@ -11,6 +11,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import GET_REVOCATIONS, SiteRecord, SiteState
 from blockfed.protocol.rpc import Address, Empty, Network
 from blockfed.server.coordinator.audit import append_actions
+from blockfed.server.coordinator.optimizer_resets import clear_optimizer_state, list_reset_blocks
 from blockfed.server.coordinator.state import STATE_KEY, ClusterState
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.messages import split_puts
@@ -74,6 +75,7 @@ def build_successor(
     """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
     manifest = parent.manifest
     blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
+    blocks = clear_optimizer_state(blocks, list_reset_blocks(actions))
     ledger = Ledger(
         evaluations=evaluations or parent.ledger.evaluations.build_successor(manifest.number + 1),
         last_counted_bases=parent.ledger.last_counted_bases,

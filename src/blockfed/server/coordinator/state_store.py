@@ -24,8 +24,8 @@ from blockfed.server.coordinator.encodings import check_upload_encoding
 from blockfed.server.coordinator.envelopes import check_masking
 from blockfed.server.coordinator.evaluations import EvaluationHistory
 from blockfed.server.coordinator.history import VersionHistory, find_outcome
-from blockfed.server.coordinator.multipliers import MultiplierHistory
 from blockfed.server.coordinator.lease_timer import LeaseTimer
+from blockfed.server.coordinator.multipliers import MultiplierHistory
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.refusals import RefusalTable
 from blockfed.server.coordinator.round import OpenRound
