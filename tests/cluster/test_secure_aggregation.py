@@ -290,3 +290,35 @@ def test_retry_keeps_its_outcome_after_the_parameters_change(masked, monkeypatch
     monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", double_capacity)
 
     assert client.submit_update(*arguments, timeout=TIMEOUT).wait(TIMEOUT) == outcome
+
+
+def commit_small_values(directory, unit_fraction):
+    """Return the version's deltas and variances, if three sites send that fraction of a unit."""
+    with start_federation(directory) as masked:
+        base, capacity = masked.fetch_version(), masked.parameters.weight_capacity
+        delta, variance = (unit_fraction * compute_scale(x, capacity) for x in (MAX_DELTA, 4))
+        tensors = base.tensors | {"xray.norm.running_var": np.full(8, variance, np.float32)}
+        tensors["fusion.weight"] = tensors["fusion.weight"] + np.float32(delta)
+        for index in range(3):
+            masked.submit_update(index, 1, tensors)
+        assert masked.close_round() == [None, None]
+        result = masked.fetch_version().tensors
+    deltas = result["fusion.weight"] - base.tensors["fusion.weight"]
+    return deltas / delta, result["xray.norm.running_var"] / variance
+
+
+def test_values_below_half_a_unit_are_kept_in_expectation(tmp_path, caplog):
+    delta_ratios, variance_ratios = commit_small_values(tmp_path, 0.4)
+
+    assert delta_ratios.mean() == pytest.approx(1, abs=0.1)  # 8 standard deviations
+    assert variance_ratios.min() > 0.8
+    assert "below one unit" in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one scale serves all blocks and the whole roster"
+)
+def test_each_value_below_one_unit_is_kept(tmp_path):
+    delta_ratios, _ = commit_small_values(tmp_path, 0.4)
+
+    np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)

@@ -2,7 +2,7 @@
 
 import math
 
-from blockfed.codec.kernels import view_values
+from blockfed.codec.kernels import Values, view_values
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, MAX_VALUES
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind, format_names
@@ -29,3 +29,11 @@ def describe_range_fault(chunk: Chunk, payload: memoryview, squared_norm: float)
                     f"buffer {piece.name!r} has value {value:.4g}, outside {minimum:g}..{maximum:g}"
                 )
     return None
+
+
+def raise_zero_variances(chunk: Chunk, weighted_sums: Values, scale: float) -> None:
+    """Give a masked variance at least one unit: batch norm would amplify the rounding of a mean."""
+    for piece in chunk.slices:
+        if piece.name.rpartition(".")[2] == VARIANCE_NAME:
+            window = weighted_sums[piece.chunk_range]
+            window[window == 0] = scale

@@ -1,7 +1,6 @@
 """Reads of retained versions that leave a site's cache and highest seen version unchanged."""
 
 import contextlib
-import tempfile
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -17,6 +16,7 @@ from blockfed.model.schema import format_names
 from blockfed.protocol import operators
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_VERSION_NAMES
+from blockfed.storage.temporary_directory import create_temporary_directory
 
 
 class VersionReader(Session):
@@ -92,15 +92,13 @@ class VersionReader(Session):
         on_progress: ProgressCallback | None,
     ) -> tuple[Version, Layout]:
         with contextlib.ExitStack() as stack:
-            directory = stack.enter_context(
-                tempfile.TemporaryDirectory(dir=parent_directory, ignore_cleanup_errors=True)
-            )
+            directory = stack.enter_context(create_temporary_directory(parent_directory))
             while number is None:  # a slow export that followed the latest version might never end
                 call = self._leader.call(operators.GET_LATEST, Empty())
                 latest = self.run_coroutine(call, timeout).number
                 if stack.enter_context(self.lease_versions([latest], timeout)):
                     number = latest
-            cache = VersionCache(Path(directory), profile.layout)
+            cache = VersionCache(directory, profile.layout)
             stack.callback(cache.close_files)  # NFS cannot remove a directory with an open file
             fetch = VersionFetcher(self._leader, profile).fetch_version(
                 cache, lambda layout: layout.blocks, number=number, on_progress=on_progress

@@ -19,6 +19,7 @@ MAX_SUM_MAGNITUDE = 2**30  # half of the values under a wrong mask exceed it
 PRODUCT_ERROR_UNITS = 2**10  # bounds the float32 rounding of all products in one sum
 MAX_TERM_COUNT = 2**20  # fixed, so that a new site does not change the scale of a pending update
 TAG_VALUE_COUNT = 4
+MAX_STOCHASTIC_UNITS = 8
 
 RingValues = NDArray[np.uint32]
 
@@ -57,6 +58,18 @@ def mask_values(
     if not largest <= np.float32(max_value):
         raise ValueRangeError(f"chunk {chunk_index} has the magnitude {largest}; {max_value=}")
     return Payload(Encoding.MASKED, len(values), output.data.cast("B")), squared_norm
+
+
+def round_stochastically(units: RingValues, values: NDArray[np.float32], factor: float) -> None:
+    """Correct `units`, from `mask_values`, so that small products are right in expectation.
+
+    Rounding to the nearest unit errs equally at all sites, and erases what is below half a unit.
+    """
+    products = values * np.float32(factor)
+    offsets = np.random.default_rng().random(len(values), np.float32)
+    floors = np.floor(products)
+    corrections = (floors + (offsets < products - floors) - np.rint(products)).astype(np.int32)
+    units += (corrections * (np.abs(products) < MAX_STOCHASTIC_UNITS)).view(np.uint32)
 
 
 def add_masks(total: RingValues, seeds: Iterable[bytes], chunk_index: int) -> None:

@@ -1,7 +1,6 @@
 """Shows what an update would send, from the site's directory alone."""
 
 import os
-import tempfile
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from pathlib import Path
@@ -23,7 +22,7 @@ from blockfed.site.policy import read_policy
 from blockfed.site.precision import list_precisions
 from blockfed.site.tensor_summary import TensorSummary, summarize_tensors
 from blockfed.site.update_builder import UpdateBuilder
-from blockfed.storage.files import TEMPORARY_SUFFIX
+from blockfed.storage.temporary_directory import create_temporary_directory
 
 
 class UpdatePreview(Record):
@@ -125,10 +124,8 @@ class DryRun:
             trained_counts,
         )
         # A client would recover a draft in the site's own outbox, and send it.
-        with tempfile.TemporaryDirectory(
-            TEMPORARY_SUFFIX, ".dry-run.", self.directory, ignore_cleanup_errors=True
-        ) as directory:
-            outbox = Outbox(Path(directory))
+        with create_temporary_directory(self.directory) as directory:
+            outbox = Outbox(directory)
             encoder, entry, _ = builder.encode_update(outbox, base, list_precisions(profile)[0])
             record = entry.record
             del entry  # NFS cannot remove a directory with an open file

@@ -6,13 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from blockfed.aggregation.value_range import VARIANCE_NAME
 from blockfed.client.version_cache import Version
 from blockfed.errors import ConfigurationError
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorKind, format_names
-
-VARIANCE_NAME = "running_var"
 
 
 def validate_frozen_statistics(changed_constants: Collection[str]) -> None:

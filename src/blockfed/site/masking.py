@@ -17,11 +17,18 @@ from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.client.fetch import Profile
 from blockfed.client.version_cache import Version
 from blockfed.codec.kernels import Values, view_values
-from blockfed.codec.masked import SEED_BYTES, ValueRangeError, compute_scale, mask_values
+from blockfed.codec.masked import (
+    MAX_STOCHASTIC_UNITS,
+    SEED_BYTES,
+    ValueRangeError,
+    compute_scale,
+    mask_values,
+    round_stochastically,
+)
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
-from blockfed.model.schema import TensorKind
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import EnvelopeHeader, list_masked_sections
 from blockfed.protocol.rpc import Empty
@@ -38,6 +45,7 @@ from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
 from blockfed.transport.leader import LeaderClient
 
 NORM_DIGIT_COUNT = 2  # enough for the norm guard; a tiny block's exact norm would reveal its values
+SAMPLE_SIZE = 256
 
 logger = logging.getLogger(__name__)
 
@@ -102,6 +110,23 @@ class UpdateMask:
             max_value=self.max_values[chunk.kind],
         )
 
+    def round_small_values(
+        self, chunk: Chunk, values: Values, example_count: int, masked: Payload
+    ) -> list[str]:
+        """Remove the bias from `masked`. Returns the tensors that are wholly below one unit."""
+        factor = self.compute_weight(example_count) / self._scales[chunk.kind]
+        units, coarse_tensors = np.frombuffer(masked.content, np.uint32), []
+        for piece in chunk.slices:
+            window = values[piece.chunk_range]
+            # The rounding errors of a delta of many units are independent among the sites.
+            sample = window[:: len(window) // SAMPLE_SIZE + 1]
+            is_large = np.abs(sample).max() * factor >= MAX_STOCHASTIC_UNITS
+            if (chunk.kind is TensorKind.BUFFER or not is_large) and window.any():
+                round_stochastically(units[piece.chunk_range], window, factor)
+                if np.abs(window).max() * factor < 1:
+                    coarse_tensors.append(piece.name)
+        return coarse_tensors
+
     def derive_update_id(self, content_id: str) -> str:
         """Return an ID that is equal for a retry, but cannot confirm a guess of the content.
 
@@ -157,6 +182,7 @@ class MaskingEncoder(DeltaEncoder):
 
     def encode_chunks(self, consume: Callable[[Chunk, Payload, int], None]) -> None:
         range_faults: dict[int, str] = {}
+        coarse_tensors: list[str] = []
 
         def mask_payload(chunk: Chunk, payload: Payload, checksum: int) -> None:
             assert chunk.index not in self._squared_norms, "a mask must not be used twice"
@@ -173,9 +199,17 @@ class MaskingEncoder(DeltaEncoder):
             if detail := describe_range_fault(chunk, payload.content, squared_norm):
                 range_faults[chunk.index] = detail
             else:
+                coarse_tensors.extend(self._mask.round_small_values(chunk, values, count, masked))
                 consume(chunk, masked, checksum)
 
         super().encode_chunks(mask_payload)
+        if coarse_tensors:
+            logger.warning(
+                "the values of %s are below one unit of this site's masked update, so the rounding "
+                "adds noise of their own size; the mask service's organization can lower the "
+                "sites' weight limits to their example counts",
+                format_names(set(coarse_tensors)),
+            )
         if range_faults:
             self._add_fault(RefusalReason.VALUE_OUT_OF_RANGE, range_faults[min(range_faults)])
 

@@ -23,6 +23,7 @@ from blockfed.client.file_recycling import (
     SPARE_FILE_NAME,
     claim_spare_file,
     is_file_locked,
+    move_unused_file,
     open_locked_file,
     recycle_file,
     unlock_file,
@@ -259,6 +260,10 @@ class Outbox:
                         _delete_entry(path)
                     except ConfigurationError as error:
                         logger.error("skipping an update in the outbox: %s", error)
+                elif (
+                    path.suffix == TEMPORARY_SUFFIX and not path.with_suffix(DRAFT_SUFFIX).exists()
+                ):
+                    move_unused_file(path, path.with_name(SPARE_FILE_NAME))  # if its process died
                 elif (
                     path.name != SPARE_FILE_NAME
                     and not path.name.startswith(".")  # NFS cannot delete an open `.nfs*` file

@@ -1,6 +1,7 @@
 """Leaves an update on the workers' disks, so that it counts even if its round is voided later."""
 
 import asyncio
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -10,6 +11,7 @@ from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.errors import BlockfedError
 from blockfed.model.checksum import add_checksums
 from blockfed.model.layout import Chunk
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.persistence import (
     PERSIST_CHUNKS,
     PERSIST_UPDATE,
@@ -47,6 +49,8 @@ class UpdatePersister:
         self._accepted = accepted
         self._synced_indexes: dict[SequenceId, set[int]] = defaultdict(set)  # by persisted ID
         self._progress_count = 0
+        self._stream_start_times: dict[object, float] = {}  # transfer threads share it
+        self._max_batch_sizes: dict[Address, int] = {}  # in chunks, after a failure
         self._has_warned = False
 
     async def persist_update(self) -> bool:
@@ -72,6 +76,10 @@ class UpdatePersister:
             await asyncio.sleep(OUTAGE_CHECK_SECONDS)
             if self._progress_count != progress_count:
                 progress_count, progressed_at = self._progress_count, get_monotonic_time()
+            # A stream that is older than its own timeout has moved bytes within that time.
+            moved_after = get_monotonic_time() - SYNC_TIMEOUT_SECONDS
+            if any(start < moved_after for start in self._stream_start_times.copy().values()):
+                progressed_at = max(progressed_at, moved_after)
             has_contact = progress_count or self._accepted.is_set()
             timeout = OUTAGE_TIMEOUT_SECONDS if has_contact else FIRST_CONTACT_TIMEOUT_SECONDS
             if has_contact:  # a reply may take as long as a large federation's poll
@@ -121,8 +129,19 @@ class UpdatePersister:
                 self._progress_count += 1
 
         async def send_batch(address: Address, items: Iterable[Chunk], network: Network) -> None:
-            frames = generate_frames(batch := list(items))
-            await network.upload(address, PERSIST_CHUNKS, plan.grant, frames, SYNC_TIMEOUT_SECONDS)
+            max_size = self._max_batch_sizes.get(address, len(chunks))
+            frames = generate_frames(batch := list(itertools.islice(items, max_size)))
+            self._stream_start_times[frames] = get_monotonic_time()
+            try:
+                await network.upload(
+                    address, PERSIST_CHUNKS, plan.grant, frames, SYNC_TIMEOUT_SECONDS
+                )
+            except RequestError:  # a proxy may end each connection before a whole share is sent
+                self._max_batch_sizes[address] = max(len(batch) // 2, 1)
+                raise
+            finally:
+                del self._stream_start_times[frames]
+            self._max_batch_sizes[address] = max_size + 1
             synced_indexes.update(chunk.index for chunk in batch)
 
         # Each request ends with a sync on two workers, so the batches are as large as possible.

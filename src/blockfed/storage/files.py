@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import IO
 
 from blockfed.storage.direct_io import write_directly
+from blockfed.storage.temporary_directory import create_temporary_directory
 
 TEMPORARY_SUFFIX = ".tmp"
 # A larger write takes huge pages for the page cache. A virtual machine may have returned those to
@@ -156,11 +157,8 @@ def write_file_durably(path: Path, content: bytes | memoryview) -> None:
 @contextlib.contextmanager
 def stage_file(path: Path) -> Iterator[Path]:
     """Yield a temporary path to write, which then replaces `path` like `write_file_durably`."""
-    prefix = f".{path.name}."
-    with tempfile.TemporaryDirectory(
-        TEMPORARY_SUFFIX, prefix, path.parent, ignore_cleanup_errors=True
-    ) as directory:
-        staged_path = Path(directory, path.name)
+    with create_temporary_directory(path.parent) as directory:
+        staged_path = directory / path.name
         yield staged_path
         with contextlib.suppress(OSError):  # on SMB and FAT, the mount options set every mode
             staged_path.chmod(0o600)

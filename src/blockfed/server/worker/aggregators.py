@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 
-from blockfed.aggregation.value_range import describe_range_fault
+from blockfed.aggregation.value_range import describe_range_fault, raise_zero_variances
 from blockfed.codec.kernels import Values, find_largest_magnitude, view_bytes
 from blockfed.codec.masked import unmask_sum
 from blockfed.concurrency import run_all
@@ -105,4 +105,6 @@ class MaskedAggregator:
             return None
         if is_buffer and describe_range_fault(chunk, view_bytes(values / total_weight), 0):
             return None
+        if is_buffer:
+            raise_zero_variances(chunk, values, scale)
         return values

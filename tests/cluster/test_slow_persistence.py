@@ -1,0 +1,52 @@
+"""`close()` persists an update over connections that are short-lived or slow."""
+
+import asyncio
+
+from blockfed import Client
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import PERSIST_CHUNKS
+from blockfed.site import persistence
+from blockfed.transport.client import HttpNetwork
+from tests.cluster.federation import TIMEOUT, add_noise
+
+
+def assert_is_persisted(federation, monkeypatch, caplog, convert_frames):
+    upload = HttpNetwork.upload
+
+    def intercept_upload(network, address, endpoint, grant, frames, _):
+        frames = convert_frames(frames) if endpoint is PERSIST_CHUNKS else frames
+        return upload(network, address, endpoint, grant, frames, TIMEOUT)
+
+    monkeypatch.setattr(HttpNetwork, "upload", intercept_upload)
+    client = Client(federation.enroll_site(["pathology"]))
+    base = client.fetch_version(timeout=TIMEOUT)
+    client.submit_update(base, add_noise(base, 0), {"encoder.pathology": 1}, timeout=TIMEOUT)
+    client.close(timeout=TIMEOUT / 2)
+
+    assert "is not persisted" not in caplog.text
+
+
+def test_persistence_resumes_if_each_connection_ends_early(federation, monkeypatch, caplog):
+    async def cut_after_two_frames(frames):
+        frame_count = 0
+        async for frame in frames:
+            if (frame_count := frame_count + 1) > 2:
+                raise RequestError(ErrorCode.UNREACHABLE, "the proxy has ended the tunnel")
+            yield frame
+
+    assert_is_persisted(federation, monkeypatch, caplog, cut_after_two_frames)
+
+
+def test_chunk_may_take_longer_than_the_outage_timeout(federation, monkeypatch, caplog):
+    async def delay_first_frame(frames):
+        await asyncio.sleep(4)
+        monkeypatch.setattr(persistence, "OUTAGE_TIMEOUT_SECONDS", TIMEOUT)
+        async for frame in frames:
+            yield frame
+
+    def start_slow_stream(frames):
+        monkeypatch.setattr(persistence, "OUTAGE_TIMEOUT_SECONDS", 2)
+        return delay_first_frame(frames)
+
+    monkeypatch.setattr(persistence, "SYNC_TIMEOUT_SECONDS", 0)
+    assert_is_persisted(federation, monkeypatch, caplog, start_slow_stream)
