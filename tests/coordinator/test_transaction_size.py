@@ -62,7 +62,7 @@ def test_restore_point_of_any_size_is_loaded(key_count, value_bytes):
     async def call(_address, endpoint, *_):
         return snapshot if endpoint is GET_RESTORE_POINT else RevocationList()
 
-    load = load_restore_point(mock.Mock(call=call), ["replica"], create_leadership(store))
+    load = load_restore_point(mock.Mock(call=call), [mock.Mock()], create_leadership(store))
 
     assert asyncio.run(load) == state
     assert {key: store.values[key].decode() for key in values} == values

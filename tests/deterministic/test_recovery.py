@@ -8,6 +8,7 @@ from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.protocol import control, sites
 from blockfed.protocol.evaluation import GET_EVALUATION, REPORT_EVALUATION
 from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, VersionNumber
+from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.rpc import Empty, Role
 from blockfed.server.coordinator.state import INCARNATION_PREFIX
 from blockfed.server.coordinator.version_loss import VERSION_LOSS_KEY
@@ -172,5 +173,24 @@ def test_replicas_register_again_after_etcd_has_lost_their_processes():
         for node in simulation.cluster.replicas:
             simulation.cluster.consensus.values[INCARNATION_PREFIX + node.name] = b"earlier"
         await close_rounds(simulation, 2)
+
+    run_scenario(scenario)
+
+
+def test_leader_that_reaches_etcd_but_no_majority_of_voters_is_replaced():
+    async def scenario(simulation):
+        cluster = simulation.cluster
+        await simulation.wait_for_progress()
+        leader = cluster.find_leader()
+
+        def drop_votes(name, is_reply, caller, callee, _message):
+            is_dropped = name == VOTE.path and not is_reply and caller is leader is not callee
+            return 1000 if is_dropped else None
+
+        cluster.fabric.step_observers.append(drop_votes)
+        await simulation.wait_for_progress()
+
+        assert cluster.find_leader() is not leader
+        cluster.fabric.step_observers.remove(drop_votes)
 
     run_scenario(scenario)

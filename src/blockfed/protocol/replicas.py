@@ -68,7 +68,7 @@ class ReplicaStatus(Record):
         if self.leader is None:
             faults.append("no quorum")
         if self.is_term_starting:
-            faults.append("it leads, but does not serve yet")
+            faults.append("it leads, but does not serve yet; see its log")
         if self.etcd_state not in (None, "running"):
             faults.append(f"etcd: {self.etcd_state}")
         if not self.is_caught_up:

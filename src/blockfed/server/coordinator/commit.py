@@ -138,7 +138,8 @@ async def commit_candidate(
     candidate can differ from the committed version by one update. See journal/prefetch.md.
     """
     context.set_activity("a majority of the replicas to store the new version")
-    votes = await store_candidate(context, record)
+    with context.vote_monitor.monitor_vote():
+        votes = await store_candidate(context, record)
     if not await context.state_store.commit_version(record, votes, is_still_valid, change_state):
         if is_still_valid():
             raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")

@@ -27,6 +27,7 @@ from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.schedule import Schedule
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.uploads import Group, UploadTable
+from blockfed.server.coordinator.votes import VoteMonitor
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.coordinator.workers import WorkerPool
 from blockfed.server.deployment.federation import Federation
@@ -95,6 +96,7 @@ class LeaderContext:
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
         )
         self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
+        self.vote_monitor = VoteMonitor()
         self.lease_writer = LeaseWriter(state_store)
         self.schedule = self.build_schedule()
         self.assignment: Assignment | None = None

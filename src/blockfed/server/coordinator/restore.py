@@ -13,7 +13,7 @@ from blockfed.protocol.rpc import Address, Empty, Network
 from blockfed.server.coordinator.audit import append_actions
 from blockfed.server.coordinator.optimizer_resets import clear_optimizer_state, list_reset_blocks
 from blockfed.server.coordinator.state import STATE_KEY, ClusterState
-from blockfed.server.metadata.leadership import Leadership
+from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
 from blockfed.server.metadata.messages import split_puts
 from blockfed.server.metadata.store import Transaction
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
@@ -29,20 +29,27 @@ async def load_restore_point(
 ) -> ClusterState | None:
     """Write every key of the restore point but the state, and return the state.
 
-    Only one replica holds it, so None requires an answer from every replica.
+    Only one replica holds it, so every replica must answer.
     """
+    snapshots = {}
     for address in replicas:
         snapshot = await network.call(address, GET_RESTORE_POINT, Empty(), CALL_TIMEOUT_SECONDS)
         if snapshot.values:
-            if leadership.epoch < MIN_RESTORED_EPOCH:
-                skipped_epoch_count = max(MIN_RESTORED_EPOCH, time.time_ns() // 1000)
-                await leadership.end_term(Transaction(), skipped_epoch_count)
-            puts = {k: value.encode() for k, value in snapshot.values.items() if k != STATE_KEY}
-            for transaction in split_puts(puts):
-                await leadership.write_transaction(transaction)
-            state = ClusterState.decode(snapshot.values[STATE_KEY])
-            return await _add_later_revocations(network, replicas, state)
-    return None
+            snapshots[address.node] = snapshot
+    if not snapshots:
+        return None
+    snapshot, *others = snapshots.values()
+    if any(other != snapshot for other in others):
+        detail = f"{list(snapshots)} have different restore points; empty `data/` on all but one"
+        raise LeadershipLostError(detail)
+    if leadership.epoch < MIN_RESTORED_EPOCH:
+        skipped_epoch_count = max(MIN_RESTORED_EPOCH, time.time_ns() // 1000)
+        await leadership.end_term(Transaction(), skipped_epoch_count)
+    puts = {key: value.encode() for key, value in snapshot.values.items() if key != STATE_KEY}
+    for transaction in split_puts(puts):
+        await leadership.write_transaction(transaction)
+    state = ClusterState.decode(snapshot.values[STATE_KEY])
+    return await _add_later_revocations(network, replicas, state)
 
 
 async def _add_later_revocations(

@@ -8,7 +8,7 @@ from typing import Annotated
 
 from pydantic import Field
 
-from blockfed.concurrency import run_all
+from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 
 EXCHANGE_TIMEOUT_SECONDS = 1.0
 MEMBERSHIP_TIMEOUT_SECONDS = 6 * REQUEST_TIMEOUT_SECONDS
+# For which a learner may block another rejoin. It doubles, so that slow ones finish too.
+LEARNER_TIMEOUT_SECONDS = 20
 QUORUM_PROBE_KEY = "blockfed-membership/quorum-probe"
 
 Port = Annotated[int, Field(ge=1, le=65535)]
@@ -83,6 +85,7 @@ class PeerGroup:
         self.is_absence_confirmed = False  # each of those is in a reply's `earlier_absent_names`
         self.latest_identities: dict[str, DiskIdentity] = {}  # by name
         self._earlier_absent_names: dict[str, set[str]] = {name: set() for name in self._addresses}
+        self._learner_deadlines: dict[int, float] = {}  # by member ID
         self._error_codes: dict[str, ErrorCode] = {}
 
     def add_routes(self, router: Router) -> None:
@@ -153,10 +156,13 @@ class PeerGroup:
                 await _probe_quorum(gateway)
                 if request.required_version:
                     await _check_release(gateway, request.required_version)
-                for member in await gateway.list_members():
-                    if self._is_obsolete(member, caller.name, request.peer_url):
+                for member in (old_members := await gateway.list_members()):
+                    is_obsolete = self._is_obsolete(member, caller.name, request.peer_url)
+                    if is_obsolete or (member.is_learner and self._is_overdue(member)):
                         await gateway.remove_member(member.member_id)
                 members = await gateway.add_learner(request.peer_url)
+                if not any(member.is_learner for member in old_members):
+                    self._learner_deadlines.clear()
         logger.info("admitted etcd member %s as a learner", caller.name)
         peer_urls = {m.name or f"{m.member_id:x}": m.peer_urls[0] for m in members}
         peer_urls = {name: url for name, url in peer_urls.items() if url != request.peer_url}
@@ -172,6 +178,17 @@ class PeerGroup:
             return True
         # etcd allows one learner, so one whose machine is gone would block every other rejoin.
         return member.is_learner and (name is None or name in self.absent_names)
+
+    def _is_overdue(self, learner: Member) -> bool:
+        """Return whether `learner` has blocked another rejoin for too long."""
+        now = get_monotonic_time()
+        timeout = LEARNER_TIMEOUT_SECONDS * 2 ** len(self._learner_deadlines)
+        if now < self._learner_deadlines.setdefault(learner.member_id, now + timeout):
+            return False
+        logger.warning(
+            "the etcd learner at %s is removed: it blocks a rejoin", learner.peer_urls[0]
+        )
+        return True
 
     async def _handle_probe(self, caller: Peer, request: Empty) -> Revision:
         with self._use_gateway(caller) as gateway:
