@@ -1,11 +1,13 @@
 import functools
 import json
 import math
+import random
 import sys
 from collections import Counter
 from contextlib import ExitStack
 from subprocess import PIPE, Popen
 
+import numpy as np
 import pytest
 import torch
 from opacus import GradSampleModule
@@ -16,8 +18,8 @@ from torch.testing import assert_close
 
 from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.budget import Charge, Charges, Mechanism
-from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger
+from blockfed.protocol.budget import MAX_JOB_COUNT, Charge, Charges, Mechanism
+from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
 from blockfed.site.budget_accountant import compute_epsilon, count_steps
 from blockfed.site.policy import PolicyError
 from blockfed.torch.dp import PrivateTrainer
@@ -365,3 +367,50 @@ def test_optimizer_with_momentum_is_refused(directory):
         PrivateTrainer(
             model, optimizer, [], model, directory, sample_rate=0.1, planned_step_count=1
         )
+
+
+def test_losses_use_secret_seeds_and_leave_the_global_generators_unchanged(directory):
+    model, draws = create_model(), []
+
+    def draw_values():
+        return [torch.rand(4).tolist(), np.random.rand(), random.random()]
+
+    def compute_losses(batch):
+        draws.append(draw_values())
+        return model(batch)[:, 0]
+
+    trainer = create_trainer(
+        model, directory, torch.randn(200, 4), compute_losses, max_batch_size=200
+    )
+    for takes_step in (False, True, True):
+        for seed_generator in (torch.manual_seed, np.random.seed, random.seed):
+            seed_generator(0)
+        assert not takes_step or trainer.take_step()
+        draws.append(draw_values())
+
+    assert draws[0] == draws[2] == draws[4]
+    assert all(x != y != z != x for x, y, z in zip(draws[0], draws[1], draws[3], strict=True))
+
+
+@pytest.mark.parametrize(("old", "new"), [('"step_count": 3', '"step_count": 1'), ("{", "[")])
+def test_damaged_ledger_refunds_nothing_and_can_be_created_again(directory, old, new):
+    trainer, path = create_trainer(create_model(), directory), directory / LEDGER_FILE_NAME
+    assert all(trainer.take_step() for _ in range(3))
+    path.write_text(path.read_text().replace(old, new))
+
+    with pytest.raises(ConfigurationError, match=r"damaged.*--create"):
+        create_trainer(create_model(), directory)
+    show_budget(directory, create=True)
+
+    assert len(list(directory.glob("budget.damaged-*"))) == 1
+    assert trainer.take_step()
+    assert count_charged_steps(directory) == 4  # the running job knows its own steps
+
+
+@pytest.mark.xfail(raises=PolicyError, strict=True, reason="the ledger never merges jobs")
+def test_trainer_steps_after_the_largest_number_of_jobs(directory):
+    charge = Charge(mechanism=Mechanism(noise_multiplier=20, sample_rate=0.01), step_count=1)
+    charges = Charges(jobs={f"{index:016x}": charge for index in range(MAX_JOB_COUNT)})
+    (directory / LEDGER_FILE_NAME).write_text(LedgerRecord(charges=charges).model_dump_json())
+
+    assert create_trainer(create_model(), directory).take_step()

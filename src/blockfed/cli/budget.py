@@ -21,7 +21,7 @@ from blockfed.transport.leader import LeaderClient
 def show_budget(
     site_directory: SiteDirectoryArgument,
     create: Annotated[
-        bool, typer.Option("--create", help="Create the ledger, unless it exists.")
+        bool, typer.Option("--create", help="Create the ledger, unless an intact one exists.")
     ] = False,
     import_charges: Annotated[
         bool,

@@ -3,18 +3,20 @@
 import asyncio
 import logging
 import secrets
+import time
 from pathlib import Path
 
+from pydantic import ValidationError
 from safetensors import SafetensorError, safe_open
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.site.budget_accountant import BudgetCheck, PrivacyBudget, compute_epsilon, count_steps
-from blockfed.site.budget_key import BudgetKey
+from blockfed.site.budget_key import BudgetKey, compute_checksum
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
 from blockfed.storage.files import hold_file_lock
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import write_record
 from blockfed.transport.leader import LeaderClient
 
 LEDGER_FILE_NAME = "budget.json"
@@ -51,12 +53,18 @@ class BudgetLedger:
         return budget
 
     def create_file(self) -> None:
-        """Create the key, and a ledger with the charges of saved training, unless they exist."""
+        """Create the key, and a ledger with the charges of saved training, unless they exist.
+
+        A damaged ledger is renamed, and counts as missing.
+        """
         with hold_file_lock(self._lock_path):
             BudgetKey(self.directory)  # first, so that every backup of a ledger has the key
-            if not self._path.exists():
+            if not self._path.exists() or self._decode_file() is None:
                 charges = self._read_saved_charges(are_required=True)
-                write_record(self._path, LedgerRecord(charges=charges))
+                if self._path.exists():
+                    path = self._path.rename(self._path.with_suffix(f".damaged-{time.time_ns()}"))
+                    logger.warning("the ledger was damaged, and is now %s", path)
+                self._write_file(LedgerRecord(charges=charges))
 
     def build_metadata(self) -> dict[str, str]:
         """Return the metadata of saved training, whose charges must outlive the ledger."""
@@ -68,7 +76,7 @@ class BudgetLedger:
             record = self.read_file()
             charges = record.charges.merge_charges(self._read_saved_charges(are_required=False))
             if charges != record.charges:
-                write_record(self._path, record.replace(charges=charges))
+                self._write_file(record.replace(charges=charges))
                 logger.warning(
                     "%s lacked the charges of saved training; they are added", self._path
                 )
@@ -79,7 +87,12 @@ class BudgetLedger:
                 f"the privacy ledger {self._path} does not exist; restore it or, before the "
                 f"site's first private step, run `blockfed site budget {self.directory} --create`"
             )
-        return read_record(self._path, LedgerRecord)
+        if (record := self._decode_file()) is None:
+            raise ConfigurationError(
+                f"the privacy ledger {self._path} is damaged; run `blockfed site budget "
+                f"{self.directory} --create`, and the next loop recovers the cluster's copy"
+            )
+        return record
 
     def compute_spent_epsilon(self) -> float:
         return compute_epsilon(count_steps(self.read_file().charges), self.read_budget().delta)
@@ -94,7 +107,7 @@ class BudgetLedger:
             record = self.read_file()
             if not self._is_within_budget(charges := self._add_step(record.charges, mechanism)):
                 return False
-            write_record(self._path, record.replace(charges=charges))
+            self._write_file(record.replace(charges=charges))
             self._step_count = charges.jobs[self._job_id].step_count
             return True
 
@@ -126,7 +139,27 @@ class BudgetLedger:
                     f"above the policy's {budget.epsilon:g}; nothing was sent"
                 )
             items = [*record.update_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
-            write_record(self._path, record.replace(update_epsilons=dict(items)))
+            self._write_file(record.replace(update_epsilons=dict(items)))
+
+    def _decode_file(self) -> LedgerRecord | None:
+        """Return None if it is damaged. The charges of release 0.3.0 have no checksums."""
+        try:
+            record = LedgerRecord.decode(self._path.read_bytes())
+        except OSError as error:
+            raise ConfigurationError(f"cannot read {self._path}: {error.strerror}") from None
+        except ValidationError:
+            return None
+        jobs = record.charges.jobs
+        if any(x.tag not in (None, compute_checksum(job_id, x)) for job_id, x in jobs.items()):
+            return None
+        return record.replace(
+            charges=Charges(jobs={k: x.replace(tag=None) for k, x in jobs.items()})
+        )
+
+    def _write_file(self, record: LedgerRecord) -> None:
+        """In this file, each tag is a checksum without a key, so the key's loss damages nothing."""
+        jobs = {k: x.replace(tag=compute_checksum(k, x)) for k, x in record.charges.jobs.items()}
+        write_record(self._path, record.replace(charges=Charges(jobs=jobs)))
 
     def _read_saved_charges(self, are_required: bool) -> Charges:
         charges = Charges()
@@ -174,7 +207,7 @@ class BudgetLedger:
                 newer_jobs[job_id] = charge.replace(tag=None)
             if newer_jobs:
                 merged = record.charges.merge_charges(Charges(jobs=newer_jobs))
-                write_record(self._path, record.replace(charges=merged))
+                self._write_file(record.replace(charges=merged))
                 logger.warning("%s lacked charges that the cluster has; they are added", self._path)
 
     def _add_step(self, charges: Charges, mechanism: Mechanism) -> Charges:

@@ -1,5 +1,6 @@
 """Authenticates the charges that a site stores in the cluster. See journal/privacy-review.md."""
 
+import hashlib
 import hmac
 import secrets
 from pathlib import Path
@@ -37,6 +38,13 @@ class BudgetKey:
         return hmac.compare_digest(charge.tag or "", self._compute_tag(job_id, charge))
 
     def _compute_tag(self, job_id: str, charge: Charge) -> str:
-        noise, rate = charge.mechanism.noise_multiplier, charge.mechanism.sample_rate
-        message = f"{job_id} {noise.hex()} {rate.hex()} {charge.step_count}"
-        return hmac.digest(self._key, message.encode(), "sha256").hex()
+        return hmac.digest(self._key, _encode_charge(job_id, charge), "sha256").hex()
+
+
+def compute_checksum(job_id: str, charge: Charge) -> str:
+    return hashlib.sha256(_encode_charge(job_id, charge)).hexdigest()
+
+
+def _encode_charge(job_id: str, charge: Charge) -> bytes:
+    noise, rate = charge.mechanism.noise_multiplier, charge.mechanism.sample_rate
+    return f"{job_id} {noise.hex()} {rate.hex()} {charge.step_count}".encode()

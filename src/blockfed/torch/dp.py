@@ -16,7 +16,7 @@ from blockfed.site.budget_accountant import calibrate_mechanism
 from blockfed.site.counts import validate_count
 from blockfed.site.policy import PolicyError
 from blockfed.torch.dp_guard import OPTIMIZER_STATE_MESSAGE, ModelGuard, walk_optimizer_state
-from blockfed.torch.dp_random import sample_indexes
+from blockfed.torch.dp_random import reseed_generators, sample_indexes
 from blockfed.torch.steps import list_parameters
 from blockfed.torch.termination import termination
 
@@ -97,7 +97,8 @@ class PrivateTrainer:
         self._gradients.reset_sums()
         for start in range(0, len(indexes), self._max_batch_size):
             part = indexes[start : start + self._max_batch_size]
-            self._gradients.add_batch(self._run_batch, part)
+            with reseed_generators(self._guard.model.parameters()):
+                self._gradients.add_batch(self._run_batch, part)
         self._gradients.set_noisy_gradients(self._expected_batch_size)
         with termination.defer_exit(), self._guard.allow_changes():
             self._optimizer.step()

@@ -1,7 +1,11 @@
 """Noise and Poisson samples from AES-CTR, which the operating system keys anew for each call."""
 
+import contextlib
 import math
 import os
+import random
+import secrets
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import torch
@@ -27,6 +31,29 @@ def sample_noise(value_count: int) -> Tensor:
         radii, angles = first.log_().mul_(-2).sqrt_(), second.mul_(2 * math.pi)  # Box-Muller
         chunk.copy_((radii * (angles.cos() + angles.sin())).sum(0) / 2)
     return noise
+
+
+@contextlib.contextmanager
+def reseed_generators(tensors: Iterable[Tensor]) -> Iterator[None]:
+    """Give the body secret seeds for the global generators, and restore their states afterwards.
+
+    With a known seed, one more patient would shift the dropout masks of all later ones.
+    """
+    devices = sorted({tensor.device.index for tensor in tensors if tensor.is_cuda})
+    python_state, numpy_state = random.getstate(), np.random.get_state()
+    with torch.random.fork_rng(devices):
+        for generator in (
+            torch.default_generator,
+            *(torch.cuda.default_generators[i] for i in devices),
+        ):
+            generator.manual_seed(secrets.randbits(63))
+        random.seed()
+        np.random.seed()
+        try:
+            yield
+        finally:
+            random.setstate(python_state)
+            np.random.set_state(numpy_state)
 
 
 def _sample_uniform(value_count: int) -> Tensor:
