@@ -1,14 +1,17 @@
 """`join_federation` under `DistributedDataParallel`, on two CPU ranks."""
 
+import os
 import time
 from datetime import timedelta
 
 import pytest
 import torch
 from torch import distributed, nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
 
 from blockfed import ConfigurationError, Operator
-from blockfed.torch import join_federation, rendezvous
+from blockfed.torch import host_copy, join_federation, rendezvous
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 
 
@@ -39,7 +42,8 @@ def run_on_first_rank(rank, model, site_directory):
     loop = join_federation(model.module, site_directory, timeout=TIMEOUT)
     if rank == 0:
         training_round = next(loop)
-    distributed.barrier()
+    for _ in model.parameters():  # as many collectives as a broadcast of each
+        distributed.barrier()
     if rank == 0:
         with pytest.raises(ConfigurationError, match="on every rank"):
             train_step(model, rank)
@@ -68,3 +72,49 @@ def test_loop_on_one_rank_raises_unless_the_program_broadcasts(federation, tmp_p
 
     federation.commit_updates()
     assert federation.fetch_values("common", 3) == [0.5, 0.5, 0]
+
+
+def create_group_inside_the_loop(rank, directory, site_directory):
+    model = StepModel()
+    for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
+        distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+        train_step(nn.parallel.DistributedDataParallel(model), rank)
+        with pytest.raises(ConfigurationError, match="init_process_group before the loop"):
+            training_round.submit(COUNTS)
+        distributed.barrier()
+        break
+    distributed.destroy_process_group()
+
+
+def test_process_group_that_appears_inside_the_loop_is_refused(federation, tmp_path):
+    arguments = tmp_path, federation.enroll_site()
+
+    torch.multiprocessing.spawn(create_group_inside_the_loop, arguments, nprocs=2)
+
+    assert not federation.operator.get_record(
+        federation.cluster.close_round(TIMEOUT)
+    ).ledger.updates
+
+
+def leave_loop_late(rank, directory, site_directory):
+    host_copy.INTERRUPTION_TIMEOUT = timedelta(seconds=1)
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    model = fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
+    loop = join_federation(model, site_directory, timeout=TIMEOUT)
+    next(loop)
+    train_step(model, rank)
+    store = distributed.FileStore(f"{directory}/exit", 2)
+    if rank == 1:
+        store.wait(["has_left"])
+    loop.close()
+    store.set("has_left", "")
+    os._exit(0)  # the process group is broken
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the last gather has a timeout")
+def test_sharded_private_block_is_saved_if_a_rank_leaves_late(federation, tmp_path):
+    site_directory = federation.enroll_site()
+
+    torch.multiprocessing.spawn(leave_loop_late, (tmp_path, site_directory), nprocs=2)
+
+    assert (site_directory / "private.safetensors").exists()

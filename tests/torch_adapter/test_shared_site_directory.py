@@ -52,6 +52,47 @@ def test_evaluator_keeps_and_loads_the_trained_values(
     assert_close(evaluator.model.state_dict(), expected_state, rtol=0, atol=0)
 
 
+def test_statistics_of_an_evaluator_displace_no_unsubmitted_training(tmp_path):
+    trainer = Process(tmp_path)
+    trainer.save_tensors(is_submitted=True)
+    evaluator, content = Process(tmp_path), trainer.store.path.read_bytes()
+    expected_state = trainer.train_weight()
+
+    evaluator.model(torch.randn(4, 2))
+    evaluator.save_tensors(is_submitted=False)
+    assert trainer.store.path.read_bytes() == content
+    evaluator.save_tensors(is_submitted=True)  # it has trained only shared blocks
+    trainer.save_tensors(is_submitted=False)
+
+    assert_close(load_file(trainer.store.path), expected_state, rtol=0, atol=0)
+    assert_close(trainer.model.state_dict(), expected_state, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("source", ["initial", "random", "saved", "trained"])
+def test_only_values_from_outside_a_loop_are_preserved_on_entry(tmp_path, caplog, source):
+    def restore_model(model):
+        store = PrivateStore(tmp_path)
+        store.restore_tensors(model.state_dict(keep_vars=True))
+        return store
+
+    def train_copy(model):
+        model = copy.deepcopy(model)
+        model.weight.data += 0.01 * torch.randn_like(model.weight)
+        return model
+
+    models = {"initial": nn.Linear(16, 16), "random": nn.Linear(16, 16)}
+    models["saved"] = train_copy(models["initial"])
+    models["trained"] = train_copy(models["saved"])
+    restore_model(models["initial"]).save_tensors(models["saved"].state_dict(keep_vars=True))
+    expected_states = [copy_state(models[source])] if source == "trained" else []
+
+    restore_model(models[source])
+
+    assert_close(models[source].weight, models["saved"].weight)
+    assert_close(read_conflicts(tmp_path), expected_states)
+    assert ("outside a loop" in caplog.text) == bool(expected_states)
+
+
 def test_evaluator_that_starts_first_does_not_set_the_initial_values(tmp_path):
     Process(tmp_path).save_tensors(is_submitted=False)
 

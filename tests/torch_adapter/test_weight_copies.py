@@ -366,7 +366,7 @@ def test_each_tensor_of_a_large_block_is_checked_across_jobs(tmp_path, memory_fo
         site.check = RevertCheck(tmp_path)
         checkpoint = site.load_version(0.02)
         site.verify()
-        version = site.load_version(0.02)
+        version = site.load_state({key: 2 * x for key, x in checkpoint.items()})
         site.check = RevertCheck(tmp_path)
         site.load_state(version)
         site.train(optimizer, 2, compute_loss)

@@ -18,6 +18,8 @@ from blockfed.torch.inputs import InputKind, InputLog
 # A layer before a zero-initialized one, as in LoRA, has no gradient in the first steps.
 MIN_STEPS_WITHOUT_GRADIENT = 3
 MIN_BIAS_STEP_RATIO = 100  # to the part of its weight's step that decay does not explain
+MIN_FIXED_INPUT_SIZE = 8  # rows and columns of a weight
+MAX_FIXED_INPUT_ERROR = 1e-3  # relative to its change
 
 ReferenceReader = Callable[[str], Tensor]  # by the schema's tensor name
 
@@ -77,6 +79,8 @@ class RoundEvidence:
             return f"had no data on this rank: {reason}"
         if source := self._select_evidence(block)._find_noise_source(block):
             return f"may have read only the output of {source!r} for a fixed input"
+        if not calls.modules and (name := self._find_weight_with_fixed_input(block)):
+            return f"changed {name!r} as if every example had the same input"
         if calls.has_read_data or not (reason := self._find_layer_without_input(block)):
             return None
         weight_ids = self._input_log.data_flow.entry_weight_ids | calls.zero_input_weight_ids
@@ -100,6 +104,18 @@ class RoundEvidence:
             return self
         records = self._replay._input_log.blocks.values()
         return self if any(calls.has_own_fixed_input for calls in records) else self._replay
+
+    def _find_weight_with_fixed_input(self, block: str) -> str | None:
+        """Decide by the layers through which inputs enter `block`, or else by its first layer."""
+        names = {id(tensor): name for name, tensor in self._binding.block_tensors[block].items()}
+        modules = (x for x in self._binding.model.modules() if not isinstance(x, nn.Embedding))
+        weights = (dict(module._parameters.items()).get("weight") for module in modules)
+        ids = [id(x) for x in weights if x is not None and x.dim() > 1 and id(x) in names]
+        entry_ids = [key for key in ids if key in self._input_log.data_flow.entry_weight_ids]
+        entry_names = [names[key] for key in entry_ids or ids[:1]]
+        tensors = self._binding.tensors
+        is_fixed = all(_has_fixed_input(self._read_reference(x), tensors[x]) for x in entry_names)
+        return entry_names[0] if entry_names and is_fixed else None
 
     def _has_trained_weight(self, block: str, weight_ids: Collection[int]) -> bool:
         names, tensors = self.classifier.list_parameters(block), self._binding.tensors
@@ -238,6 +254,32 @@ class RoundEvidence:
         if is_scale and (old - new).abs().mean() > bias_step:
             return False  # equal values decay proportionally under Adam with L2, too
         return bool(bias_step > MIN_BIAS_STEP_RATIO * residual + resolution)
+
+
+def _has_fixed_input(reference: Tensor, weight: Tensor) -> bool:
+    """Return whether each row of the change has one magnitude, apart from weight decay.
+
+    So it is with any fixed input under Adam, and with a blank one under every optimizer. Data under
+    Adam can give all elements one magnitude, but not each row its own.
+    """
+    old, new = (x.detach()[:64].flatten(1)[:, :256].cpu() for x in (reference, weight))
+    if min(new.shape) < MIN_FIXED_INPUT_SIZE or new.itemsize < 4:
+        return False
+    old = old.to(new).double()
+    change = new.double() - old
+    signs = change[change.norm(dim=1).argmax()].sign()
+    centered_change, centered_old = (x - x.mean(1, True) for x in (change * signs, old * signs))
+    rate = ((centered_change * centered_old).sum() / centered_old.square().sum()).nan_to_num()
+    steps = (change - rate * old) * signs
+    magnitudes = steps.mean(1).abs()
+    magnitudes = magnitudes[magnitudes > magnitudes.max() / 100]  # other units are inactive
+    residual = (centered_change - rate * centered_old).norm()
+    return (
+        len(magnitudes) > 2
+        and bool(signs.all())
+        and bool(residual < MAX_FIXED_INPUT_ERROR * steps.norm())
+        and bool(magnitudes.std() > magnitudes.mean() / 20)
+    )
 
 
 def _has_zero_variance(reference: Tensor, running_variance: Tensor) -> bool:

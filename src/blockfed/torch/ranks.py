@@ -10,7 +10,7 @@ import torch
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch.background import run_in_background
 from blockfed.torch.host_copy import GROUP_TIMEOUT, HostCopy
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
@@ -129,6 +129,16 @@ def _copy_error(error: BaseException) -> Any:
         with contextlib.suppress(pickle.PickleError, TypeError, AttributeError):
             return pickle.loads(pickle.dumps(error))
     return BlockfedError(f"the rank that runs the site's client raised {error!r}")
+
+
+def validate_process_group(model: nn.Module, had_group: bool) -> None:
+    """A group that appears inside a loop joins ranks that each act as the whole site."""
+    if not had_group and find_process_group(model):
+        raise ConfigurationError(
+            "a process group was created inside the loop, so each rank acts as the whole site and "
+            "nothing is sent; call torch.distributed.init_process_group before the loop, under "
+            "torchrun, or use the trainer's FederationCallback"
+        )
 
 
 def find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":

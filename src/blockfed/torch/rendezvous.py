@@ -2,8 +2,8 @@
 
 import logging
 import time
-from collections.abc import Generator
-from contextlib import ExitStack, closing
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -60,6 +60,7 @@ def run_single_rank(
     check = _BroadcastCheck(model, group)
     with ExitStack() as stack, closing(rounds):
         stack.callback(observe_calls(check))
+        stack.enter_context(check.count_broadcasts())
         for training_round in rounds:
             check.start_round(training_round._progress)
             yield training_round
@@ -73,9 +74,28 @@ class _BroadcastCheck:
         self._groups: set[Any] = {group, distributed.group.WORLD}
         self._progress: DeferredProgress | None = None  # until the round's first forward pass
         self._min_collective_count = 0
+        self._element_count = sum(x.numel() for x in model.parameters() if x.requires_grad)
+        self._broadcast_element_count = 0  # in this round
+
+    @contextmanager
+    def count_broadcasts(self) -> Iterator[None]:
+        """A group counts barriers and reductions like broadcasts, and has no hook for those."""
+        group_type: Any = distributed.ProcessGroup
+        broadcast = vars(group_type)["broadcast"]
+
+        def count_broadcast(group: Any, tensors: Any, *args: Any, **kwargs: Any) -> Any:
+            values = tensors if isinstance(tensors, list) else [tensors]
+            self._broadcast_element_count += sum(value.numel() for value in values)
+            return broadcast(group, tensors, *args, **kwargs)
+
+        group_type.broadcast = count_broadcast
+        try:
+            yield
+        finally:
+            group_type.broadcast = broadcast
 
     def start_round(self, progress: DeferredProgress) -> None:
-        self._progress = progress
+        self._progress, self._broadcast_element_count = progress, 0
         self._min_collective_count = self._count_collectives() + len(self._parameter_ids)
 
     def start_call(self, module: nn.Module) -> None:
@@ -86,7 +106,8 @@ class _BroadcastCheck:
             or self._parameter_ids.isdisjoint(map(id, module.parameters()))
         ):
             return
-        if self._count_collectives() < self._min_collective_count:
+        has_all_elements = self._broadcast_element_count >= self._element_count
+        if not has_all_elements or self._count_collectives() < self._min_collective_count:
             raise ConfigurationError(
                 "the other ranks of DistributedDataParallel lack the loaded version; run the "
                 "join_federation loop on every rank, with the same site_directory"

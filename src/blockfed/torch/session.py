@@ -33,6 +33,7 @@ from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.private_history import PrivateHistory
 from blockfed.torch.progress import ProgressStore, SavedProgress
 from blockfed.torch.quantized import UnchangedArrays
+from blockfed.torch.ranks import find_process_group, validate_process_group
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
 
@@ -89,6 +90,7 @@ class SiteSession:
             selector, state_directory = NoisyValueSelector(), self.privacy.state_directory
             client.attach_ledger(self.privacy.guard.ledger, timeout)
         self.client = client
+        self._had_process_group = find_process_group(model) is not None
         self.timeout = timeout
         self.selector = selector
         self.resumed_submissions = client.pending_submissions
@@ -219,6 +221,7 @@ class SiteSession:
         """
         if self.privacy:
             self.privacy.validate_example_counts(example_counts)
+        validate_process_group(self.binding.model, self._had_process_group)
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
         if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:

@@ -158,8 +158,8 @@ class TensorJumpCheck:
         step_norms = (self._step_end - self._step_start).norm(dim=1)
         is_candidate = (sample - previous).norm(dim=1) > MIN_JUMP_FACTOR * step_norms
         is_candidate &= ((sample < self._minimum) | (sample > self._maximum)).any(1)
-        # Pruning, clipping and decay enlarge no element, and a reset leaves equal elements.
-        is_candidate &= (sample.abs() > previous.abs()).any(1) & (sample != sample[:, :1]).any(1)
+        magnitudes = sample.abs()
+        is_candidate &= (magnitudes != magnitudes[:, :1]).any(1)  # unlike a reset or a sign
         if not len(indexes := is_candidate.nonzero()[:, 0]):
             return
         states, is_unchanged = self._states[indexes], (sample == previous).all(1)
@@ -167,7 +167,9 @@ class TensorJumpCheck:
         ratios = (states - sample[indexes, None]).norm(dim=2) / excess.norm(dim=2)
         ratios[(excess.count_nonzero(2) < MIN_ELEMENT_COUNT) | ratios.isnan()] = torch.inf
         least_ratios, state_indexes = ratios.min(1)
-        for row in (least_ratios <= MAX_DISTANCE_RATIO).nonzero()[:, 0].tolist():
+        # Pruning, clipping and decay enlarge no element, and reach no state exactly.
+        max_ratios = MAX_DISTANCE_RATIO * (magnitudes > previous.abs()).any(1)[indexes]
+        for row in (least_ratios <= max_ratios).nonzero()[:, 0].tolist():
             is_exact = bool(least_ratios[row] <= MAX_EXACT_RATIO)
             state = states[row, state_indexes[row]].clone()
             self._jumps[int(indexes[row])] = _Jump(state, is_exact, is_unchanged)

@@ -1,0 +1,94 @@
+"""Declarations from values alone, in code whose inputs no hook can read. No cluster runs."""
+
+import contextlib
+
+import pytest
+import torch
+from torch import nn
+
+from blockfed.model.config import parse_config
+from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.torch import AmbiguousTrainingError
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.declaration import BlockSelector
+from tests.torch_adapter.models import copy_state
+
+CONFIG = """
+name = "inputs"
+blocks = [
+    { name = "encoder", tensors = ["image.*", "side.*"], modalities = ["xray"] },
+    { name = "head", tensors = ["output.*"] },
+]
+"""
+WIDTH = 16
+OPTIMIZERS = [torch.optim.AdamW, torch.optim.SGD]
+
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
+
+class Encoder(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.image, self.side = nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH)
+        self.output = nn.Linear(WIDTH, 1)
+
+    def forward(self, images, side_inputs):
+        return self.output((self.image(images) + self.side(side_inputs)).tanh())
+
+
+def declare_blocks(create_inputs, optimizer_type, step_count=10, is_compiled=False):
+    model = Encoder() if is_compiled else torch.jit.script(Encoder())
+    base = copy_state(model)
+    headers = {name: TensorHeader(dtype="F32", shape=tuple(x.shape)) for name, x in base.items()}
+    binding = ModelBinding(model, build_schema(parse_config(CONFIG), headers), ["xray"])
+    optimizer = optimizer_type(model.parameters(), lr=0.01)
+
+    def compute_loss(*inputs):
+        return (model(*inputs) - 1).square().mean()
+
+    if is_compiled:
+        torch.compiler.reset()
+        compute_loss = torch.compile(compute_loss, backend="eager")
+    with contextlib.closing(BlockSelector()) as selector:
+        selector.start_round(binding)
+        for _ in range(step_count):
+            optimizer.zero_grad()
+            compute_loss(*create_inputs()).backward()
+            optimizer.step()
+        return selector.select_blocks(binding, base.__getitem__, {"encoder": 1}).example_counts
+
+
+@pytest.mark.parametrize("optimizer_type", OPTIMIZERS)
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_blank_image_raises(optimizer_type, is_compiled):
+    inputs = torch.full((2, 8, WIDTH), -2.1)
+
+    with pytest.raises(AmbiguousTrainingError, match="the same input"):
+        declare_blocks(inputs.unbind, optimizer_type, is_compiled=is_compiled)
+
+
+@pytest.mark.parametrize("optimizer_type", OPTIMIZERS)
+@pytest.mark.parametrize("step_count", [1, 2, 30])
+@pytest.mark.parametrize("batch_size", [1, 32])
+@pytest.mark.parametrize("mean", [0, 3])
+def test_data_is_declared_beside_a_fixed_side_input(optimizer_type, step_count, batch_size, mean):
+    def create_inputs():
+        return mean + torch.randn(batch_size, WIDTH), torch.ones(batch_size, WIDTH)
+
+    assert declare_blocks(create_inputs, optimizer_type, step_count) == {"encoder": 1}
+
+
+@pytest.mark.xfail(strict=True, reason="data can give a change of rank 1 too")
+def test_patterned_placeholder_raises_under_sgd():
+    inputs = torch.randn(2, 1, WIDTH).expand(2, 8, WIDTH)
+
+    with pytest.raises(AmbiguousTrainingError):
+        declare_blocks(inputs.unbind, torch.optim.SGD)
+
+
+@pytest.mark.xfail(raises=AmbiguousTrainingError, strict=True, reason="the data flow is unknown")
+def test_data_is_declared_beside_a_zero_side_input():
+    def create_inputs():
+        return torch.randn(8, WIDTH), torch.zeros(8, WIDTH)
+
+    assert declare_blocks(create_inputs, torch.optim.AdamW) == {"encoder": 1}
