@@ -12,6 +12,7 @@ from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
 from blockfed.torch.tensor_file import TensorFile
+from tests.support import wait_until
 from tests.torch_adapter.optimizers import create_schedule_free
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
 
@@ -292,3 +293,116 @@ def test_steps_beyond_the_limit_leave_the_iterate(federation, set_limits, is_con
 
     assert optimizer.state[model.common]["z"][:4].tolist() == [1, 1, 1, 1]
     assert optimizer.state[model.rare]["z"][:4].tolist() == [1, 1, 0, 0]
+
+
+def test_loop_of_rounds_reports_its_examples_for_the_threshold(federation):
+    model = StepModel()
+    loop = join_federation(model, federation.enroll_site(), timeout=TIMEOUT)
+    training_round = next(loop)
+    train_step(model, 0)
+    training_round.finish_step(COUNTS, example_count=3)
+    training_round.submit(COUNTS)
+    first_number = federation.commit_updates()
+    next(loop).submit(COUNTS)  # offers the held block without a further step
+
+    for number in (first_number, federation.commit_updates()):
+        assert set(get_update(federation, number).trained_counts.values()) == {3}
+
+
+def test_limit_after_skipped_steps_keeps_the_held_progress(federation, set_limits):
+    set_limits(common=1, rare=1, min_contributors=2)
+    model = StepModel()
+    loop = join_federation(model, federation.enroll_site(), timeout=TIMEOUT)
+    training_round = next(loop)
+    train_step(model, 0)
+    training_round.submit(COUNTS)
+    federation.commit_updates()
+    training_round = next(loop)
+    while "rare" not in training_round.limited_blocks:  # as if a gradient scaler skipped them
+        training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+    train_step(model, 1)
+    training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+    training_round.submit(COUNTS)
+
+    assert model.rare[:2].tolist() == [1, 0]
+
+
+def test_steps_beyond_the_limit_stay_out_of_the_momentum(federation, set_limits):
+    set_limits(common=1, rare=1)
+    model = StepModel()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1, momentum=0.5)
+    directory = federation.enroll_site()
+    for training_round in join_federation(model, directory, round_count=2, timeout=TIMEOUT):
+        for index in range(3):
+            optimizer.zero_grad()
+            model(index).backward()
+            optimizer.step()
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        training_round.submit(COUNTS)
+        federation.commit_updates()
+
+    assert [value > 0 for value in federation.fetch_values("common", 3)] == [True, True, False]
+
+
+def test_limit_keeps_an_edit_after_steps_of_a_private_block(federation, set_limits):
+    set_limits(common=1, rare=1)
+    model = StepModel()
+    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+        for index in range(3):
+            train_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        torch.optim.SGD([model.local], lr=1).step()
+        model.common.data[3] = 7
+        training_round.submit(COUNTS)
+        break
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 0, 7]
+
+
+def test_counted_examples_do_not_limit_a_loop_of_rounds(federation, set_limits):
+    set_limits(common=2, rare=2)
+    model, directory = StepModel(), federation.enroll_site()
+    with join(federation, model, directory, steps_per_round=3) as site:
+        train_steps(site, model, range(4))
+    federation.commit_updates()
+    for training_round in join_federation(model, directory, timeout=TIMEOUT):
+        for index in range(2):
+            train_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        assert not training_round.limited_blocks
+        break
+
+
+def test_counted_examples_do_not_limit_a_continuous_loop(federation, set_limits):
+    set_limits(common=2, rare=2)
+    model, directory = StepModel(), federation.enroll_site()
+    for training_round in join_federation(model, directory, timeout=TIMEOUT):
+        for index in range(3):
+            train_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        training_round.submit(COUNTS)
+        break
+    with join(federation, model, directory) as site:
+        train_steps(site, model, [3])
+        number = federation.commit_updates()
+        wait_until(
+            lambda: site.finish_step(example_count=0) or site.base_version == number, TIMEOUT
+        )
+        train_steps(site, model, [4, 5])
+        assert not site.limited_blocks
+
+
+def test_pause_does_not_count_as_missed_rounds(federation, set_limits, monkeypatch):
+    set_limits(common=1, rare=1)
+    with join(federation, model := StepModel()) as site:
+        train_steps(site, model, range(2))
+        merger = site._merger
+        info = merger._info
+        monkeypatch.setattr(RoundInfo, "seconds_to_deadline", -2.5 * 3600)
+        for is_paused, seconds in ((True, 1), (False, 2.4 * 3600)):
+            status = info.status.replace(is_paused=is_paused)
+            merger._record_info(RoundInfo(status, info.received_at + seconds))
+        train_steps(site, model, range(2, 4))
+        monkeypatch.undo()
+        assert model.common[:4].tolist() == [1, 1, 0, 0]

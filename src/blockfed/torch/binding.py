@@ -56,10 +56,16 @@ class ModelBinding:
     """The tensors of `model` by their names in `schema`. The constructor validates the match.
 
     The model may omit, as a whole, any block that needs a modality outside `site_modalities`, and
-    any that `model extend` has appended.
+    any that `model extend` has appended. `absent_blocks` are treated as omitted in any case.
     """
 
-    def __init__(self, model: nn.Module, schema: Schema, site_modalities: Collection[str]) -> None:
+    def __init__(
+        self,
+        model: nn.Module,
+        schema: Schema,
+        site_modalities: Collection[str],
+        absent_blocks: Collection[str] = (),
+    ) -> None:
         self.model = model
         self.schema = schema
         self.permitted_blocks = {
@@ -77,9 +83,10 @@ class ModelBinding:
             self.block_tensors[schema.tensors[name].block][name] = tensor
 
         self.absent_blocks = schema.list_absent_blocks({*self.tensors, *self.quantized_tensors})
+        self.absent_blocks.update(absent_blocks)
         self.permitted_blocks -= self.absent_blocks
         private_blocks = {block.name for block in schema.blocks if block.private}
-        self.shared_blocks = self.block_tensors.keys() - private_blocks
+        self.shared_blocks = self.block_tensors.keys() - private_blocks - self.absent_blocks
         self.shared_tensors = self.get_tensors(self.shared_blocks)
         self.private_tensors = self.get_tensors(self.block_tensors.keys() & private_blocks)
         self._validate_tensors(state.keys() - model_names.values() - alias_names)

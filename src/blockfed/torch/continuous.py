@@ -17,6 +17,7 @@ from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
 from blockfed.torch.evaluation_state import preserve_training_state
 from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.merger import Merger
 from blockfed.torch.ranks import RankGroup
@@ -65,6 +66,7 @@ def join_continuously(
         raise ConfigurationError(
             "FullyShardedDataParallel is not supported; shard the module with fully_shard (FSDP2)"
         )
+    end_failed_run(site_directory)
     site = ContinuousSite(model, example_counts, steps_per_round, on_version, timeout)
 
     def end_at_exit() -> None:

@@ -27,6 +27,7 @@ from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.deferred_progress import DeferredProgress
 from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import (
     add_omitted_blocks,
@@ -76,6 +77,7 @@ def join_federation(
     """
     if round_count is not None and round_count < 0:
         raise ValueError(f"{round_count=} must not be negative")
+    end_failed_run(site_directory)
     run_rounds = functools.partial(
         _run_rounds, site_directory=site_directory, round_count=round_count, timeout=timeout
     )
@@ -121,7 +123,7 @@ def _run_rounds(
             training_round._close_round()
         progress.wait_for_outcomes()
         version = session.fetch_version(None, timeout)
-        session.save_private_blocks(is_submitted=False)
+        session.prepare_load(version)
         progress.resume_progress(version, client.get_round_info(timeout).status)
         session.load_version(version)
 
@@ -154,7 +156,7 @@ class TrainingRound:
         self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
         self._limiter.max_epochs = self._info.status.max_local_epochs
         self._iterates = IterateCopies(session.binding.model)
-        session.save_private_blocks(is_submitted=False)
+        session.prepare_load(base)
         self._resumption: Resumption = progress.resume_progress(base, self._info.status)
         self._limiter.start_round()
         self._resumption.restore_examples(self._limiter.examples)

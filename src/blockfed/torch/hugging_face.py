@@ -1,12 +1,17 @@
 """Continuous training under a Hugging Face `Trainer`."""
 
+import sys
+import threading
+import traceback
+from functools import partial
 from typing import Any
 
 from torch import nn
-from transformers import TrainerCallback, TrainerState, TrainingArguments
+from transformers import Trainer, TrainerCallback, TrainerState, TrainingArguments
 
 from blockfed.errors import ConfigurationError
 from blockfed.torch.callback import ContinuousCallback
+from blockfed.torch.failed_runs import open_runs
 
 
 class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]
@@ -31,6 +36,7 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
         except TypeError:  # its batch sampler has no size
             self._batch_size = None
         self.start_training(model, train_dataloader)
+        open_runs[self._site_directory] = partial(self._end_failed_run, threading.get_ident())
 
     def on_substep_end(
         self, args: TrainingArguments, state: TrainerState, *_: Any, **__: Any
@@ -50,3 +56,14 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
 
     def on_train_end(self, *_: Any, **__: Any) -> None:
         self.end_training()
+
+    def end_training(self, error: BaseException | None = None) -> None:
+        if self.site is not None:
+            open_runs.pop(self._site_directory, None)
+        super().end_training(error)
+
+    def _end_failed_run(self, thread_id: int) -> None:
+        frame = sys._current_frames().get(thread_id)
+        frames = traceback.walk_stack(frame) if frame else ()
+        if all(other.f_globals.get("__name__") != Trainer.__module__ for other, _ in frames):
+            self.end_training(InterruptedError("the previous training run did not end"))

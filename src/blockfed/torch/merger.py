@@ -209,7 +209,7 @@ class Merger:
         """Compute the merged values, and return the next version's number if there is one."""
         assert self._transfer is not None
         transfer, result = self._transfer, self._transfer.result.result()
-        self._session.save_private_blocks(is_submitted=False)
+        self._session.prepare_load(result.version)
         self._session.revert_check.verify(self._session.binding)
         base_number, self.base, self._transfer = transfer.base.number, result.version, None
         self._record_info(result.info)

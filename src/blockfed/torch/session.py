@@ -14,7 +14,7 @@ from torch import Tensor, nn
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
-from blockfed.model.schema import format_names
+from blockfed.model.schema import Schema, format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
@@ -53,6 +53,7 @@ class Update:
     lookup_tables: set[str]
     trained_counts: dict[str, int]  # for the example threshold
     unchanged_arrays: Arrays = field(default_factory=dict)  # of quantized parameters
+    lost_keys: frozenset[str] = frozenset()  # of counts; a restore has removed their extension
 
     @property
     def parameter_blocks(self) -> set[str]:
@@ -71,7 +72,9 @@ class Update:
             "example_counts": self.selection.example_counts,
             "metrics": self.metrics,
             "step_count": self.step_count,
-            "trained_counts": self.trained_counts,
+            "trained_counts": {
+                k: n for k, n in self.trained_counts.items() if k not in self.lost_keys
+            },
             "buffer_only_blocks": self.selection.buffer_only_blocks,
             "lookup_tables": self.lookup_tables,
         }
@@ -96,13 +99,13 @@ class SiteSession:
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding, self._modalities = ModelBinding(model, schema, modalities), modalities
-        if names := [
-            block.name
-            for block in schema.blocks
-            if block.name in self.binding.absent_blocks and set(block.modalities) <= set(modalities)
-        ]:
-            message = "the module lacks the appended blocks %s, so this site does not train them"
-            logger.warning(message, format_names(names))
+        quantized_blocks = {schema.tensors[name].block for name in self.binding.quantized_tensors}
+        module_blocks = {schema.tensors[name].block for name in self.binding.tensors}
+        # An operator may permit these later, which must not end a running loop.
+        self._omitted_blocks = {x.name for x in schema.blocks} - module_blocks - quantized_blocks
+        self._lost_blocks: set[str] = set()  # a restore has removed their extension
+        self._logged_blocks: set[str] = set()
+        self._log_omitted_blocks("the module lacks the appended blocks %s")
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
         self.revert_check = RevertCheck(client.directory)
@@ -128,14 +131,35 @@ class SiteSession:
 
     def bind_module(self) -> None:
         """The program may have replaced tensors, as a move to another device replaces buffers."""
-        self.binding = ModelBinding(self.binding.model, self.binding.schema, self._modalities)
+        model, schema = self.binding.model, self.binding.schema
+        absent_blocks = self._omitted_blocks | self._lost_blocks
+        self.binding = ModelBinding(model, schema, self._modalities, absent_blocks)
+        self._log_omitted_blocks("the site has a new modality, but the module lacks its blocks %s")
+
+    def prepare_load(self, version: Version) -> None:
+        """Save the private blocks, and leave out each block that `version` no longer has."""
+        schema = self.binding.schema
+        shared_blocks = self.binding.shared_blocks | self._lost_blocks
+        lost_blocks = {
+            tensor.block
+            for name, tensor in schema.tensors.items()
+            if tensor.block in shared_blocks and tensor.block in schema.appended_blocks
+            if name not in version.tensors or version.tensors[name].shape != tensor.shape
+        }
+        if names := lost_blocks - self._lost_blocks:
+            message = "version %d lacks the appended blocks %s, so they are neither loaded nor sent"
+            logger.warning(message, version.number, format_names(names))
+        self._lost_blocks = lost_blocks
+        self.save_private_blocks(is_submitted=False)
 
     def save_after_interruption(self) -> None:
         """Save the private blocks without the client, and without raising over another error."""
         if sys.is_finalizing():
             return
         try:
-            binding = ModelBinding(self.binding.model, self.binding.schema, ())
+            binding = ModelBinding(
+                self.binding.model, self.binding.schema, (), self._omitted_blocks
+            )
             self._save_private_tensors(binding, is_submitted=False)
         except SAVE_ERRORS as error:
             logger.error("the private blocks were not saved: %s", error)
@@ -232,7 +256,7 @@ class SiteSession:
                 "them; put them in a private block, or set their values before write_initial_model",
                 format_names(changed),
             )
-        return build_update(
+        update = build_update(
             self.binding,
             self.selector,
             base,
@@ -242,6 +266,10 @@ class SiteSession:
             self.frozen_blocks,
             progress_blocks,
         )
+        if not self._lost_blocks:
+            return update
+        known_keys = _list_count_keys(self.client.get_schema(self.timeout))
+        return replace(update, lost_keys=_list_count_keys(self.binding.schema) - known_keys)
 
     def report_evaluation(
         self,
@@ -256,6 +284,13 @@ class SiteSession:
                 self.client.report_evaluation(version, metrics, example_count, timeout=timeout)
         except (UpdateRefusedError, TooFewExamplesError) as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
+
+    def _log_omitted_blocks(self, message: str) -> None:
+        blocks = self.binding.schema.blocks
+        names = {block.name for block in blocks if set(block.modalities) <= set(self._modalities)}
+        if names := (names & self._omitted_blocks) - self._logged_blocks:
+            logger.warning(f"{message}, so this site does not train them", format_names(names))
+            self._logged_blocks |= names
 
     def _verify_privacy(self) -> None:
         if self.privacy:
@@ -353,6 +388,10 @@ def log_refusal(base_version: int) -> Iterator[None]:
         WithdrawnUpdateError,
     ) as error:
         logger.warning("the update from version %d was dropped: %s", base_version, error)
+
+
+def _list_count_keys(schema: Schema) -> frozenset[str]:
+    return frozenset(key for x in schema.blocks for key in (x.name, *x.modalities, *x.labels))
 
 
 def convert_metrics(metrics: Mapping[str, SupportsFloat]) -> dict[str, float]:
