@@ -1,0 +1,25 @@
+# Held progress was added to a round that had repeated it
+
+**Found by** independent tests of the loops and of the connectors, by a model. With master weights, DeepSpeed or a trained copy, four held
+rounds committed 5.0 times one round's change. The same code lost the progress in jobs of one or two steps, under FSDP2, after steps that
+`GradScaler` skipped and under a learning rate finder, and made `backward` raise in a loop with two optimizers.
+
+**Cause.** `DeferredProgress` wrote all blocks after the first step of an optimizer that had one of the module's own parameters. Without such a
+step, `submit` added the progress to whatever the module held. A test of distances, made after a step and against the unrounded version,
+mistook that step for the program's own checkpoint.
+
+**Fix.** `StepTracker` maps each optimizer to the parameters that it trains, through master weights too. Each parameter gets its progress
+just **before** its optimizer's step, on every rank. It gets it again if it equals the version at one of an optimizer's first two steps, or after
+a tracked write. `submit` and a limit restore the rest, but never onto a changed tensor.
+
+| Option | Result of reading the code |
+|---|---|
+| After the step, by tensor | Master weights have the step and the module does not, so the write would erase that step. |
+| At the load | The round could no longer evaluate the version. |
+| Equality with the saved values instead of distances | A checkpoint from one step earlier would be added to the progress. Before the step, an untouched tensor has distance 0, so the distance test is kept. |
+| Only the optimizer's parameters | An averaged teacher changes after the step, and would lose its progress. Parameters without `requires_grad` go with the first step. |
+
+A trained copy still cannot get the progress: by value it is indistinguishable from a personalized model, which must not.
+
+**Tests.** `tests/torch_adapter/test_held_progress.py`, and `test_limit_after_skipped_steps_keeps_the_held_progress`. An older test expected
+hand-written steps without `step_count` to be added to the progress, which is this bug; it now expects the replacement.

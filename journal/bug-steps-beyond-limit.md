@@ -1,0 +1,13 @@
+# Steps beyond `max_local_epochs` counted
+
+**Found by** independent tests of the site and the loops, by a model. In `join_federation`, momentum returned 30 left-out steps, and clipping one weight committed 100
+steps at a limit of 4. After a pause, a continuous site took 10 to 17 further steps. Steps of a private head made `submit` discard a later edit.
+
+**Cause.** Only the continuous loop called `mask_steps`. The time of a pause counted as missed rounds. Any optimizer's step hid an edit.
+
+**Fix.** Both loops mask steps, so an edit applies to the values at the limit. Paused time is subtracted. Only a step of the block's own parameters hides its edit.
+
+**Still open.** If an optimizer cannot skip the block, an edit still sends the excess steps. Separating the two needs a copy of the block after every step, and a clip or
+a permutation of the overtrained values has no meaning for those at the limit.
+
+**Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Two older ones expected a step beyond the limit to count after an edit; they now expect it to be left out.
