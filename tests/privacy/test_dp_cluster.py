@@ -526,3 +526,16 @@ def test_state_from_before_the_policy_is_not_used(cluster, plain_directory, sent
 
     assert not sent_requests
     assert_close(model[2].weight, initial_head)
+
+
+def test_steps_that_spent_the_budget_are_offered(cluster, directory):
+    def set_contributor_count(count):
+        cluster.operator.change_settings({"rounds.min_contributors": count})
+
+    set_contributor_count(2)
+    train_rounds(cluster, directory, PLANNED_STEP_COUNT, round_count=1)
+    set_contributor_count(1)
+
+    (update,) = train_rounds(cluster, directory, step_count=1)
+
+    assert update.step_count == count_charged_steps(directory) == PLANNED_STEP_COUNT

@@ -406,3 +406,19 @@ def test_pause_does_not_count_as_missed_rounds(federation, set_limits, monkeypat
         train_steps(site, model, range(2, 4))
         monkeypatch.undo()
         assert model.common[:4].tolist() == [1, 1, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="an edit cannot be told from the steps beyond the limit")
+def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(federation, set_limits):
+    set_limits(common=1, rare=1)
+    model = StepModel()
+    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+        for index in range(3):
+            train_unskippable_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        model.common.data[3] = 7
+        training_round.submit(COUNTS)
+        break
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 0, 7]

@@ -15,9 +15,11 @@ from blockfed import Client, PolicyError
 from blockfed.torch import join_continuously, join_federation, register_load_hook
 from blockfed.torch.progress import RECORD_KEY, ProgressStore
 from blockfed.torch.termination import EXIT_STATUS
+from tests.support import wait_until
 from tests.torch_adapter.step_model import (
     COUNTS,
     TIMEOUT,
+    StepFederation,
     StepModel,
     train_step,
     train_steps,
@@ -171,6 +173,22 @@ def test_next_loop_ends_a_failed_hugging_face_run(federation, tmp_path):
         trainer.train()
 
     assert run_job(site_directory).rare[:4].tolist() == [1, 1, 1, 0]
+
+
+def test_refusal_that_another_client_received_drops_the_progress(tmp_path):
+    with StepFederation(tmp_path) as federation:
+        model, site_directory = StepModel(), federation.enroll_site()
+        federation.operator.change_settings({"modalities.rare.min_contributors": 3}, TIMEOUT)
+        with join_site(model, site_directory) as site:
+            model.rare.data[0] = 1e6
+            site.finish_step()
+        for _ in range(2):
+            federation.submit_rare_update()
+        federation.cluster.close_round(TIMEOUT)
+        with Client(site_directory) as client:
+            wait_until(lambda: not client.pending_submissions, TIMEOUT)
+
+        assert not run_job(site_directory).rare.any()
 
 
 def test_file_of_release_0_3_0_is_resumed(federation):

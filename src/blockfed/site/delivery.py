@@ -35,6 +35,7 @@ from blockfed.site.persistence import UpdatePersister
 from blockfed.site.pinned_profile import SchemaChangeError
 from blockfed.site.policy import PolicyError
 from blockfed.site.precision import PrecisionSelector, RateSample
+from blockfed.site.refused_updates import record_refused_update
 from blockfed.site.upload import UpdateSender
 from blockfed.transport.leader import Backoff, LeaderClient
 
@@ -196,8 +197,10 @@ class UpdateDelivery:
             raise
         except (UpdateRefusedError, CorruptOutboxError, PolicyError) as error:
             await wait_until_stored()
+            update_id = update.declaration.update_id
+            if isinstance(error, UpdateRefusedError):
+                await asyncio.to_thread(record_refused_update, self._directory, update_id)
             if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
-                update_id = update.declaration.update_id
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._outbox.remove_entry(update.entry)
             raise

@@ -8,6 +8,7 @@ from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
+from blockfed.site.refused_updates import list_refused_updates
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.held_blocks import CARRY_FACTOR, KeptBlocks, find_drop_reason, log_drop
@@ -22,8 +23,9 @@ Outcomes = dict[str | None, Outcome | None]  # by update ID; None if refused
 
 def wait_for_resumed_updates(session: SiteSession, is_blocking: bool) -> Outcomes:
     """Call it before the first fetch. `session.resumed_submissions` keeps those without outcome."""
-    outcomes: Outcomes = {}
+    outcomes: Outcomes = dict.fromkeys(list_refused_updates(session.client.directory))
     for submission in session.resumed_submissions:
+        outcomes.pop(submission.update_id, None)  # it may have been submitted again
         timeout = session.timeout
         if not is_blocking:
             latest_version = session.client.get_round_info(timeout).status.latest_version
