@@ -21,6 +21,7 @@ from blockfed.server.coordinator.precedence import has_earlier_update
 from blockfed.server.coordinator.uploads import PendingUpload
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
+ADMISSION_TIMEOUT_SECONDS = 0.25
 
 
 async def submit_update(context: LeaderContext, peer: Peer, request: SubmitRequest) -> UpdateStatus:
@@ -32,9 +33,16 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
     if request.unreachable_workers:
         await _wait_for_replacement(context, site.name, request.unreachable_workers)
         site = await context.get_enrolled_site(peer)
+    may_await_grant = True
     while True:
         status = await advance_update(context, site, request)
         remaining_seconds = deadline - get_monotonic_time()
+        if status.state is UpdateState.WAITING and not request.wait_while and may_await_grant:
+            # A stalled site asks whether its plan has changed, and only a plan can tell it.
+            may_await_grant = False
+            await context.site_signals[site.name].wait(ADMISSION_TIMEOUT_SECONDS)
+            site = await context.get_enrolled_site(peer)
+            continue
         if status.state not in request.wait_while or remaining_seconds <= 0:
             return status
         if context.leadership.is_lost:
