@@ -9,3 +9,5 @@ the resume or the deadline.
 would hang the command during an outage of the mask service.
 
 **Test.** `tests/deterministic/test_masked_rounds.py`. Its two tests that required the delay now require the commit.
+
+A revocation after the seal now raises an alert, like the other holds of a sealed round.

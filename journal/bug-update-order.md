@@ -15,3 +15,5 @@ the round; without that bound, lost files would block the site for S rounds.
 
 The test first passed without the fix: the crashed site's last poll was still running at the leader, and declared the
 first update again.
+
+A retrained update from the same base also waits for a voided one.

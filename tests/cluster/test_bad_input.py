@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from blockfed import RefusalReason, RequestError, UpdateRefusedError
+from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import UpdateState
@@ -160,3 +161,15 @@ def test_raw_chunks_of_two_contents_do_not_blend(federation, base):
 
     assert status.state is UpdateState.UPLOADING
     assert status.plan.grant.upload_id != plan.grant.upload_id
+
+
+@pytest.mark.parametrize("example_counts", [{"encoder.pathology": 1}, {"fusion": 0}])
+@pytest.mark.parametrize(
+    "fields", [{"buffer_only_blocks": ("fusion",)}, {"encoding": Encoding.INT4}]
+)
+def test_schema_mismatch_precedes_permissions_and_counts(federation, example_counts, fields):
+    site = federation.add_raw_site()
+    base = federation.cluster.operator.get_status(TIMEOUT).latest
+    declaration = site.build_declaration(base, example_counts).replace(**fields)
+
+    assert site.submit_declaration(declaration).refusal.reason == "schema_mismatch"

@@ -12,6 +12,7 @@ from blockfed.operator.audit import list_actions, list_contributions, verify_his
 from blockfed.operator.lineage import trace_influence
 from blockfed.operator.model_card import build_model_card
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
+from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
@@ -286,3 +287,15 @@ def test_revision_stays_if_no_value_changes(tmp_path):
 
         assert record.ledger.blocks["trunk"].hold_reason is None
         assert record.manifest.blocks["trunk"].revision == 0
+
+
+def test_close_of_a_round_whose_number_an_extension_took_commits_its_updates(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        submit_increment(cluster.enroll_site("a"), {"trunk": 1})
+        cluster.operator.extend_model(*write_extension(tmp_path / "extension"), 60)
+
+        request = VersionNumber(number=1)
+        while (number := cluster.operator.call(CLOSE_ROUND, request, 60).number) is None:
+            pass
+
+        assert cluster.operator.get_record(number, 60).ledger.updates_by_site.keys() == {"a"}

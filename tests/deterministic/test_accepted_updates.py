@@ -182,6 +182,19 @@ def test_second_update_waits_for_a_voided_one_until_the_round_ends(are_copies_lo
     run_until_checked(scenario)
 
 
+def test_retrained_update_from_the_same_base_does_not_displace_a_voided_one():
+    async def scenario(simulation):
+        _, site, first, _ = await persist_stale_update(simulation)
+        simulation.cluster.fabric.step_observers.append(
+            lambda step, *_: math.inf if step == persistence.LIST_PERSISTED.path else None
+        )
+        await void_round(simulation)
+
+        assert await poll_update(simulation, site, first.replace(update_id="0" * 32)) == "waiting"
+
+    run_until_checked(scenario)
+
+
 def test_masked_upload_keeps_the_multiplier_that_it_was_masked_with():
     async def scenario(simulation):
         number, site = await accept_all_sites(simulation), simulation.workload.sites[0]

@@ -300,6 +300,8 @@ def test_revocation_after_the_seal_holds_the_blocks_of_the_site(step):
 
         record = await wait_for_record(simulation, number)
         assert get_hold_reasons(record) == dict.fromkeys(LAST_SITE_BLOCKS, "sealed_site_revoked")
+        status = await connect_operator(simulation).call(operators.GET_STATUS, Empty())
+        assert any("sealed_site_revoked" in alert for alert in status.alerts)
 
     run_without_history(scenario)
 

@@ -69,6 +69,23 @@ def test_broken_link_keeps_the_only_holder_of_accumulators_and_persisted_chunks(
     run_until_checked(scenario, worker_count=2)
 
 
+@pytest.mark.parametrize("is_masked", [False, True])
+def test_site_that_alone_cannot_reach_a_worker_is_counted(is_masked):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        block_links(simulation, simulation.workload.sites[0].node, simulation.cluster.workers[:1])
+        await close_round(simulation, number)
+
+        state_store = get_context(simulation).state_store
+        await simulation.wait_until(lambda: state_store.round.updates.keys() == SITES, "all count")
+
+        assert len(state_store.placement.workers) == len(simulation.cluster.workers)
+        simulation.cluster.fabric.blocked_until.clear()
+        await set_paused(simulation, False)
+
+    run_scenario(scenario, is_masked=is_masked)
+
+
 async def assert_sites_persist(simulation):
     tasks = start_persisting(simulation)
     await simulation.wait_until(lambda: all(task.done() for task in tasks), "the sites persist")

@@ -383,3 +383,21 @@ def test_site_of_a_large_federation_needs_no_second_connection_to_the_leader(mon
         assert {tuple(site_steps[:5]) for site_steps in steps.values()} == {expected}
 
     run_until_checked(scenario)
+
+
+def test_retry_with_another_mask_is_not_persisted_under_the_first_envelope():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        site, context = simulation.workload.sites[0], get_context(simulation)
+        first = site.updates[-1].declaration
+        retry = first.replace(envelope=first.envelope.replace(encrypted_seed="0" * 160))
+        leader, plans = simulation.cluster.find_leader(), []
+        for declaration in (first, retry, retry):
+            request = persistence.PersistRequest(declaration=declaration)
+            task = leader.loop.create_task(handler.persist_update(context, site.node.peer, request))
+            await simulation.wait_until(task.done, "the leader replies")
+            plans.append(task.result().plan)
+
+        assert plans[-1].grant.declaration.envelope.encrypted_seed == "0" * 160
+
+    run_until_checked(scenario, is_masked=True)

@@ -25,7 +25,7 @@ from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 
 
-def run_scenario(scenario, recent_versions=None, worker_count=3, is_masked=False):
+def run_scenario(scenario, recent_versions=None, worker_count=3, is_masked=False, seed=0):
     rounds = RoundConfig(duration_seconds=4, min_contributors=2, max_staleness=3)
     config = Config(
         probe=BASE_PROBE.replace(is_masked=is_masked),
@@ -40,7 +40,7 @@ def run_scenario(scenario, recent_versions=None, worker_count=3, is_masked=False
         staging_disk_bytes=0,
         max_clock_drift=1,
     )
-    result = run_schedule(0, features=(), config=config, scenario=scenario)
+    result = run_schedule(seed, features=(), config=config, scenario=scenario)
     if result.failures:
         pytest.fail("\n".join([*result.format_trace(is_verbose=False), *result.failures]))
 
@@ -89,7 +89,8 @@ def test_fetch_avoids_a_worker_that_only_this_site_cannot_reach():
     run_scenario(scenario)
 
 
-def test_sites_report_an_unreachable_worker_although_their_grants_expire_first():
+@pytest.mark.parametrize("seed", range(24))
+def test_sites_report_an_unreachable_worker_although_their_grants_expire_first(seed):
     async def scenario(simulation):
         await simulation.wait_for_progress()
         worker = simulation.cluster.workers[0]
@@ -108,7 +109,7 @@ def test_sites_report_an_unreachable_worker_although_their_grants_expire_first()
         return find_expired_uploads(uploads, now, stall_seconds=3, expiry_seconds=0)
 
     with mock.patch("blockfed.server.coordinator.driver.find_expired_uploads", expire_early):
-        run_scenario(scenario)
+        run_scenario(scenario, seed=seed)
 
 
 def test_leader_that_no_site_can_reach_counts_their_updates_through_another_replica():

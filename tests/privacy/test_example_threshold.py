@@ -1,11 +1,13 @@
 """Which blocks have a threshold, and which examples count toward it."""
 
+import random
+import time
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from blockfed.model.config import Settings, parse_config
+from blockfed.model.config import ClusterConfig, Settings, parse_config
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.thresholds import compute_thresholds
 from blockfed.protocol.sites import Declaration
@@ -198,3 +200,14 @@ def test_init_prints_the_rule(tmp_path):
     assert "Found no token table in 'pathology'." in output
     assert "512 examples, without the largest contributor's: 'head', 'trunk'." in output
     assert "16,384 examples, without the largest contributor's: 'text'." in output
+
+
+def test_cohorts_of_sites_that_each_change_other_tensors_do_not_stall_the_leader():
+    shapes = SHAPES | {f"text.expert{index}.weight": (1,) for index in range(20_000)}
+    schema, generator = build_file_schema(shapes, CONFIG), random.Random(0)
+    masks = (f"{generator.getrandbits(len(shapes)):x}" for _ in range(400))
+    updates = [build_trained_update(["text"], report=1000, unchanged_mask=mask) for mask in masks]
+    started_at = time.thread_time()
+
+    assert find_held_blocks(updates, schema) == set()
+    assert time.thread_time() - started_at < ClusterConfig().leader_timeout_seconds

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from blockfed.model.config import Settings, list_modalities
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.schema import Schema, TensorKind
@@ -30,10 +32,14 @@ def find_smallest_cohorts(
     """Return one for each block with a threshold, unless no tokens went into its step."""
     if not (thresholds := compute_thresholds(schema, settings)):
         return {}
-    contributors = [
-        (update, _complete_counts(schema, update, sites), int(update.unchanged_mask or "0", 16))
-        for update in updates
-    ]
+    contributors = [(update, _complete_counts(schema, update, sites)) for update in updates]
+    # By contributor and tensor. The last row is that of a contribution of buffers only.
+    changed_tensors = np.zeros((len(contributors) + 1, len(schema.tensors)), bool)
+    for index, (update, _) in enumerate(contributors):
+        mask = int(update.unchanged_mask or "0", 16)
+        content = np.frombuffer(mask.to_bytes(mask.bit_length() // 8 + 1, "little"), np.uint8)
+        unchanged = np.unpackbits(content, count=len(schema.tensors), bitorder="little")
+        changed_tensors[index] = unchanged == 0
     tensor_bits: dict[str, dict[str, int]] = defaultdict(dict)
     for index, (name, tensor) in enumerate(schema.tensors.items()):
         if tensor.kind is TensorKind.PARAMETER:
@@ -43,21 +49,27 @@ def find_smallest_cohorts(
         minimum, sources = thresholds[block.name]
         for source in sources:
             keys = {block.name, *block.modalities, *source, WHOLE_MODEL}
-            counts_by_mask = defaultdict(list)
-            for update, totals, mask in contributors:
+            counts, rows = [], []
+            for index, (update, totals) in enumerate(contributors):
                 if (weight := update.example_counts.get(block.name)) and source <= totals.keys():
-                    count = min(weight, *[totals.get(key, weight) for key in keys])
-                    is_buffer_only = block.name in update.buffer_only_blocks
-                    counts_by_mask[-1 if is_buffer_only else mask].append(count)
-            # One tensor stands for all that the same sites changed.
-            tensors_by_masks = {
-                tuple(mask for mask in counts_by_mask if not mask >> bit & 1): name
-                for name, bit in tensor_bits[block.name].items()
-            } | {tuple(counts_by_mask): ""}
-            for masks, name in tensors_by_masks.items():
-                if counts := [count for mask in masks for count in counts_by_mask[mask]]:
-                    cohort = Cohort(sum(counts) - max(counts), minimum, len(counts), name, source)
-                    cohorts[block.name].append(cohort)
+                    counts.append(min(weight, *[totals.get(key, weight) for key in keys]))
+                    rows.append(-1 if block.name in update.buffer_only_blocks else index)
+            if not counts:
+                continue
+            cohorts[block.name].append(
+                Cohort(sum(counts) - max(counts), minimum, len(counts), "", source)
+            )
+            bits = tensor_bits[block.name]
+            is_changed = changed_tensors[np.ix_(rows, list(bits.values()))]  # by site and tensor
+            tensor_counts = np.array(counts, np.int64)[:, None] * is_changed
+            example_counts = tensor_counts.sum(axis=0) - tensor_counts.max(axis=0)
+            cohorts[block.name] += (
+                Cohort(example_count, minimum, site_count, name, source)
+                for name, example_count, site_count in zip(
+                    bits, example_counts.tolist(), is_changed.sum(axis=0).tolist(), strict=True
+                )
+                if 0 < site_count < len(counts)
+            )
     return {name: min(candidates) for name, candidates in cohorts.items()}
 
 

@@ -6,7 +6,7 @@ from blockfed.server.coordinator.context import LeaderContext
 
 
 def has_earlier_update(context: LeaderContext, site: SiteRecord, declaration: Declaration) -> bool:
-    """Return whether `declaration` must wait for a voided or persisted update with a lower base.
+    """Return whether `declaration` must wait, or else displace a voided or persisted update.
 
     That update may be lost for good. Unless its replay is still to be tried, the wait therefore
     ends with the round in which it began.
@@ -32,7 +32,8 @@ def has_earlier_update(context: LeaderContext, site: SiteRecord, declaration: De
     acceptance = state_store.acceptances.by_site.get(site.name)
     if (
         acceptance
-        and acceptance.update.base_version < base_number
+        and acceptance.update.base_version <= base_number
+        and acceptance.update.update_id != declaration.update_id
         and state_store.is_acceptance_pending(acceptance)
     ):
         update_ids.append(acceptance.update.update_id)

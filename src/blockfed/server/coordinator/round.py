@@ -20,7 +20,13 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import SiteRecord
-from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, Refusal, build_refusal
+from blockfed.protocol.sites import (
+    MAX_EXAMPLE_COUNT,
+    Declaration,
+    Refusal,
+    build_refusal,
+    select_refusal,
+)
 from blockfed.protocol.workers import LastBatchIds
 from blockfed.server.coordinator.encodings import check_upload_encoding
 from blockfed.server.coordinator.guard import Guard
@@ -124,11 +130,12 @@ class OpenRound:
         base_digest: Digest | None,
     ) -> Refusal | None:
         """Return the first fault, in order of precedence, that needs no tensor to be found."""
-        return (
-            self._check_base(state, site, declaration, base_digest)
-            or self._check_blocks(site, declaration.example_counts)
-            or self._check_buffer_only_blocks(declaration)
-            or check_upload_encoding(self.layout, state, declaration)
+        return self._check_base(state, site, declaration, base_digest) or select_refusal(
+            [
+                self._check_block_names(declaration),
+                check_upload_encoding(self.layout, state, declaration),
+                self._check_blocks(site, declaration.example_counts),
+            ]
         )
 
     def build_accepted_update(
@@ -251,8 +258,14 @@ class OpenRound:
             return None
         return build_refusal(reason, f"{detail}; train on a newer version")
 
-    def _check_buffer_only_blocks(self, declaration: Declaration) -> Refusal | None:
+    def _check_block_names(self, declaration: Declaration) -> Refusal | None:
+        known_names = {block.name for block in self.layout.schema.blocks}
+        if unknown_names := declaration.example_counts.keys() - known_names:
+            detail = f"the model has no block {format_names(unknown_names)}"
+            return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
         for name in set(declaration.buffer_only_blocks):
+            if name in declaration.example_counts and name not in self.layout.blocks:
+                continue  # it is private
             chunks = self.layout.blocks[name].chunks if name in declaration.example_counts else ()
             if not any(chunk.kind is TensorKind.BUFFER for chunk in chunks):
                 detail = f"{name!r} of buffer_only_blocks is not a declared block with buffers"
@@ -263,10 +276,6 @@ class OpenRound:
         if site.is_read_only:
             detail = f"site {site.name!r} is read-only: it can fetch and evaluate, but not train"
             return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
-        known_names = {block.name for block in self.layout.schema.blocks}
-        if unknown_names := example_counts.keys() - known_names:
-            detail = f"the model has no block {format_names(unknown_names)}"
-            return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
         for name in example_counts:
             block = self.layout.blocks.get(name)
             if block is None:

@@ -12,15 +12,22 @@ from blockfed.server.coordinator.extension import find_committed_extension, vali
 
 async def close_round(context: LeaderContext, peer: Peer, request: VersionNumber) -> Progress:
     """Close round `number` if it is the open one, so that a retry never closes the next."""
-    if context.state_store.round.number == request.number:
+    number = _skip_extensions(context, request.number)
+    if context.state_store.round.number == number:
         schedule = context.schedule  # of this round, even if it commits during the write
-        await context.state_store.log_request(
-            build_action(peer, "round close", number=request.number)
-        )
+        await context.state_store.log_request(build_action(peer, "round close", number=number))
         schedule.is_close_requested = True
         context.driver_signal.notify()
-    is_committed = await _wait_for_version(context, request.number)
-    return Progress(number=request.number if is_committed else None)
+    is_committed = await _wait_for_version(context, number)
+    is_closed = is_committed and _skip_extensions(context, number) == number
+    return Progress(number=number if is_closed else None)
+
+
+def _skip_extensions(context: LeaderContext, number: int) -> int:
+    """Return the number that round `number` has now, because an extension takes a round's."""
+    for extension in context.layout.extensions:
+        number += extension.version_number == number
+    return number
 
 
 async def roll_back(context: LeaderContext, peer: Peer, request: RollbackRequest) -> Progress:

@@ -64,7 +64,11 @@ async def persist_update(
 
 
 def _have_same_payloads(first: Declaration, retry: Declaration) -> bool:
-    return (first.encoding, first.example_counts) == (retry.encoding, retry.example_counts)
+    return (
+        first.encoding == retry.encoding
+        and first.example_counts == retry.example_counts
+        and first.envelope == retry.envelope  # each attempt has its own mask
+    )
 
 
 def _check_update_count(context: LeaderContext, update: PersistedUpdate) -> None:

@@ -28,6 +28,7 @@ FAULT_HOLD_REASONS = (  # one such hold raises an alert
     HoldReason.NON_FINITE_RESULT,
     HoldReason.MASK_SUM_WITHHELD,
     HoldReason.INVALID_MASKED_SUM,
+    HoldReason.SEALED_SITE_REVOKED,
     HoldReason.SEALED_UPDATE_LOST,
 )
 ALERT_REGRESSION_COUNT = 5  # as in alerts.yml

@@ -9,6 +9,7 @@ from blockfed.protocol.rpc import Address, Peer
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     Declaration,
+    Routing,
     SubmitRequest,
     UpdateState,
     UpdateStatus,
@@ -137,9 +138,30 @@ def _advance_upload(
         return UpdateStatus(state=UpdateState.COMPLETE)
     plan = UploadPlan(
         grant=upload.grant,
-        routing=context.routing,
+        routing=_avoid_workers(context, context.routing, request.unreachable_workers),
         is_resumed=upload.is_resumed,
         feature_level=context.state_store.state.feature_level,
     )
     upload.is_resumed = True
     return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
+
+
+def _avoid_workers(
+    context: LeaderContext, routing: Routing, addresses: Collection[Address]
+) -> Routing:
+    """Spread the chunks of workers that only this site cannot reach over the others.
+
+    They stage them like an alternate. If their memory is full, the next plan has the owners again.
+    """
+    if not addresses or context.state_store.state.feature_level < 2:
+        return routing
+    reachable = [i for i, address in enumerate(routing.addresses) if address not in addresses]
+    if not reachable:
+        return routing
+    reachable_owners = set(reachable)
+    return routing.replace(
+        owners=tuple(
+            owner if owner in reachable_owners else reachable[index % len(reachable)]
+            for index, owner in enumerate(routing.owners)
+        )
+    )
