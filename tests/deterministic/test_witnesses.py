@@ -44,6 +44,8 @@ def test_outdated_replicas_commit_nothing(witnesses):
             node.crash()
             node.disk.restore_image(image)
             node.start()
+        for site in simulation.workload.sites if witnesses == "restarted workers" else ():
+            block_links(simulation, site.node, cluster.replicas)
 
         await start_replicas(cluster, *outdated)
         await asyncio.sleep(60)
@@ -55,6 +57,7 @@ def test_outdated_replicas_commit_nothing(witnesses):
         assert witnesses != "sites" or loss.witness.startswith("site/")
         await crash_replicas(cluster)
         await start_replicas(cluster, *newest)
+        cluster.fabric.blocked_until.clear()
         await simulation.wait_for_progress()
 
     run_scenario(scenario)
