@@ -4,6 +4,6 @@
 
 **Cause.** The size was checked inside the fenced write, where any exception ends the term. The restore point was split by key count alone, and a checkpoint's shard had no limit.
 
-**Fix.** `Leadership.write_transaction` checks first and raises `too_large`. `split_puts` splits by bytes too. A restore drops the observations. An oversized shard is stored without its sites' contributions.
+**Fix.** `Leadership.write_transaction` checks first and raises `too_large`. `split_puts` splits by bytes too. A roster is sent in batches of at most 500 kB. A restore drops the observations. An oversized shard is stored without its sites' contributions.
 
 **Test.** `tests/coordinator/test_transaction_size.py`.

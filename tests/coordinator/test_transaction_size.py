@@ -10,7 +10,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.protocol.activity import Contribution
 from blockfed.protocol.control import GET_RESTORE_POINT, Snapshot
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.membership import RevocationList
+from blockfed.protocol.membership import RevocationList, SiteRecord, split_site_batches
 from blockfed.server.coordinator import observations
 from blockfed.server.coordinator.observations import ObservationTable
 from blockfed.server.coordinator.restore import MIN_RESTORED_EPOCH, load_restore_point
@@ -83,3 +83,13 @@ def test_oversized_checkpoint_keeps_the_sites_without_their_blocks(monkeypatch):
 
     sites = ObservationTable(store.values).sites
     assert {name: site.release for name, site in sites.items()} == dict.fromkeys("abcdefg", "0.3.1")
+
+
+def test_roster_with_many_modalities_is_split_into_transactions_that_fit():
+    modalities = tuple(f"{index:064}" for index in range(250))
+    sites = [SiteRecord(name=str(i), credential_id="", modalities=modalities) for i in range(100)]
+
+    batches = list(split_site_batches(sites))
+
+    assert [site for batch in batches for site in batch.sites] == sites
+    assert max(2 * len(batch.encode()) for batch in batches) < MAX_TRANSACTION_BYTES

@@ -79,6 +79,14 @@ def test_join_survives_a_lost_reply_and_the_token_works_for_no_other_key(
         assert client.get_modalities(30) == ("report",)
 
 
+def test_repeated_join_fails_if_the_cluster_lacks_the_enrollment(cluster, tmp_path):
+    join_site(invitation := invite_site(cluster, "forgotten"), tmp_path)
+    revoke_site(cluster, "forgotten")
+
+    with pytest.raises(RequestError, match="ask the operator for a new one"):
+        join_site(invitation, tmp_path)
+
+
 def test_concurrent_uses_of_one_token_enroll_one_key(cluster, tmp_path):
     invitation = invite_site(cluster, "raced")
 

@@ -11,10 +11,9 @@ from blockfed.operator.roster import RosterEntry
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.membership import (
     ADD_SITES,
-    MAX_SITES_PER_REQUEST,
-    SiteBatch,
     SiteRecord,
     SiteState,
+    split_site_batches,
 )
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import (
@@ -42,19 +41,19 @@ def invite_sites(
         operator.check_feature_level("a read-only site", timeout)
     authority = CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
     connection = read_site_connection(operator.directory)
-    for start in range(0, len(entries), MAX_SITES_PER_REQUEST):
-        sites = tuple(
-            SiteRecord(
-                **entry.model_dump(),
-                credential_id=generate_credential_id(),
-                state=SiteState.INVITED,
-                authority_generation=authority.generation,
-                invitation_expires_at=time.time() + validity.total_seconds(),
-            )
-            for entry in entries[start : start + MAX_SITES_PER_REQUEST]
+    sites = (
+        SiteRecord(
+            **entry.model_dump(),
+            credential_id=generate_credential_id(),
+            state=SiteState.INVITED,
+            authority_generation=authority.generation,
+            invitation_expires_at=time.time() + validity.total_seconds(),
         )
-        operator.call(ADD_SITES, SiteBatch(sites=sites), timeout)
-        for site in sites:
+        for entry in entries
+    )
+    for batch in split_site_batches(sites):
+        operator.call(ADD_SITES, batch, timeout)
+        for site in batch.sites:
             key, peer = generate_private_key(), Peer(Role.INVITEE, site.name, site.credential_id)
             certificate_pem = authority.sign_public_key(peer, key.public_key(), validity)
             invitation = Invitation(

@@ -38,7 +38,7 @@ from blockfed.protocol.control import (
     PinRequest,
     SettingsChange,
 )
-from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
+from blockfed.protocol.membership import ADD_SITES, SiteRecord, split_site_batches
 from blockfed.protocol.operators import (
     Progress,
     RollbackRequest,
@@ -316,8 +316,7 @@ class Operator(OperatorSession):
             ]
         except ValidationError as error:
             raise ConfigurationError(f"invalid site: {describe_validation_error(error)}") from None
-        for start in range(0, len(records), MAX_SITES_PER_REQUEST):
-            batch = SiteBatch(sites=tuple(records[start : start + MAX_SITES_PER_REQUEST]))
+        for batch in split_site_batches(records):
             self.call(ADD_SITES, batch, timeout)
             for site in batch.sites:
                 peer = Peer(Role.SITE, site.name, site.credential_id)

@@ -1,5 +1,6 @@
 """The registry of sites, enrollment, certificate renewal and the connection test."""
 
+from collections.abc import Iterable, Iterator
 from enum import StrEnum
 from typing import Annotated, Self
 
@@ -9,6 +10,7 @@ from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Name, Rec
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 
 MAX_SITES_PER_REQUEST = 100
+MAX_SITE_BATCH_BYTES = 500_000  # one etcd transaction holds the records and their audit entry
 PROBE_FRAME_BYTES = 128 << 10
 MAX_PROBE_FRAME_COUNT = 128
 EXPIRED_KEY_SECONDS = 86_400  # for which a replaced key stays listed after its expiry
@@ -38,6 +40,18 @@ class SiteRecord(Record):
 
 class SiteBatch(Record):
     sites: Annotated[tuple[SiteRecord, ...], Field(max_length=MAX_SITES_PER_REQUEST)]
+
+
+def split_site_batches(sites: Iterable[SiteRecord]) -> Iterator[SiteBatch]:
+    batch, size_bytes = list[SiteRecord](), 0
+    for site in sites:
+        size_bytes += (site_bytes := len(site.encode()))
+        if batch and (len(batch) == MAX_SITES_PER_REQUEST or size_bytes > MAX_SITE_BATCH_BYTES):
+            yield SiteBatch(sites=tuple(batch))
+            batch, size_bytes = [], site_bytes
+        batch.append(site)
+    if batch:
+        yield SiteBatch(sites=tuple(batch))
 
 
 class Registry(Record):

@@ -11,8 +11,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from blockfed.client.connection import CONNECTION_FILE_NAME, open_network
 from blockfed.client.token import Invitation
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.protocol.membership import JOIN, SigningRequest
-from blockfed.protocol.rpc import Role
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import GET_REQUIREMENTS, JOIN, SigningRequest
+from blockfed.protocol.rpc import Call, Empty, Reply, Request, Role
 from blockfed.security.authority import (
     encode_private_key,
     encode_public_key,
@@ -41,7 +42,9 @@ async def enroll_site(invitation: Invitation, directory: Path, timeout: float | 
         replace_file(token_directory / CREDENTIAL_FILE_NAME, invitation.credential_pem.encode())
         write_record(token_directory / CONNECTION_FILE_NAME, invitation.connection)
         token = Credentials(token_directory)
-        if not _is_enrolled(directory, token):
+        if _is_enrolled(directory, token):
+            await _confirm_enrollment(directory, timeout)
+        else:
             key = _prepare_key(directory / PENDING_KEY_FILE_NAME)
             certificate_pem = await _request_certificate(token_directory, key, timeout)
             write_record(directory / CONNECTION_FILE_NAME, invitation.connection)
@@ -82,20 +85,40 @@ def _prepare_key(path: Path) -> ec.EllipticCurvePrivateKey:
 async def _request_certificate(
     token_directory: Path, key: ec.EllipticCurvePrivateKey, timeout: float | None
 ) -> bytes:
-    network, connection = open_network(token_directory)
-    expiry_time, now = network.credentials.certificate.not_valid_after_utc, datetime.now(UTC)
+    expiry_time, now = (
+        Credentials(token_directory).certificate.not_valid_after_utc,
+        datetime.now(UTC),
+    )
     if expiry_time < now:
         raise BlockfedError(
             f"the token expired at {expiry_time:%F %T} UTC, and this machine's clock shows "
             f"{now:%F %T} UTC; if the clock is right, ask the operator for a new token"
         )
+    request = SigningRequest(public_key_pem=encode_public_key(key))
+    return (await _call_leader(token_directory, JOIN, request, timeout)).pem.encode()
+
+
+async def _confirm_enrollment(directory: Path, timeout: float | None) -> None:
+    """A restore of the cluster may have lost the enrollment that `directory` holds."""
+    try:
+        await _call_leader(directory, GET_REQUIREMENTS, Empty(), timeout)
+    except RequestError as error:
+        if error.code is not ErrorCode.FORBIDDEN:
+            raise
+        detail = f"{error.detail}, although it has used this token; ask the operator for a new one"
+        raise RequestError(error.code, detail) from None
+
+
+async def _call_leader(
+    directory: Path, endpoint: Call[Request, Reply], request: Request, timeout: float | None
+) -> Reply:
+    network, connection = open_network(directory)
     leader = LeaderClient(network, connection.replicas)
     try:
         async with network, asyncio.timeout(timeout):
-            reply = await leader.call(JOIN, SigningRequest(public_key_pem=encode_public_key(key)))
+            return await leader.call(endpoint, request)
     except TimeoutError:
-        faults = await Diagnosis(token_directory).find_handshake_faults()
+        faults = await Diagnosis(directory).find_handshake_faults()
         cause = "\n".join(faults) or leader.describe_errors() or "no reply"
         message = f"cannot join within {timeout:g} s; the same command can be run again.\n{cause}"
         raise TimeoutError(message) from None
-    return reply.pem.encode()
