@@ -99,6 +99,8 @@ class Action(Record):
 class Ledger(Record):
     updates: tuple[AcceptedUpdate, ...] = ()
     blocks: dict[str, BlockHealth] = {}
+    # In a version that no round produced: the last round's held blocks. From feature level 3.
+    earlier_holds: Annotated[dict[str, BlockHealth], OMIT_IF_EMPTY] = {}
     metrics: dict[str, float] = {}  # example-weighted means of the updates' metrics
     evaluations: Evaluations = Evaluations()  # of earlier versions
     actions: tuple[Action, ...] = ()  # since those of the parent
@@ -111,6 +113,10 @@ class Ledger(Record):
     # By block, then by site: the base version of the samples, unless that is the site's last
     # counted base. Needs feature level 3.
     sample_bases: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
+
+    @property
+    def last_round_health(self) -> dict[str, BlockHealth]:
+        return self.blocks or self.earlier_holds
 
     @cached_property
     def updates_by_site(self) -> dict[str, AcceptedUpdate]:

@@ -20,6 +20,7 @@ class Contribution(Record):
     blocks: tuple[str, ...]
     hold_reasons: dict[str, str] = {}  # by block that discarded it
     encoding: str | None = None
+    buffer_only_blocks: tuple[str, ...] = ()
 
 
 class SiteActivity(Record):
@@ -35,6 +36,9 @@ class SiteActivity(Record):
     is_read_only: bool = False
     declared_blocks: tuple[str, ...] = ()  # of its update in the open round
     declared_encoding: str | None = None  # likewise
+    declared_base: int | None = None  # likewise
+    buffer_only_blocks: tuple[str, ...] = ()  # likewise
+    first_seen_number: int | None = None  # of the latest version at its first recorded request
     # The newest first. Each has only the blocks that no newer one has.
     contributions: tuple[Contribution, ...] = ()
     release: str | None = None
@@ -44,6 +48,7 @@ class SiteActivity(Record):
 class SiteActivities(Record):
     sites: tuple[SiteActivity, ...]  # in every state of membership
     block_modalities: dict[str, tuple[str, ...]] = {}  # of the blocks that sites can train now
+    parameter_blocks: tuple[str, ...] = ()  # the blocks that have parameters
     rollbacks: dict[int, int] = {}  # by version number: the version that it restored
     extensions: dict[int, tuple[str, ...]] = {}  # by version number: the blocks that it appended
 

@@ -15,6 +15,7 @@ from typing import NoReturn
 from blockfed.model.record import Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.activity import Contribution
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.sites import Telemetry
 from blockfed.server.coordinator.state import OBSERVATION_PREFIX
@@ -25,6 +26,7 @@ SHARD_COUNT = 64
 CHECKPOINT_INTERVAL_SECONDS = 2
 CHECKPOINT_BYTES_PER_SECOND = 16_000  # bounds the growth of etcd's history
 MAX_ROLLBACK_COUNT = 100
+MAX_VERSIONS_SINCE_ROUND = 16  # that a new leader reads
 MAX_SHARD_BYTES = 1 << 20  # below the limit of a transaction
 
 logger = logging.getLogger(__name__)
@@ -34,18 +36,22 @@ logger = logging.getLogger(__name__)
 class SiteObservation:
     contact_time: int | None = None  # of its last request, in Unix time
     release: str | None = None  # as of that request
+    first_seen_number: int | None = None  # as in `SiteActivity`
     telemetry: Telemetry | None = None
     contributions: tuple[Contribution, ...] = ()  # as in `SiteActivity`
 
     def add_contribution(self, new: Contribution) -> None:
-        new_blocks = set(new.blocks)
-        older = (
-            old.replace(blocks=blocks, hold_reasons={})
-            for old in self.contributions
-            if old.version_number < new.version_number
-            and (blocks := tuple(block for block in old.blocks if block not in new_blocks))
-        )
-        self.contributions = (new, *older)
+        """Contributions may be added in any order."""
+        by_number = {item.version_number: item for item in (*self.contributions, new)}
+        newest, *older = (by_number[number] for number in sorted(by_number, reverse=True))
+        contributions, newer_blocks = [newest], set(newest.blocks)
+        for item in older:
+            if blocks := tuple(block for block in item.blocks if block not in newer_blocks):
+                contributions.append(
+                    item.replace(blocks=blocks, hold_reasons={}, buffer_only_blocks=())
+                )
+                newer_blocks.update(blocks)
+        self.contributions = tuple(contributions)
 
 
 class _Shard(Record):
@@ -67,7 +73,7 @@ class ObservationTable:
             self.rollbacks.update(shard.rollbacks)
 
     def record_version(self, record: VersionRecord) -> None:
-        """Record the latest version. Idempotent."""
+        """Idempotent."""
         manifest, ledger = record.manifest, record.ledger
         if manifest.rollback_of is not None:
             self.rollbacks[manifest.number] = manifest.rollback_of
@@ -85,10 +91,21 @@ class ObservationTable:
                     and health.is_held_for(name in update.buffer_only_blocks)
                 },
                 encoding=update.encoding,
+                buffer_only_blocks=tuple(update.buffer_only_blocks),
             )
             self.sites[update.site].add_contribution(contribution)
 
+    async def _record_last_round(self, state_store: StateStore) -> None:
+        """A rollback or an extension may have followed that round before any checkpoint."""
+        record = state_store.round.parent
+        with contextlib.suppress(RequestError):
+            for _ in range(MAX_VERSIONS_SINCE_ROUND):
+                if record.ledger.blocks or (parent := record.manifest.parent_id) is None:
+                    return
+                self.record_version(record := await state_store.history.read_record(parent))
+
     async def write_checkpoints(self, store: MetadataStore, state_store: StateStore) -> NoReturn:
+        await self._record_last_round(state_store)
         while True:
             await asyncio.sleep(CHECKPOINT_INTERVAL_SECONDS)
             with contextlib.suppress(StoreUnavailableError):

@@ -211,7 +211,7 @@ class OpenRound:
             if block in step_norms and block not in hold_reasons:
                 health[block] = BlockHealth(contributor_count=count, step_norm=step_norms[block])
             else:
-                previous = self.parent.ledger.blocks.get(block, BlockHealth())
+                previous = self.parent.ledger.last_round_health.get(block, BlockHealth())
                 health[block] = BlockHealth(
                     contributor_count=count,
                     hold_reason=hold_reasons.get(block, HoldReason.TOO_FEW_CONTRIBUTORS),

@@ -292,7 +292,10 @@ async def _get_attested_version(
 def _admit_release(context: LeaderContext, peer: Peer) -> None:
     """Record a site's release. Workers and operators must support the feature level."""
     if peer.role is Role.SITE:
-        context.observations.sites[peer.name].release = peer.release
+        observation = context.observations.sites[peer.name]
+        observation.release = peer.release
+        if observation.first_seen_number is None:
+            observation.first_seen_number = context.state_store.state.latest.number
     elif not peer.is_external:
         level = context.state_store.state.feature_level
         check_protocol_version(

@@ -55,6 +55,7 @@ class RefusalRecord(Record):
     update_id: str
     round_number: int
     refusal: Refusal
+    index: Annotated[int, OMIT_IF_EMPTY] = 0  # among the site's refusals of the round; from level 3
 
     @property
     def key(self) -> str:

@@ -452,9 +452,14 @@ class StateStore:
                     self.site_counts.update(get_permitted_blocks(site.modalities))
 
     def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
-        number = self.round.number
         return [
-            RefusalRecord(site=site, update_id=update_id, round_number=number, refusal=refusal)
+            RefusalRecord(
+                site=site,
+                update_id=update_id,
+                round_number=self.round.number,
+                refusal=refusal,
+                index=self.refusals.round_counts[site] if self.state.feature_level >= 3 else 0,
+            )
             for (site, update_id), refusal in refusals.items()
         ]
 

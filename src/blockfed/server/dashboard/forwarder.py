@@ -1,5 +1,7 @@
 """Shows the replicas' dashboard to a browser on this machine, which has no client certificate."""
 
+import asyncio
+import contextlib
 import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
@@ -9,13 +11,16 @@ from importlib.resources import files
 from aiohttp import web
 from pydantic import ValidationError
 
+from blockfed.concurrency import cancel_tasks, get_monotonic_time
 from blockfed.model.record import describe_validation_error
-from blockfed.protocol.activity import GET_DASHBOARD, SiteFilter
+from blockfed.protocol.activity import GET_DASHBOARD, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
 HOST = "127.0.0.1"
+OTHER_REPLICA_DELAY_SECONDS = 1.5  # above the time for which a status waits for a silent replica
+OUTAGE_DELAY_SECONDS = 2  # for a view with a leader, after one without
 ASSETS = {
     "/": ("index.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
@@ -68,20 +73,43 @@ class Forwarder:
             site_filter = SiteFilter.decode(request.query.get("filter", "{}"))
         except ValidationError as error:
             raise web.HTTPBadRequest(text=f"filter: {describe_validation_error(error)}") from None
+        return web.json_response(body=(await self._fetch_view(site_filter)).encode())
+
+    async def _fetch_view(self, site_filter: SiteFilter) -> DashboardView:
+        """Return the first view with a leader. A silent replica delays it by a bounded time."""
+
+        async def call_replica(address: Address, delay_seconds: float) -> DashboardView:
+            await asyncio.sleep(delay_seconds)
+            view = await self._network.call(
+                address, GET_DASHBOARD, site_filter, CALL_TIMEOUT_SECONDS
+            )
+            if view.has_leader:
+                self._replicas.rotate(-self._replicas.index(address))
+            return view
+
+        tasks = [
+            asyncio.create_task(call_replica(address, OTHER_REPLICA_DELAY_SECONDS if index else 0))
+            for index, address in enumerate(self._replicas)
+        ]
         view, errors = None, []
-        for address in list(self._replicas):
-            try:
-                view = await self._network.call(
-                    address, GET_DASHBOARD, site_filter, CALL_TIMEOUT_SECONDS
-                )
-                if view.has_leader:
-                    break
-            except RequestError as error:
-                errors.append(str(error))
-            self._replicas.rotate(-1)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as timeout:
+                    for reply in asyncio.as_completed(tasks):
+                        try:
+                            view = await reply
+                        except RequestError as error:
+                            errors.append(str(error))
+                            continue
+                        if view.has_leader:
+                            break
+                        if timeout.when() is None:  # only this replica may be cut off
+                            timeout.reschedule(get_monotonic_time() + OUTAGE_DELAY_SECONDS)
+        finally:
+            await cancel_tasks(tasks)
         if view is None:
             raise web.HTTPBadGateway(text=f"No replica answers: {'; '.join(errors)}")
-        return web.json_response(body=view.encode())
+        return view
 
 
 def _check_authorization(request: web.Request, expected: str | None) -> None:

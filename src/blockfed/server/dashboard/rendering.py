@@ -33,7 +33,7 @@ class Overview:
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
         recent_rounds = [r for r in rounds if r.number > latest_number - RECENT_VERSION_COUNT]
         absence_seconds = 2 * status.settings.rounds.duration_seconds
-        self._rows = build_rows(activities, absence_seconds, rounds[-1].number if rounds else 0)
+        self._rows = build_rows(activities, absence_seconds, rounds)
         state_counts = Counter(row.state for row in self._rows)
         update_counts = {summary.number: float(summary.update_count) for summary in rounds}
         self._context = {

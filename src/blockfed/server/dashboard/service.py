@@ -1,19 +1,21 @@
 """Serves the dashboard on any replica, with or without a quorum."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, DashboardView, SiteFilter
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import GET_STATUS
-from blockfed.protocol.rpc import Address, Empty, Network, Peer
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
 from blockfed.server.coordinator.api.status import get_replica_statuses
 from blockfed.server.dashboard.history import VersionSampler
 from blockfed.server.dashboard.rendering import Overview, render_outage
 from blockfed.server.replica.service import Replica
-from blockfed.transport.leader import LeaderClient
 
 LEADER_TIMEOUT_SECONDS = 3
+RETRY_INTERVAL_SECONDS = 0.2
 # An overview's cost grows with the site count, so this bounds the load from any number of pages.
 CACHE_SECONDS_PER_SITE = 0.002
 
@@ -22,7 +24,7 @@ class DashboardService:
     def __init__(self, replica: Replica, replicas: Sequence[Address], network: Network) -> None:
         self._replicas = replicas
         self._network = network
-        self._leader = LeaderClient(network, replicas)
+        self._election = replica.coordinator.election
         self._sampler = VersionSampler(replica.history)
         self._overview: Overview | None = None
         self._expires_at = 0.0
@@ -36,14 +38,23 @@ class DashboardService:
 
     async def _fetch_overview(self) -> Overview:
         if self._overview is None or get_monotonic_time() >= self._expires_at:
-            async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
-                status = await self._leader.call(GET_STATUS, Empty())
-            async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
-                activities = await self._leader.call(GET_SITE_ACTIVITY, Empty())
+            status = await self._call_leader(GET_STATUS)
+            activities = await self._call_leader(GET_SITE_ACTIVITY)
             summaries = await self._sampler.list_summaries()
             self._overview = await asyncio.to_thread(Overview, status, activities, summaries)
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview
+
+    async def _call_leader(self, endpoint: Call[Empty, Reply]) -> Reply:
+        """etcd names the leader. A search would spend the whole timeout on a silent replica."""
+        async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
+            while True:
+                for address in (a for a in self._replicas if a.node == self._election.leader):
+                    with contextlib.suppress(RequestError):
+                        return await self._network.call(
+                            address, endpoint, Empty(), LEADER_TIMEOUT_SECONDS
+                        )
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
 
 def add_dashboard(replica: Replica, replicas: Sequence[Address], network: Network) -> None:

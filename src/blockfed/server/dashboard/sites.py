@@ -5,9 +5,11 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
+from blockfed.model.ledger import HoldReason
 from blockfed.protocol.activity import Contribution, SiteActivities, SiteActivity, SiteFilter
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.sites import Refusal
+from blockfed.server.dashboard.history import VersionSummary
 
 PAGE_SIZE = 10
 # Those that need attention are first.
@@ -26,6 +28,8 @@ class SiteRow:
     state: str
     expected_blocks: Sequence[str]  # those that it could train now
     last_round_number: int  # of the latest version that a round produced
+    first_bases: Mapping[str, int]  # by block that was appended or frozen: the first that offers it
+    parameter_blocks: frozenset[str]
 
     @property
     def last_contribution(self) -> Contribution | None:
@@ -45,10 +49,24 @@ class SiteRow:
 
     @cached_property
     def omitted_blocks(self) -> list[str]:
-        """The expected blocks that its newest update lacks."""
-        last = self.last_contribution
-        blocks = set(self.site.declared_blocks or (last.blocks if last else self.expected_blocks))
-        return [block for block in self.expected_blocks if block not in blocks]
+        """The expected blocks that its newest update did not train, although its base had them."""
+        site = self.site
+        if site.declared_blocks:
+            sent, buffer_only, base = (
+                site.declared_blocks,
+                site.buffer_only_blocks,
+                site.declared_base,
+            )
+        elif last := self.last_contribution:
+            sent, buffer_only, base = last.blocks, last.buffer_only_blocks, site.last_counted_base
+        else:
+            return []
+        blocks = set(sent) - self.parameter_blocks.intersection(buffer_only)
+        return [
+            block
+            for block in self.expected_blocks
+            if block not in blocks and (base is None or base >= self.first_bases.get(block, 0))
+        ]
 
     @property
     def missing_blocks(self) -> Sequence[str]:
@@ -59,12 +77,18 @@ class SiteRow:
         return self.expected_blocks
 
     @property
+    def last_active_number(self) -> int | None:
+        """The version of its last contribution or, without one, of its first request."""
+        last = self.last_contribution
+        return last.version_number if last else self.site.first_seen_number
+
+    @property
     def has_stopped_contributing(self) -> bool:
         """Unlike absence, this also finds a site that still fetches versions."""
-        last = self.last_contribution
-        if last is None or self.site.declared_blocks or not self.expected_blocks:
+        number = self.last_active_number
+        if number is None or self.site.declared_blocks or not self.expected_blocks:
             return False
-        return self.last_round_number - last.version_number >= MISSED_VERSION_LIMIT
+        return self.last_round_number - number >= MISSED_VERSION_LIMIT
 
     @property
     def is_budget_low(self) -> bool:
@@ -102,15 +126,22 @@ class SitePage:
 
 
 def build_rows(
-    activities: SiteActivities, absence_seconds: float, last_round_number: int
+    activities: SiteActivities, absence_seconds: float, rounds: Sequence[VersionSummary]
 ) -> list[SiteRow]:
     """Return the sites that need attention first, then by state and by the oldest update."""
+    first_bases = {block: n for n, blocks in activities.extensions.items() for block in blocks}
+    for summary in rounds:
+        frozen_blocks = (b for b, h in summary.blocks.items() if h.hold_reason is HoldReason.FROZEN)
+        first_bases |= dict.fromkeys(frozen_blocks, summary.number + 1)
+    parameter_blocks = frozenset(activities.parameter_blocks)
     rows = [
         SiteRow(
             site,
             _get_site_state(site, absence_seconds),
             _list_expected_blocks(site, activities.block_modalities),
-            last_round_number,
+            rounds[-1].number if rounds else 0,
+            first_bases,
+            parameter_blocks,
         )
         for site in activities.sites
     ]

@@ -2,6 +2,7 @@
 
 import time
 
+from blockfed.model.schema import TensorKind
 from blockfed.protocol.activity import SiteActivities, SiteActivity
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer
@@ -13,7 +14,8 @@ from blockfed.server.coordinator.state import RefusalRecord
 async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty) -> SiteActivities:
     state_store = context.state_store
     ordered_refusals = sorted(
-        state_store.refusals.records.values(), key=lambda record: record.round_number
+        state_store.refusals.records.values(),
+        key=lambda record: (record.round_number, record.index),
     )
     last_refusals = {record.site: record for record in ordered_refusals}
     return SiteActivities(
@@ -26,6 +28,11 @@ async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty
             for name, block in context.layout.blocks.items()
             if block.trainable_chunks and not state_store.state.settings.frozen.get(name)
         },
+        parameter_blocks=tuple(
+            name
+            for name, block in context.layout.blocks.items()
+            if any(chunk.kind is TensorKind.PARAMETER for chunk in block.chunks)
+        ),
         rollbacks=context.observations.rollbacks,
         extensions={
             extension.version_number: tuple(block.name for block in extension.blocks)
@@ -39,7 +46,9 @@ def _describe_site(
 ) -> SiteActivity:
     open_round, observation = context.state_store.round, context.observations.sites[site.name]
     upload, contact_time = context.uploads.by_site.get(site.name), observation.contact_time
-    update = open_round.updates.get(site.name) or (upload.declaration if upload else None)
+    accepted = open_round.updates.get(site.name)
+    update = accepted or (upload.declaration if upload else None)
+    upload_base = upload.declaration.base.number if upload else None
     return SiteActivity(
         name=site.name,
         modalities=site.modalities,
@@ -52,6 +61,9 @@ def _describe_site(
         invitation_expires_at=site.invitation_expires_at,
         is_read_only=site.is_read_only,
         declared_blocks=tuple(update.example_counts) if update else (),
+        buffer_only_blocks=tuple(update.buffer_only_blocks) if update else (),
+        declared_base=accepted.base_version if accepted else upload_base,
+        first_seen_number=observation.first_seen_number,
         declared_encoding=update.encoding if update else None,
         contributions=observation.contributions,
         release=observation.release,

@@ -150,14 +150,19 @@ def describe_blocks(context: LeaderContext) -> dict[str, BlockStatus]:
     cohorts = _find_cohorts(context, open_round.updates.values())
     last_health = {  # A block of constants never advances, which is no reason for an alert.
         name: health
-        for name, health in open_round.parent.ledger.blocks.items()
-        if context.layout.blocks[name].trainable_chunks
+        for name, health in open_round.parent.ledger.last_round_health.items()
+        if name in context.layout.blocks and context.layout.blocks[name].trainable_chunks
     }
+    trainer_counts = Counter(  # K applies to a block's parameters and to its buffers separately
+        name
+        for update in open_round.updates.values()
+        for name in update.example_counts.keys() - update.buffer_only_blocks
+    )
     return {
         name: BlockStatus(
             revision=open_round.parent.manifest.blocks[name].revision,
             min_contributors=settings.get_min_contributors(block.config),
-            contributor_count=open_round.contributor_counts[name],
+            contributor_count=trainer_counts[name] or open_round.contributor_counts[name],
             last_round=last_health.get(name, BlockHealth()),
             min_examples=thresholds[name].min_examples if name in thresholds else 0,
             example_count=cohorts[name].example_count if name in cohorts else 0,
@@ -239,7 +244,9 @@ def _list_machine_alerts(
         if member.report and member.report.disk_alert
     )
     for name, replica in replicas.items():
-        alerts += [f"{name}: {alert}" for alert in (replica.alerts if replica else ["no answer"])]
+        # A replica is briefly behind after each commit.
+        faults = replica.replace(is_caught_up=True).list_faults() if replica else ["no answer"]
+        alerts += [f"{name}: {fault}" for fault in faults]
     for name, error_code in mask_nodes.items():
         if error_code:
             alerts.append(f"{name} of the mask service is unavailable: {error_code}")
