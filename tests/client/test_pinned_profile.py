@@ -9,8 +9,10 @@ from blockfed import PolicyError
 from blockfed.client.fetch import Profile
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Layout
+from blockfed.model.manifest import VersionId
 from blockfed.model.schema import SchemaExtension
 from blockfed.site import pinned_profile
+from blockfed.site.highest_version import record_version
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from tests.client.test_file_changes import SCHEMA
 
@@ -56,3 +58,11 @@ def test_client_that_does_not_fetch_keeps_the_stored_settings(tmp_path):
     pin_profile(tmp_path, replace(build_profile("head"), frozen_blocks=("head",)))
 
     assert read_pinned_profile(tmp_path).frozen_blocks == ()
+
+
+def test_lost_file_is_pinned_again_with_a_warning(tmp_path, caplog):
+    record_version(tmp_path, VersionId(number=1, digest="0" * 64), None)
+
+    pin_profile(tmp_path, build_profile())
+
+    assert "pinned without a comparison" in caplog.text

@@ -1,15 +1,18 @@
 """A client frees versions without the garbage collector, and keeps its files until the exit."""
 
 import contextlib
+import errno
 import gc
 import subprocess
 import sys
 import weakref
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from blockfed import Client, UpdateRefusedError
+from blockfed.client import chunk_io
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.transport.client import HttpNetwork
 from tests.cluster.federation import TIMEOUT, add_noise
@@ -112,3 +115,12 @@ def test_base_is_freed_after_a_refusal(federation, value):
     reference = submit_twice()
 
     wait_until(lambda: reference() is None, 10)
+
+
+def test_fetch_replaces_unreadable_chunks_and_ignores_a_directory(federation, monkeypatch):
+    (client,) = federation.add_clients(1)
+    expected = client.fetch_version(timeout=TIMEOUT).tensors
+    (client.directory / "cache" / "lost+found").mkdir()
+    monkeypatch.setattr(chunk_io, "read_chunk", Mock(side_effect=OSError(errno.EIO, "bad sector")))
+
+    np.testing.assert_equal(client.fetch_version(timeout=TIMEOUT).tensors, expected)

@@ -223,7 +223,7 @@ class VersionCache:
 
     def _list_other_files(self, digest: str) -> list[Path]:
         """NFS keeps a deleted file that is still open as `.nfs*`, which cannot be deleted."""
-        paths = self._directory.iterdir()
+        paths = (path for path in self._directory.iterdir() if not path.is_dir())
         return [path for path in paths if path.stem != digest and not path.name.startswith(".")]
 
     def _list_other_manifests(self) -> list[Path]:
@@ -275,7 +275,10 @@ class VersionCache:
 
         def load_chunk(chunk: Chunk) -> None:
             content = self._buffer.reserve_content(chunk)
-            if (checksum := chunk_io.read_chunk(file, chunk, content)) is None:
+            checksum = None
+            with contextlib.suppress(OSError):  # a download overwrites an unreadable sector
+                checksum = chunk_io.read_chunk(file, chunk, content)
+            if checksum is None:
                 return
             if (digest := compute_digest(content)) != self._expected[chunk.index].digest:
                 if self._is_step_base(chunk, digest):

@@ -4,6 +4,7 @@ The schema decides which tensors are private or constant, so a server must not b
 A dry run reads the rest of the profile from the same file.
 """
 
+import logging
 from collections import defaultdict
 from pathlib import Path
 from typing import Annotated
@@ -18,6 +19,8 @@ from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
 PROFILE_FILE_NAME = "profile.json"
+
+logger = logging.getLogger(__name__)
 
 
 class SchemaChangeError(PolicyError):
@@ -68,6 +71,12 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
     with hold_file_lock(path.with_suffix(".lock")):
         seen = read_highest_version(site_directory)
         if not path.exists():
+            if seen:
+                logger.warning(
+                    "%s is missing, so the servers' schema is pinned without a comparison; check "
+                    "its private blocks with a dry run",
+                    path,
+                )
             write_record(path, received)
             return
         stored = read_record(path, _StoredProfile)
