@@ -1,6 +1,8 @@
-"""An evaluation in `on_version` leaves training as it would be without it."""
+"""An evaluation, in `on_version` or elsewhere, leaves training as it would be without it."""
 
 import contextlib
+import signal
+import time
 import uuid
 
 import pytest
@@ -12,7 +14,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.testing import assert_close
 
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_continuously, write_initial_model
+from blockfed.torch import join_continuously, join_federation, write_initial_model
 from tests.torch_adapter.models import copy_state
 from tests.torch_adapter.step_model import TIMEOUT, wait_for_merge
 from tests.torch_adapter.test_federation import fetch_state
@@ -147,3 +149,52 @@ def test_forward_pass_leaves_no_module_unsharded(cluster, tmp_path):
         directory = cluster.enroll_site(uuid.uuid4().hex)
         with join_continuously(model, directory, {"all": 16}, on_version=evaluate_version):
             assert list(map(id, model.parameters())) == parameter_ids
+
+
+def train_step(model):
+    optimizer = create_sgd(model.train())
+    optimizer.zero_grad()
+    model(torch.randn(16, 4)).square().mean().backward()
+    optimizer.step()
+
+
+def validate_model(model, phase):
+    model.train(phase == "entry")
+    if phase == "sigterm":
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(TIMEOUT)  # until SystemExit
+
+
+def run_round(model, directory, phase):
+    with contextlib.closing(join_federation(model, directory, timeout=TIMEOUT)) as rounds:
+        training_round = next(rounds)
+        train_step(model)
+        validate_model(model, phase)
+        training_round.submit({"all": 16})
+
+
+def run_block(model, directory, phase):
+    with join_continuously(model, directory, {"all": 16}, timeout=TIMEOUT) as site:
+        train_step(model)
+        site.finish_step()
+        validate_model(model, phase)
+
+
+@pytest.mark.parametrize("run_job", [run_round, run_block])
+@pytest.mark.parametrize("phase", ["entry", "exit", "sigterm"])
+def test_merged_adapter_enters_no_update(cluster, run_job, phase):
+    cluster.close_round(TIMEOUT)
+    cluster.operator.roll_back(0, TIMEOUT)
+    model, directory = build_model(), cluster.enroll_site(uuid.uuid4().hex)
+    initial = copy_state(model)
+
+    with contextlib.suppress(SystemExit):
+        run_job(model.train(phase != "entry"), directory, phase)
+    assert model[0].is_merged == (phase != "entry")
+    with join_continuously(build_model(), directory, {"all": 16}, timeout=TIMEOUT):
+        pass  # it sends saved progress
+    cluster.close_round(TIMEOUT)
+
+    state = fetch_state(directory)
+    assert_close(state["0.weight"], initial["0.weight"])
+    assert not torch.equal(state["0.adapter"], initial["0.adapter"])

@@ -15,7 +15,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
-from blockfed.torch.evaluation_state import preserve_training_state
+from blockfed.torch.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.limits import IterateCopies
@@ -141,29 +141,8 @@ class ContinuousSite:
         self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
-        if action == _Action.LIMIT:
-            self._ranks.gather_state()
-            paths, self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
-            self._iterates.save_iterates(paths)
-            action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
-        if action == _Action.EXIT:
-            self._is_exit_shared = True
-            termination.raise_exit()
         if action is not None:
-            self._gather_counted_state()
-        if action == _Action.SNAPSHOT:
-            try:
-                self._ranks.run_on_owner(self._start_update)
-            except AmbiguousTrainingError as error:
-                error.add_note("With join_continuously, set those counts in site.example_counts.")
-                self._is_ready = True
-                raise
-            TensorWriter(self._model).restart_copies()
-        elif action == _Action.MERGE:
-            self._merge_version()
-        elif action == _Action.EXTEND_LIMITS:
-            self._ranks.run_on_owner(lambda: self._merger.extend_limits())
-            self.limited_blocks = frozenset()
+            self._run_action(action, step_seconds)
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
 
@@ -187,6 +166,33 @@ class ContinuousSite:
         if self._ranks.is_owner:
             self._merger.start_report(metrics, example_count)
 
+    @use_training_mode
+    def _run_action(self, action: _Action | None, step_seconds: float) -> None:
+        if action == _Action.LIMIT:
+            self._ranks.gather_state()
+            paths, self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
+            self._iterates.save_iterates(paths)
+            action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
+        if action == _Action.EXIT:
+            self._is_exit_shared = True
+            termination.raise_exit()
+        if action is not None:
+            self._gather_counted_state()
+        if action == _Action.SNAPSHOT:
+            try:
+                self._ranks.run_on_owner(self._start_update)
+            except AmbiguousTrainingError as error:
+                error.add_note("With join_continuously, set those counts in site.example_counts.")
+                self._is_ready = True
+                raise
+            TensorWriter(self._model).restart_copies()
+        elif action == _Action.MERGE:
+            self._merge_version()
+        elif action == _Action.EXTEND_LIMITS:
+            self._ranks.run_on_owner(lambda: self._merger.extend_limits())
+            self.limited_blocks = frozenset()
+
+    @use_training_mode
     def _start(self, site_directory: str | Path) -> None:
         frozen_paths: list[str] = []
         parameter_blocks: dict[str, str] = {}
@@ -218,6 +224,7 @@ class ContinuousSite:
         self._is_running = True
 
     @termination.defer_exit()
+    @use_training_mode
     def _finish(self) -> None:
         if not self._is_ready:
             self._end_early(BlockfedError("finish_step has failed"))
@@ -233,6 +240,7 @@ class ContinuousSite:
         self._ranks.wait_on_owner(self._save_and_close)
 
     @termination.defer_exit()
+    @use_training_mode
     def _end_early(self, error: BaseException) -> None:
         """The other ranks may be anywhere, so the owner submits and saves without a merge."""
         was_running, self._is_running = self._is_running, False

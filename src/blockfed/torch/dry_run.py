@@ -14,6 +14,7 @@ from blockfed.site.policy import read_policy
 from blockfed.torch.binding import ModelBinding, TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
+from blockfed.torch.evaluation_state import enter_training_mode
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.session import build_update
@@ -48,8 +49,9 @@ def preview_update(
         privacy.validate_example_counts(example_counts)
         dry_run.attach_ledger(privacy.guard.ledger)
         state_directory = privacy.state_directory
-    PrivateStore(state_directory, model).restore_tensors(binding.private_tensors)
-    binding.load_version(base.tensors)
+    with enter_training_mode(model):
+        PrivateStore(state_directory, model).restore_tensors(binding.private_tensors)
+        binding.load_version(base.tensors)
     with (
         contextlib.closing(NoisyValueSelector() if privacy else BlockSelector()) as selector,
         freeze_layers(model, find_frozen_layers(binding)),
@@ -62,14 +64,16 @@ def preview_update(
         if not isinstance(metrics, Mapping | None):
             raise TypeError(f"train must return metrics by name or None, not {type(metrics)}")
         binding = ModelBinding(model, dry_run.schema, dry_run.modalities)  # `train` may move it
-        update = build_update(
-            binding,
-            selector,
-            base,
-            example_counts,
-            metrics or {},
-            step_counter.step_count,
-            dry_run.frozen_blocks,
-        )
+        with enter_training_mode(model):
+            update = build_update(
+                binding,
+                selector,
+                base,
+                example_counts,
+                metrics or {},
+                step_counter.step_count,
+                dry_run.frozen_blocks,
+            )
     arrays = TrainedArrays(binding, update.selection.example_counts, base.tensors)
-    return dry_run.preview_update(**update.build_arguments(arrays))
+    with enter_training_mode(model):
+        return dry_run.preview_update(**update.build_arguments(arrays))

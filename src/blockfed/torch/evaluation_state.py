@@ -1,8 +1,9 @@
-"""Undoes what an evaluation in `on_version` leaves in a module and its optimizers."""
+"""Keeps what an evaluation leaves in a module and its optimizers out of loads and updates."""
 
 import contextlib
-from collections.abc import Iterator
-from typing import Any
+import functools
+from collections.abc import Callable, Generator, Iterable, Iterator
+from typing import Any, TypeVar, cast
 
 import torch
 from torch import Tensor, nn
@@ -10,6 +11,57 @@ from torch import Tensor, nn
 from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.optimizers import find_mode_switches
 from blockfed.torch.statistics import get_requested_mode
+
+Item = TypeVar("Item")
+Method = TypeVar("Method", bound=Callable[..., Any])
+
+
+@contextlib.contextmanager
+def enter_training_mode(model: nn.Module) -> Iterator[None]:
+    """Put the layers that override `train` into training mode, while blockfed uses their tensors.
+
+    In evaluation mode, such a layer may have merged an adapter into its weight, or cached a result.
+    """
+    layers = [
+        module
+        for module in model.modules()
+        if type(module).train is not nn.Module.train and list(module.parameters(recurse=False))
+        if not get_requested_mode(module)
+    ]
+    modes = [(module, get_requested_mode(module)) for x in layers for module in x.modules()]
+    try:
+        for layer in layers:
+            layer.train(True)
+        yield
+    finally:
+        _restore_modes(modes)
+
+
+def use_training_mode(method: Method) -> Method:
+    """Run a method of an object with a `_model` inside `enter_training_mode`."""
+
+    @functools.wraps(method)
+    def run_method(self: Any, *args: Any, **kwargs: Any) -> Any:
+        with enter_training_mode(self._model):
+            return method(self, *args, **kwargs)
+
+    return cast(Method, run_method)
+
+
+def advance_in_training_mode(
+    model: nn.Module, items: Generator[Item, None, None]
+) -> Generator[Item, None, None]:
+    """Yield `items`, whose generator runs and closes inside `enter_training_mode`."""
+    try:
+        while True:
+            with enter_training_mode(model):
+                item = next(items, None)
+            if item is None:
+                return
+            yield item
+    finally:
+        with enter_training_mode(model):
+            items.close()
 
 
 @contextlib.contextmanager
@@ -32,13 +84,17 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
                 module.reshard()  # type: ignore[operator]
         for module, name, buffer in buffers:
             _restore_buffer(module, name, buffer)
-        for module, is_training in modes:  # parents first, because `train` recurses
-            if get_requested_mode(module) != is_training:
-                module.train(is_training)  # an override may unmerge an adapter or clear a cache
-            if get_requested_mode(module) != is_training:
-                module.training = is_training
+        _restore_modes(modes)
         for optimizer, is_training in optimizer_modes:
             _set_optimizer_mode(model, optimizer, is_training)
+
+
+def _restore_modes(modes: Iterable[tuple[nn.Module, bool]]) -> None:
+    for module, is_training in modes:  # parents first, because `train` recurses
+        if get_requested_mode(module) != is_training:
+            module.train(is_training)  # an override may unmerge an adapter or clear a cache
+        if get_requested_mode(module) != is_training:
+            module.training = is_training
 
 
 @torch.no_grad()

@@ -26,6 +26,7 @@ from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.deferred_progress import DeferredProgress
+from blockfed.torch.evaluation_state import advance_in_training_mode, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.gradients import is_capturing_graph
@@ -83,11 +84,12 @@ def join_federation(
     )
     group = find_process_group(model)
     if is_sharded_module(model) or (group and wait_for_ranks(group, site_directory)):
-        yield from run_sharded_rounds(model, run_rounds)
+        rounds = run_sharded_rounds(model, run_rounds)
     elif group:
-        yield from run_single_rank(model, group, run_rounds(model))
+        rounds = run_single_rank(model, group, run_rounds(model))
     else:
-        yield from run_rounds(model)
+        rounds = run_rounds(model)
+    yield from advance_in_training_mode(model, rounds)
 
 
 def _run_rounds(
@@ -144,6 +146,7 @@ class TrainingRound:
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._session = session
         self._loop_progress = progress
+        self._model = session.binding.model
         self._base: Version | None = base  # None once the round has ended
         self._timer: UploadTimer = (
             previous._timer if previous else UploadTimer(time.monotonic() - started_at)
@@ -191,6 +194,7 @@ class TrainingRound:
             self._progress.restore_remainder(due_blocks)  # a scaler may have skipped every step
             self._iterates.save_iterates(self._limit_blocks(due_blocks))
 
+    @use_training_mode
     def submit(
         self,
         example_counts: Mapping[str, int],

@@ -12,6 +12,7 @@ from torch import nn
 
 from blockfed.site.client import Submission
 from blockfed.torch.deferred_progress import DeferredProgress, RestoreSchedule
+from blockfed.torch.evaluation_state import use_training_mode
 from blockfed.torch.examples import StepExamples
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.ranks import RankGroup
@@ -68,7 +69,7 @@ class ShardedRound:
         self.declared_counts: dict[str, int] = {}
         self.limited_blocks: frozenset[str] = frozenset()
         self.frozen_blocks: frozenset[str] = ranks.run_on_owner(lambda: owner_round.frozen_blocks)
-        self._ranks = ranks
+        self._ranks, self._model = ranks, model
         self._round = owner_round  # None on the other ranks
         self._steps = StepTracker(model)
         self._iterates = IterateCopies(model)
@@ -101,6 +102,7 @@ class ShardedRound:
             self._iterates.save_iterates(paths)
             self.limited_blocks = self.limited_blocks.union(due)
 
+    @use_training_mode
     def submit(
         self,
         example_counts: Mapping[str, int],
