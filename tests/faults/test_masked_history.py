@@ -3,7 +3,15 @@
 import pytest
 
 from blockfed.testing.history import check_history
-from blockfed.testing.history.events import OPERATOR, Scan, SealedLoss, Submit
+from blockfed.testing.history.events import (
+    OPERATOR,
+    Accept,
+    Outcome,
+    Registration,
+    Scan,
+    SealedLoss,
+    Submit,
+)
 from tests.faults.test_history_checker import PROBE, ModelServer
 
 
@@ -51,3 +59,25 @@ def test_plaintext_update_at_a_server_is_reported():
     scan = Scan(actor=OPERATOR, location="w", has_private_marker=False, has_plaintext_update=True)
 
     assert check_round([10, 10, 10], events=[scan]) == {"P8"}
+
+
+@pytest.mark.parametrize(
+    ("kinds", "promises"),
+    [
+        (["registration", "refusal"], set()),
+        (["refusal"], {"P7"}),
+        (["registration", "accept", "refusal"], {"P7"}),
+        (["registration", "other_refusal", "refusal"], {"P7"}),
+    ],
+)
+def test_registration_justifies_only_the_refusal_of_an_update_that_is_not_accepted(kinds, promises):
+    fields = {"actor": "site-0", "sequence": 2, "finished_at": 3}
+    events = {
+        "registration": Registration(actor=OPERATOR, started_at=1, finished_at=2),
+        "accept": Accept(**fields),
+        "refusal": Outcome(**fields, refusal_reason="invalid_envelope"),
+        "other_refusal": Outcome(**fields, refusal_reason="duplicate_update"),
+    }
+    update = Submit(**fields, base_version=0, example_counts={"encoder.text": 10})
+
+    assert check_round([10] * 3, events=[update, *map(events.get, kinds)]) == promises

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
+from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import (
     BaseEvent,
     BlockObservation,
@@ -69,9 +70,11 @@ class History:
         self.is_masked = is_masked
         self.events = events
         self.updates = {UpdateKey(e.actor, e.sequence): e for e in self.get_events(Submit)}
-        self.outcomes = {
-            UpdateKey(e.actor, e.sequence): e for e in reversed(self.get_events(Outcome))
-        }
+        self.outcomes: dict[UpdateKey, Outcome] = {}  # the first one, or that of a new envelope
+        for outcome in self.get_events(Outcome):
+            key = UpdateKey(outcome.actor, outcome.sequence)
+            if key not in self.outcomes or self.is_envelope_refusal(self.outcomes[key]):
+                self.outcomes[key] = outcome
         self.acknowledgements = [
             Acknowledgement(number, event)
             for event in events
@@ -92,6 +95,10 @@ class History:
 
     def get_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]
+
+    def is_envelope_refusal(self, outcome: Outcome) -> bool:
+        """Return whether the same content, masked again, is a new update."""
+        return self.is_masked and outcome.refusal_reason is RefusalReason.INVALID_ENVELOPE
 
     def get_min_examples(self, number: int, block: str) -> int:
         thresholds = (t for t in reversed(self._thresholds) if t.block == block)

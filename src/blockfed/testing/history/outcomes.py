@@ -1,5 +1,6 @@
 """Checks P7: what sites were told agrees with the tensor values, and never changes."""
 
+import itertools
 from collections.abc import Iterator
 
 from blockfed.protocol.errors import RefusalReason
@@ -11,7 +12,8 @@ from blockfed.testing.history.index import History, UpdateKey, Violation
 def check_outcomes(history: History, contributions: Contributions) -> Iterator[Violation]:
     for outcome in history.get_events(Outcome):
         key = UpdateKey(outcome.actor, outcome.sequence)
-        if (first := history.outcomes[key].describe()) != outcome.describe():
+        first = history.outcomes[key].describe()
+        if first != outcome.describe() and not history.is_envelope_refusal(outcome):
             yield Violation("P7", f"{key} was {first}, then {outcome.describe()}")
     for key, update in history.updates.items():
         if key in history.outcomes:
@@ -86,8 +88,10 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
 def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> bool:
     """Only before its acceptance: after a change of the scales, or a hold of one of its blocks."""
     update = history.updates[key]
-    if any(UpdateKey(event.actor, event.sequence) == key for event in history.get_events(Accept)):
-        return False
+    for event in itertools.takewhile(lambda event: event is not outcome, history.events):
+        is_own = isinstance(event, Accept | Outcome) and (event.actor, event.sequence) == key
+        if is_own and not (isinstance(event, Outcome) and history.is_envelope_refusal(event)):
+            return False
     overlaps_registration = any(
         event.clock != update.clock
         or (update.started_at < event.finished_at and event.started_at < outcome.finished_at)
