@@ -15,6 +15,7 @@ from torch.testing import assert_close
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
+from blockfed.torch.evaluation_state import preserve_training_state
 from tests.torch_adapter.models import copy_state
 from tests.torch_adapter.step_model import TIMEOUT, wait_for_merge
 from tests.torch_adapter.test_federation import fetch_state
@@ -135,20 +136,19 @@ def test_schedule_free_optimizer_evaluates_the_version_and_repeats_nothing(
     assert_close(evaluated["2.weight"], actual["2.weight"])
 
 
-def test_forward_pass_leaves_no_module_unsharded(cluster, tmp_path):
+def test_forward_pass_leaves_no_module_unsharded(tmp_path):
+    """The next load would take the optimizer's shards, which are then in no module, for masters."""
     with contextlib.ExitStack() as stack:
         distributed.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
         stack.callback(distributed.destroy_process_group)
         model = fully_shard(build_model(), mesh=init_device_mesh("cpu", (1,)))
-        parameter_ids = list(map(id, model.parameters()))
+        shard_ids = list(map(id, model.parameters()))
 
-        @torch.no_grad()
-        def evaluate_version(site):
+        with preserve_training_state(model), torch.no_grad():
             model(torch.randn(16, 4))
+            assert list(map(id, model.parameters())) != shard_ids
 
-        directory = cluster.enroll_site(uuid.uuid4().hex)
-        with join_continuously(model, directory, {"all": 16}, on_version=evaluate_version):
-            assert list(map(id, model.parameters())) == parameter_ids
+        assert list(map(id, model.parameters())) == shard_ids
 
 
 def train_step(model):
