@@ -322,3 +322,27 @@ def test_count_limit_has_the_true_median_unless_half_of_the_counts_are_outliers(
     counts, limited_sites
 ):
     assert run_round(list(map(create_update, "abcd", counts)))[0].keys() == limited_sites
+
+
+@pytest.mark.xfail(strict=True, reason="the allowance for 30 times the steps exceeds the fault")
+def test_fault_of_a_site_with_many_steps_is_refused():
+    updates = [
+        *create_updates(4, step_count=10),
+        create_update("faulty", norm=1000, step_count=300),
+    ]
+
+    assert run_round(updates)[0] == {"faulty": NORM}
+
+
+@pytest.mark.xfail(strict=True, reason="each count is plausible beside the other faulty one")
+def test_two_sites_that_count_tokens_are_refused():
+    updates = create_updates(6) + create_updates(2, "faulty", count=10**9)
+
+    assert run_round(updates)[0] == {"faulty-0": COUNT, "faulty-1": COUNT}
+
+
+@pytest.mark.xfail(strict=True, reason="no server can lower a masked update's weight")
+def test_large_honest_masked_update_is_not_refused():
+    large = create_update("large", 300_000).replace(applied_weights={BLOCK.name: 300_000})
+
+    assert run_round([*create_updates(3), large])[0].get("large") != COUNT

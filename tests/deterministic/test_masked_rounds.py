@@ -428,7 +428,10 @@ def test_update_with_a_new_capacity_waits_for_the_next_round():
     run_with_history(scenario)
 
 
-def test_update_with_the_old_capacity_is_refused_if_it_misses_its_round():
+def run_update_with_the_old_capacity():
+    """Return the outcome of an update that is masked before a registration and misses its round."""
+    outcomes = []
+
     async def scenario(simulation):
         await pause_complete_round(simulation)
         delayed = asyncio.get_running_loop().create_future()
@@ -446,6 +449,16 @@ def test_update_with_the_old_capacity_is_refused_if_it_misses_its_round():
         await change_roster(simulation, [LARGE_SITE])
 
         await simulation.wait_until(lambda: update.outcome, "the update has an outcome")
-        assert update.outcome.refusal_reason == "invalid_envelope"
+        outcomes.append(update.outcome)
 
     run_without_history(scenario)
+    return outcomes[0]
+
+
+def test_update_with_the_old_capacity_is_refused_if_it_misses_its_round():
+    assert run_update_with_the_old_capacity().refusal_reason == "invalid_envelope"
+
+
+@pytest.mark.xfail(strict=True, reason="a round has one scale, and no server can mask again")
+def test_registration_does_not_refuse_an_update_that_is_not_accepted_yet():
+    assert run_update_with_the_old_capacity().refusal_reason is None

@@ -5,7 +5,7 @@ import logging
 from collections import defaultdict
 from typing import NoReturn
 
-from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.concurrency import get_monotonic_time, run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import COPY_PERSISTED, CopyPersisted
 from blockfed.protocol.workers import WorkerInfo
@@ -49,7 +49,9 @@ async def run_repairs(context: LeaderContext) -> NoReturn:
             table.checked_holder_ids, table.checked_ids, retry_at = holder_ids, set(), 0
         if get_monotonic_time() >= retry_at and (updates := table.list_unchecked_updates()):
             await run_all(map(repair_update, updates))
-            retry_at = get_monotonic_time() + RETRY_SECONDS
+            remaining_ids = {update.persisted_id for update in table.list_unchecked_updates()}
+            if any(update.persisted_id in remaining_ids for update in updates):
+                retry_at = get_monotonic_time() + RETRY_SECONDS
 
 
 async def restore_copies(
@@ -77,8 +79,12 @@ async def restore_copies(
         if not indexes.issubset(inventory.get(worker, ())):
             failed_machines.add(worker.machine)
 
+    async def copy_unless_lost(worker: WorkerInfo, indexes: set[int]) -> None:
+        if member := context.pool.members.get(worker.worker_id):
+            await run_until_first(copy_chunks(worker, indexes), member.lost.wait())
+
     while plan := _plan_copies(context, update, inventory, failed_machines):
-        await run_all(copy_chunks(worker, indexes) for worker, indexes in plan.items())
+        await run_all(copy_unless_lost(worker, indexes) for worker, indexes in plan.items())
     if _plan_copies(context, update, inventory, set()):
         detail = f"the machines {sorted(failed_machines)} did not copy its chunks"
         raise RequestError(ErrorCode.UNAVAILABLE, detail)
