@@ -7,3 +7,6 @@
 **Fix.** Replicas call each other every 2 s. One whose peers answer, but that gets no request from a replica or a site for 12 s, ends its term and does not stand until it gets one. A takeover by followers would let one broken link depose a working leader.
 
 **Test.** `test_leader_that_accepts_no_connection_is_replaced`.
+
+The first attempt counted the calls of `check_peer`, and passed in the simulation. It failed on real processes, whose transport also checks
+the server of each outgoing call with that function.

@@ -155,6 +155,8 @@ def test_leader_that_accepts_no_connection_is_replaced():
         leader = cluster.find_leader()
 
         def drop_requests(name, is_reply, caller, callee, _message):
+            if caller is leader and callee in cluster.replicas and not is_reply:
+                leader.service.router.check_peer(callee.peer)  # as the real transport does
             return 1000 if callee is leader and caller is not leader and not is_reply else None
 
         cluster.fabric.step_observers.append(drop_requests)

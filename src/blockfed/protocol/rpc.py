@@ -167,6 +167,7 @@ class Router:
 
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
         self.check_peer = check_peer
+        self.record_request: Callable[[Peer], None] = lambda _: None  # of each incoming one
         self.throttle = ReaderThrottle()
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
         self.pages: dict[str, tuple[GetEndpoint, Callable[[], bytes]]] = {}
@@ -197,6 +198,7 @@ class Router:
         if peer.role not in endpoint.roles:
             detail = f"role {peer.role} may not call {endpoint.path}"
             raise RequestError(ErrorCode.FORBIDDEN, detail)
+        self.record_request(peer)
         try:
             self.check_peer(peer)
         except ReplacedKeyError:

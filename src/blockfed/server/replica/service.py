@@ -113,6 +113,7 @@ class Replica:
             name, federation, replicas, network, store, self.history, witnesses, router.throttle
         )
 
+        router.record_request = self.coordinator.reachability.record_request
         router.add_call(endpoints.VOTE, self._handle_vote_request)
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
@@ -364,7 +365,6 @@ class Replica:
         )
 
     def _check_peer(self, peer: Peer) -> None:
-        self.coordinator.reachability.record_request(peer)
         state = (
             self.coordinator.context.state_store.state if self.coordinator.context else self.state
         )
