@@ -1,0 +1,158 @@
+"""Checks that no step counts twice, and that SIGKILL or a documented rule explains each lost one.
+
+Only the versions, the ledgers, the faults and the sites' actions are evidence. Warnings are not.
+"""
+
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import numpy as np
+from safetensors.numpy import load_file
+
+from benchmarks.loop_faults.site_jobs import BFLOAT16_SITES, MODALITIES, RARE_SITE_COUNT, SITE_COUNT
+
+MAX_STALENESS = 8
+
+
+class Run:
+    def __init__(self, directory):
+        self.faults = json.loads((directory / "faults.json").read_text())
+        rows = json.loads((directory / "contributions.json").read_text())
+        paths = sorted((directory / "versions").iterdir(), key=lambda path: int(path.stem))
+        self.versions = list(map(load_file, paths))
+        self.rollbacks = {x["number"] for x in self.faults if x["kind"] == "rollback"}
+        self.extensions = {x["number"] for x in self.faults if x["kind"] == "extend"}
+        self.shares = {(x["version"], x["block"], x["site"]): x["share"] for x in rows}
+        self.commits = {x["update_id"]: x["version"] for x in rows}
+
+    def count_rounds(self, first, last):
+        return last - first - sum(first < number <= last for number in self.extensions)
+
+    def has_rollback(self, first, last):
+        return any(first < number <= last for number in self.rollbacks)
+
+    def has_fault(self, kind, site, start_time, end_time):
+        return any(
+            x["time"] <= end_time and start_time <= x["end_time"]
+            for x in self.faults
+            if x["kind"] == kind and x.get("site", site) == site
+        )
+
+
+class BlockHistory:
+    """One site's training of one block."""
+
+    def __init__(self, run, index, modality, events):
+        self.run, self.index, self.modality, self.events = run, index, modality, events
+        self.site, self.block = f"site-{index}", f"{modality}_encoder"
+        self.steps = {x["step"]: x for x in events if x["type"] == "step"}
+        self.updates = [x for x in events if x["type"] == "update"]
+
+    def count_factors(self, violations):
+        """Return how much of each step has counted."""
+        factors, versions, name = defaultdict(float), self.run.versions, f"{self.modality}.weight"
+        for number in set(range(1, len(versions))) - self.run.rollbacks:
+            delta = (versions[number][name] - versions[number - 1][name])[self.index].astype(float)
+            share = self.run.shares.get((number, self.block, self.site)) or math.nan
+            for step in map(int, np.flatnonzero(delta)):
+                factor = delta[step] / share
+                is_valid = 0 < factor < 1.001 and abs(math.remainder(math.log2(factor), 1)) < 0.01
+                if step in factors or not is_valid:
+                    violations.append(f"{self.site} {self.block} {step=} {number=} {factor=}")
+                factors[step] += factor
+        return factors
+
+    def explain_loss(self, step):
+        event = self.steps[step]
+        if self.block in event["limited"]:
+            return "beyond a limit"
+        offers = [x for x in self.updates if step in x["steps"].get(self.modality, ())]
+        last = offers[-1] if offers else event  # the step's last known location
+        later_updates = [x for x in self.updates if x["time"] > last["time"]]
+        if not later_updates:
+            return "pending at the end"
+        following = later_updates[0]
+        between = [x for x in self.events if last["time"] < x["time"] < following["time"]]
+        if any(x["type"] == "SIGKILL" for x in between):
+            return "SIGKILL"
+        for other in () if offers else between:
+            if other["type"] == "start":
+                break
+            if other["type"] == "exception" and other["base"] == event["base"]:
+                return "an exception before the next snapshot or merge"
+        is_rolled_back = self.run.has_fault("rollback", self.site, last["time"], following["time"])
+        if is_rolled_back or self.run.has_rollback(last["base"], following["base"]):
+            return "a rollback"
+        if self.run.count_rounds(last["base"], following["base"]) > MAX_STALENESS + 1:
+            return "too many versions behind"
+        previous = [x for x in self.updates if x["time"] <= last["time"]][-2 if offers else -1 :]
+        times = previous[0]["time"] if previous else 0, following["time"]
+        for kind in ("freeze", "remove_modality") if self.modality == "pathology" else ():
+            if self.run.has_fault(kind, self.site, *times):
+                return kind
+        is_pending = previous and previous[-1]["base"] == last["base"]
+        if is_pending and previous[-1]["id"] not in self.run.commits:
+            return self.explain_refusal(previous[-1], following, times)
+        return self.explain_hold(offers[-1], following) if offers else None
+
+    def explain_refusal(self, update, following, times):
+        if self.run.has_fault("remove_modality", self.site, *times):
+            return "refused for a removed modality"
+        is_stale = self.run.count_rounds(update["base"], following["base"]) > MAX_STALENESS
+        return "refused as stale" if is_stale else None
+
+    def explain_hold(self, offer, following):
+        name, versions = f"{self.modality}.weight", self.run.versions
+        if not np.array_equal(versions[offer["base"]][name], versions[following["base"]][name]):
+            return "held, and changed by other sites"
+        # The block's progress is as old as the first update of its unbroken sequence of offers.
+        first_base, steps = offer["base"], set(offer["steps"][self.modality])
+        for other in reversed(self.updates[: self.updates.index(offer)]):
+            if steps.intersection(other["steps"].get(self.modality, ())):
+                first_base = other["base"]
+        is_expired = self.run.count_rounds(first_base, following["base"]) > MAX_STALENESS
+        return "held for over max_staleness rounds" if is_expired else None
+
+
+def check_private_block(directory, index, events, violations):
+    path = directory / "cluster" / "sites" / f"site-{index}" / "private.safetensors"
+    values = load_file(path)["local.weight"][index] if index not in BFLOAT16_SITES else None
+    is_killed = False  # the job of the event
+    for event in reversed(events if values is not None else ()):
+        is_killed = event["type"] == "SIGKILL" or (is_killed and event["type"] != "start")
+        if event["type"] == "step" and values[event["step"]] != 1 and not is_killed:
+            violations.append(f"site-{index}: private step {event['step']} is lost")
+
+
+def check_run(directory):
+    run, violations, totals = Run(directory), [], Counter()
+    for index in range(SITE_COUNT):
+        lines = (directory / f"site-{index}.jsonl").read_text().splitlines()
+        events = sorted(map(json.loads, lines), key=lambda event: event["time"])
+        totals.update(x["type"] for x in events if x["type"] not in ("log", "step"))
+        is_signalled = False  # then a rank may find that the other has exited
+        for event in events:
+            is_signalled = event["type"][:3] == "SIG" or (is_signalled and event["type"] != "start")
+            is_peer_error = is_signalled and "gloo" in event.get("error", "")
+            if event["type"] in ("error", "hang") and not is_peer_error:
+                violations.append(f"site-{index}: {event}")
+        check_private_block(directory, index, events, violations)
+        for modality in MODALITIES[: 1 + (index < RARE_SITE_COUNT)]:
+            history = BlockHistory(run, index, modality, events)
+            factors = history.count_factors(violations)
+            totals.update(f"counted with factor {factor:.2f}" for factor in factors.values())
+            causes = {x: history.explain_loss(x) for x in history.steps.keys() - factors.keys()}
+            totals.update(f"not counted: {cause}" for cause in causes.values())
+            if steps := sorted(step for step, cause in causes.items() if cause is None):
+                violations.append(f"site-{index} {modality}: steps {steps} are lost")
+    print(*violations[:40], *(f"{n:6} {key}" for key, n in sorted(totals.items())), sep="\n")
+    print(dict(Counter(fault["kind"] for fault in run.faults)))
+    print(f"{len(violations)} violations in {len(run.versions)} versions")
+    return not violations
+
+
+if __name__ == "__main__":
+    sys.exit(not check_run(Path(sys.argv[1])))

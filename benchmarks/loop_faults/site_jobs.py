@@ -1,0 +1,182 @@
+"""One site that runs jobs of both loops in turn, and ends each in a random way.
+
+Each step adds 1 to an element that no other step changes.
+"""
+
+import contextlib
+import json
+import logging
+import os
+import random
+import signal
+import sys
+import time
+import traceback
+from pathlib import Path
+
+import numpy as np
+import torch
+import torch._dynamo.comptime  # imported once, before the forks
+from torch import distributed, nn
+
+from blockfed import Client
+from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.quantized import UnchangedArrays
+
+STEP_CAPACITY, SITE_COUNT, RARE_SITE_COUNT = 8000, 6, 4
+MASTER_SITES, DDP_SITES, BFLOAT16_SITES = {1, 3}, {2, 3}, {1, 3, 4}
+MODALITIES = ("report", "pathology")
+
+
+class Model(nn.ModuleDict):
+    def __init__(self, site_index):
+        names = (*MODALITIES, "local")
+        super().__init__({x: nn.Linear(STEP_CAPACITY, SITE_COUNT, bias=False) for x in names})
+        nn.init.zeros_(self["local"].weight)
+        self.site_index = site_index
+
+    def forward(self, names, step):
+        return -sum(self[name].weight[self.site_index, step] for name in names)
+
+
+class Site(logging.Handler):
+    def __init__(self, run_directory, index):
+        super().__init__(logging.WARNING)
+        self.run_directory, self.index, self.rank = run_directory, index, 0
+        self.directory = run_directory / "cluster" / "sites" / f"site-{index}"
+        self.step_path = run_directory / f"site-{index}.steps"
+        self.step_path.touch()
+        self.random = random.Random()  # ranks must draw alike, and the client uses the global one
+        self.step = 0  # the next one
+        self.counts = {"report": 100 + 20 * index}
+        if index < RARE_SITE_COUNT:
+            self.counts["pathology"] = 60 + 10 * index
+
+    def emit(self, record):
+        self.record_event("log", message=record.getMessage()[:300])
+
+    def record_event(self, event_type, **fields):
+        event = {"type": event_type, "time": time.time(), "step": self.step, **fields}
+        if self.rank == 0:
+            with (self.run_directory / f"site-{self.index}.jsonl").open("a") as file:
+                file.write(json.dumps(event) + "\n")
+
+    def observe_updates(self):
+        """Record the steps that each update holds."""
+        start_update = Client.start_update
+
+        def record_update(client, base, tensors, example_counts, **options):
+            steps, schema = {}, client.get_schema()
+            for name in (x for x in MODALITIES if f"{x}_encoder" in example_counts):
+                key = f"{name}.weight"
+                reference = UnchangedArrays(schema, base, [key])[key][self.index]
+                change = tensors[key][self.index].astype(np.float32) - reference
+                steps[name] = np.flatnonzero(np.abs(change) > 0.005).tolist()
+            started_at = time.time()
+            submission = start_update(client, base, tensors, example_counts, **options)
+            fields = {"id": submission.update_id, "base": base.number, "time": started_at}
+            self.record_event("update", steps=steps, **fields)
+            return submission
+
+        Client.start_update = record_update
+
+    def run_job(self, rank_count):
+        model = Model(self.index).to(
+            torch.bfloat16 if self.index in BFLOAT16_SITES else torch.float32
+        )
+        parameters = masters = list(model.parameters())
+        if self.index in MASTER_SITES:
+            masters = [value.detach().float().requires_grad_() for value in parameters]
+        optimizer = torch.optim.SGD(masters, lr=1)
+        if rank_count > 1:
+            model = nn.parallel.DistributedDataParallel(model)
+
+        def train_step(loop):
+            time.sleep(0.1)
+            model.zero_grad()
+            model([*self.counts, "local"], self.step).backward()
+            if self.rank == 0:
+                with self.step_path.open("ab") as file:
+                    file.write(b".")
+            pairs = [(x, y) for x, y in zip(masters, parameters, strict=True) if x is not y]
+            for master, parameter in pairs:
+                master.grad = parameter.grad.float()
+            optimizer.step()
+            for master, parameter in pairs:
+                parameter.data.copy_(master)
+            self.record_event("step", base=loop.base_version, limited=sorted(loop.limited_blocks))
+            self.step += 1
+
+        if self.random.random() < 0.6:
+            self.run_continuous_loop(model, train_step)
+            return
+        self.record_event("start", loop="rounds")
+        for loop in join_federation(model, self.directory, round_count=self.random.randint(1, 5)):
+            if self.random.random() < 0.1:  # a round that only evaluates
+                if self.random.random() < 0.5:
+                    raise InterruptedError
+                continue
+            for _ in range(self.random.randint(3, 12)):
+                train_step(loop)
+                loop.finish_step(self.counts, example_count=1)
+            loop.submit(self.counts)
+            if self.random.random() < 0.25:
+                break
+
+    def run_continuous_loop(self, model, train_step):
+        ending = self.random.choices(["return", "exit", "exception"], [6, 2, 2])[0]
+        options = {"steps_per_round": self.random.choice([None, None, 6])}
+        if self.random.random() < 0.5:
+            options["on_version"] = lambda _: None
+        self.record_event("start", loop="continuous")
+        with join_continuously(model, self.directory, self.counts, **options) as loop:
+            for _ in range(self.random.choice([0, 3, 10, 30, 80, 150])):
+                train_step(loop)
+                loop.finish_step(example_count=1)
+            if ending == "exit":
+                sys.exit(0)
+            if ending == "exception":
+                self.record_event("exception", base=loop.base_version)
+                raise InterruptedError
+
+    def start_rank(self, rank, rank_count, seed):
+        if process_id := os.fork():
+            return process_id
+        self.rank = rank
+        self.random.seed(seed)
+        logging.getLogger("blockfed").addHandler(self)
+        self.observe_updates()
+        try:
+            if rank_count > 1:
+                store = f"file://{self.run_directory}/store-{seed}"
+                distributed.init_process_group("gloo", store, rank=rank, world_size=rank_count)
+            with contextlib.suppress(InterruptedError):
+                self.run_job(rank_count)
+        except Exception as error:
+            self.record_event("error", error=repr(error)[:400], trace=traceback.format_exc())
+        sys.exit(0)
+
+    def supervise_job(self):
+        rank_count, seed = 1 + (self.index in DDP_SITES), random.getrandbits(48)
+        self.step = self.step_path.stat().st_size
+        process_ids = [self.start_rank(rank, rank_count, seed) for rank in range(rank_count)]
+        signal_at, signalled_at = time.monotonic() + random.expovariate(1 / 18), None
+        number = random.choices([signal.SIGTERM, signal.SIGKILL], [8, 1])[0]
+        while process_ids := [x for x in process_ids if not os.waitpid(x, os.WNOHANG)[0]]:
+            self.step = self.step_path.stat().st_size
+            is_stopped = (self.run_directory / "stop").exists()
+            is_hung = signalled_at and time.monotonic() - signalled_at > 90
+            if is_hung or (signalled_at is None and (time.monotonic() > signal_at or is_stopped)):
+                number, signalled_at = signal.SIGKILL if is_hung else number, time.monotonic()
+                for process_id in process_ids:
+                    os.kill(process_id, number)
+                self.record_event("hang" if is_hung else number.name)
+            time.sleep(0.05)
+        time.sleep(random.choice([0, 0, 0.5, 2, 5]))
+
+
+if __name__ == "__main__":
+    torch.set_num_threads(1)
+    site = Site(Path(sys.argv[1]), int(sys.argv[2]))
+    while not (site.run_directory / "stop").exists():
+        site.supervise_job()
