@@ -539,3 +539,25 @@ def test_steps_that_spent_the_budget_are_offered(cluster, directory):
     (update,) = train_rounds(cluster, directory, step_count=1)
 
     assert update.step_count == count_charged_steps(directory) == PLANNED_STEP_COUNT
+
+
+@pytest.mark.parametrize("ends_job", [False, True])
+def test_steps_of_a_round_without_submit_count_later(cluster, directory, ends_job):
+    trainer = create_trainer(model := create_model(), directory)
+    with contextlib.closing(join_federation(model, directory)) as rounds:
+        next(rounds)
+        for _ in range(2):
+            trainer.take_step()
+        trained_weight = model[0].weight.detach().clone()
+        if not ends_job:
+            cluster.close_round()
+            training_round = next(rounds)
+            base_weight = model[0].weight.detach().clone()
+            training_round.submit(trainer.example_counts)
+            assert_close(
+                model[0].weight, (base_weight + trained_weight) / 2
+            )  # it moved to a new version
+    (update,) = train_rounds(cluster, directory, 0, 1) if ends_job else commit_updates(cluster)
+
+    assert update.step_count == (2 if ends_job else 1)
+    assert not list(directory.glob("unsubmitted*"))

@@ -336,3 +336,41 @@ def test_sigterm_saves_only_what_submit_would_declare(federation, start_process,
     model = run_job(site_directory)
 
     assert (exit_code, model.common[0], model.rare.any()) == (EXIT_STATUS, 1, False)
+
+
+def terminate_validation(site_directory, is_continuous, name):
+    def run_validation():
+        getattr(model, name).data += 0.25  # a merged adapter, or an average
+        terminate_and_wait()
+
+    model = StepModel()
+    model.rare.requires_grad_(False)
+    if is_continuous:
+        with join_continuously(model, site_directory, COUNTS) as site:
+            train_steps(site, model, [0])
+            run_validation()
+    for _ in join_federation(model, site_directory):
+        train_step(model, 0)
+        run_validation()
+
+
+TRAINED_EDIT = pytest.mark.xfail(strict=True, reason="only the program has the last step's values")
+
+
+@pytest.mark.parametrize(
+    ("is_continuous", "name"),
+    [(False, "rare"), (True, "rare"), pytest.param(True, "common", marks=TRAINED_EDIT)],
+)
+def test_sigterm_in_a_validation_keeps_no_temporary_edit(
+    federation,
+    start_process,  # noqa: F811
+    is_continuous,
+    name,
+):
+    site_directory = federation.enroll_site()
+    process = start_process(terminate_validation, site_directory, is_continuous, name)
+    assert wait_for_exit_code(process) == EXIT_STATUS
+
+    model = run_job(site_directory)
+
+    assert (model.common[:2].tolist(), model.rare.any()) == ([1, 0], False)

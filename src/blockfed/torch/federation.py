@@ -271,6 +271,7 @@ class TrainingRound:
         self._limiter.count_step(example_counts, step_counts)
         self._limiter.record_checksums()
         self._steps.stepped_paths.clear()
+        self._session.record_frozen_values()
         self._example_counts = dict(example_counts)
         return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
 
@@ -307,7 +308,11 @@ class TrainingRound:
 
     def _end_round(self) -> None:
         try:
-            if not (self._has_completed_submit or self._has_upload):
+            if self._session.privacy:  # `blockfed submit` refuses every file under a budget
+                if not self._has_offered_training:
+                    self._keep_interrupted_training(self._get_base())
+                    self._loop_progress.copy_progress()
+            elif not (self._has_completed_submit or self._has_upload):
                 self._session.revert_check.verify(self._session.binding)  # a file cannot show that
                 self._save_unsubmitted_training(self._progress.subtract_progress())
         except StaleWeightsError as error:
@@ -334,6 +339,8 @@ class TrainingRound:
             if not self._has_upload:
                 self._session.bind_module()
             if termination.is_requested and not self._has_offered_training:
+                tensors = self._base.tensors
+                self._session.undo_frozen_edits(lambda name: convert_to_tensor(tensors[name]))
                 self._keep_interrupted_training(self._base)
                 self._close_round()
             else:
@@ -346,6 +353,8 @@ class TrainingRound:
         session, resumption = self._session, self._resumption
         if not find_changed_blocks(session.binding, base):
             return
+        if session.privacy:
+            session.privacy.guard.verify_tensors()
         self._restore_limited_blocks()
         self._progress.restore_remainder()
         session.revert_check.verify(session.binding)
@@ -404,6 +413,7 @@ class _PrivateStepObserver:
     def record_step(self, optimizer: object) -> None:
         if threading.get_ident() == self._thread_id and not is_capturing_graph():
             self._session.record_private_step()
+            self._session.record_frozen_values()
 
 
 def _close_when_final(client: Client, timeout: float | None) -> None:

@@ -118,6 +118,7 @@ class Merger:
         self.limiter.count_step(example_counts, step_counts)
         self._session.revert_check.finish_step()
         self._session.record_private_step()
+        self._session.record_frozen_values()
         self._step_count += not self.limiter.is_complete
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -241,6 +242,10 @@ class Merger:
         if with_progress:
             self._merged_arrays = {}
             session.selector.start_round(session.binding)
+
+    def undo_frozen_edits(self) -> None:
+        base = self._open_base()
+        self._session.undo_frozen_edits(lambda name: convert_to_tensor(base[name]))
 
     def start_report(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
@@ -379,7 +384,7 @@ class Merger:
             step_count += self._step_count
         blocks = trained_blocks.union(kept.blocks)
         names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
-        base = self.base.tensors or UnchangedArrays(session.binding.schema, self.base, names)
+        base = self._open_base()
         progress = add_trained_blocks(
             kept.build_progress(self.base.id, self._select_values(blocks, is_live), {}),
             trained_blocks,
@@ -394,6 +399,11 @@ class Merger:
                 log_drop(self._copied_blocks.intersection(blocks, error.blocks), str(error))
                 blocks -= self._copied_blocks.intersection(error.blocks)
         return select_blocks(progress, blocks, session.binding.schema)
+
+    def _open_base(self) -> Arrays:
+        """After a snapshot, only its file has the base."""
+        schema = self._session.binding.schema
+        return self.base.tensors or UnchangedArrays(schema, self.base, schema.tensors)
 
     def _select_values(self, blocks: Collection[str], is_live: bool) -> dict[str, Tensor]:
         kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)

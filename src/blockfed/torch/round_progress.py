@@ -52,6 +52,11 @@ class RoundProgress:
     def replace_progress(self, progress: SavedProgress | None) -> None:
         self._saved, self._resumption = progress, None
 
+    def copy_progress(self) -> None:
+        """Call it before the next load, if `replace_progress` got the module's own tensors."""
+        if self._saved:
+            self._saved = self._saved._replace(values=self._copy_values(self._saved.values))
+
     def record_offer(
         self, submission: Submission, offered: SavedProgress, omitted: SavedProgress | None
     ) -> None:

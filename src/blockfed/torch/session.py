@@ -28,6 +28,7 @@ from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelection, BlockSelector
 from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.evidence import ReferenceReader
+from blockfed.torch.frozen_parameters import FrozenParameterLog
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.private_history import PrivateHistory
@@ -36,6 +37,7 @@ from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.ranks import find_process_group, validate_process_group
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
+from blockfed.torch.weight_copies import copy_tensors
 
 SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
 
@@ -108,6 +110,7 @@ class SiteSession:
         self._log_omitted_blocks("the module lacks the appended blocks %s")
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
+        self._frozen_log: FrozenParameterLog | None = None
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
@@ -119,6 +122,10 @@ class SiteSession:
     @property
     def trainable_blocks(self) -> set[str]:
         return (self.binding.shared_blocks & self.binding.permitted_blocks) - self.frozen_blocks
+
+    def record_frozen_values(self) -> None:
+        if self._frozen_log:
+            self._frozen_log.record_step()
 
     def record_private_step(self) -> None:
         self._private_history.record_step(self.binding.private_tensors.values())
@@ -222,6 +229,16 @@ class SiteSession:
         """Load `version` into the module, except for the tensors that `progress` replaces."""
         with self.revert_check.record_load(self.binding, version):
             self.binding.load_version({**version.tensors, **(progress or {})})
+        self._frozen_log = FrozenParameterLog(self.binding, version)
+
+    def undo_frozen_edits(self, read_reference: ReferenceReader) -> None:
+        """Call it after an interruption between steps. `read_reference` gives the last load."""
+        if names := self._frozen_log.list_edited_names() if self._frozen_log else []:
+            message = "the frozen parameters %s changed after the last step, so they are reset"
+            logger.warning(message, format_names(names))
+            sources = {name: read_reference(name) for name in names}
+            copy_tensors(sources, self.binding.tensors, self.binding.model)
+            self.revert_check.record_progress({self.binding.schema.tensors[x].block for x in names})
 
     def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
         """Return the example count of each block that may train."""
