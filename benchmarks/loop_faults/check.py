@@ -69,6 +69,8 @@ class BlockHistory:
         event = self.steps[step]
         if self.block in event["limited"]:
             return "beyond a limit"
+        if self.block in event["frozen"]:  # a site learns of an unfreezing with its next version
+            return "freeze"
         offers = [x for x in self.updates if step in x["steps"].get(self.modality, ())]
         last = offers[-1] if offers else event  # the step's last known location
         later_updates = [x for x in self.updates if x["time"] > last["time"]]

@@ -104,7 +104,8 @@ class Site(logging.Handler):
             optimizer.step()
             for master, parameter in pairs:
                 parameter.data.copy_(master)
-            self.record_event("step", base=loop.base_version, limited=sorted(loop.limited_blocks))
+            blocks = {"limited": sorted(loop.limited_blocks), "frozen": sorted(loop.frozen_blocks)}
+            self.record_event("step", base=loop.base_version, **blocks)
             self.step += 1
 
         if self.random.random() < 0.6:

@@ -80,6 +80,32 @@ def test_exception_keeps_the_last_merge(federation, fails_in_evaluation):
     assert commit_saved_progress(federation, site_directory, 4) == ([1, 1, 0.5, 0], [1, 1, 1, 0])
 
 
+def test_nan_after_the_snapshot_keeps_its_held_blocks(federation):
+    model, site_directory = StepModel(), federation.enroll_site()
+    with join_site(model, site_directory) as site:
+        train_steps(site, model, range(3))
+        model.common.data[3] = torch.nan
+    federation.commit_updates()
+
+    assert commit_saved_progress(federation, site_directory, 3) == ([1, 1, 0], [1, 1, 0])
+
+
+def test_job_without_a_thread_for_its_update_saves_the_training(federation, monkeypatch):
+    """Python 3.12.0 to 3.12.2 start no thread at the interpreter's exit."""
+
+    def refuse_thread(_):
+        raise RuntimeError("can't create new thread at interpreter shutdown")
+
+    model, site_directory = StepModel(), federation.enroll_site()
+    with contextlib.suppress(SystemExit), join_site(model, site_directory) as site:
+        train_steps(site, model, [0])
+        monkeypatch.setattr("blockfed.torch.outbox_write.run_in_background", refuse_thread)
+        sys.exit(0)
+    monkeypatch.undo()
+
+    assert commit_saved_progress(federation, site_directory, 2) == ([1, 0], [1, 0])
+
+
 def test_exception_in_a_round_keeps_held_progress_out_of_the_unsubmitted_file(federation):
     model, site_directory = StepModel(), federation.enroll_site()
     with contextlib.closing(join_federation(model, site_directory, timeout=TIMEOUT)) as loop:

@@ -378,6 +378,9 @@ class TrainingRound:
             self._limiter.examples.list_block_counts(),
             resumption.step_count - kept.step_count + self._steps.step_count,
         )
+        if progress.has_nan_values:
+            logger.warning("the round's training is dropped: it has NaN values")
+            return
         schema = session.binding.schema
         self._loop_progress.replace_progress(add_omitted_blocks(progress, omitted, schema))
         if ambiguous_blocks:
@@ -429,6 +432,8 @@ def _close_when_final(client: Client, timeout: float | None) -> None:
     if sys.is_finalizing():
         return  # The client's thread no longer runs, so joining it would never return.
     if client.pending_submissions:
-        threading.Thread(target=wait_and_close, name="blockfed-resend", daemon=True).start()
+        # Python 3.12.0 to 3.12.2 start no thread at exit, where the client's own hook persists.
+        with contextlib.suppress(RuntimeError):
+            threading.Thread(target=wait_and_close, name="blockfed-resend", daemon=True).start()
     else:
         client.close(timeout=timeout)

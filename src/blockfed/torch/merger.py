@@ -272,7 +272,11 @@ class Merger:
             seconds = (
                 EXIT_SILENCE_SECONDS if timeout is None else min(timeout, EXIT_SILENCE_SECONDS)
             )
-            self._save_blocks(self._build_progress(seconds, is_live=True))
+            progress = self._build_progress(seconds, is_live=True)
+            if progress and progress.has_nan_values:  # `save_snapshot` keeps the earlier values
+                self.log_dropped_steps("they have NaN values")
+                return
+            self._save_blocks(progress)
         elif self._unsent_progress:  # the last merge left nothing
             self._save_blocks(None)
         self._is_saved = True

@@ -62,7 +62,7 @@ class OutboxWrite:
         # After SIGKILL, the next job would resume trained blocks even if the update has counted.
         if store.has_trained_blocks:
             progress = add_omitted_blocks(offered, omitted, session.binding.schema)
-            if progress and not any(value.isnan().any() for value in progress.values.values()):
+            if progress and not progress.has_nan_values:
                 store.save_progress(progress)
             else:
                 store.delete_progress(omitted)

@@ -65,6 +65,10 @@ class SavedProgress(NamedTuple):
     def blocks(self) -> set[str]:
         return {*self.record.kept_blocks, *self.record.trained_blocks}
 
+    @property
+    def has_nan_values(self) -> bool:
+        return any(value.isnan().any() for value in self.values.values())
+
 
 class ProgressStore:
     """A job locks a file before it trains on its content, so that only one can submit that.

@@ -178,7 +178,7 @@ class SiteSession:
             store.delete_progress()
             return
         self._verify_privacy()
-        if any(value.isnan().any() for value in progress.values.values()):
+        if progress.has_nan_values:
             logger.warning("the training that has not counted yet is dropped: it has NaN values")
             return
         store.save_progress(progress)
