@@ -21,3 +21,6 @@ for each block, from the weights that really arrive, or a 64-bit ring. All membe
 0.3.0 site derives its scales itself, so it would exclude those sites. A lower capacity from the leader does not help a
 rare block beside a trunk that all 400 sites train. An error at the site was rejected: it cannot see the other weights,
 and real models have dead channels with tiny variances. None of these three was built.
+
+**Cost.** For 2 MiB, the correction took 11.4 to 17.6 ms of CPU time and the masking 1.8 to 2.9 ms, in three alternating
+runs on an overloaded machine. Larger deltas cost only a sample of 256 values.
