@@ -30,7 +30,7 @@ from blockfed.testing.history.events import OBSERVER, Accept, Failure, Fetch, Ou
 from blockfed.testing.history.probe import PRIVATE_BLOCK, PRIVATE_MARKER
 from blockfed.testing.record import Recorder, read_events
 from blockfed.torch import join_federation
-from blockfed.torch.held_blocks import KeptBlocks
+from blockfed.torch.resume import Resumption
 
 KILL_PROBABILITY = 0.05
 
@@ -64,7 +64,7 @@ class TorchSite(logging.Handler):
         self.private_values = self.model.get_parameter(f"{PRIVATE_BLOCK}.weight").data
 
     def emit(self, record):
-        if isinstance(error := record.args[-1], UpdateRefusedError):
+        if record.args and isinstance(error := record.args[-1], UpdateRefusedError):
             fields = {"refusal_reason": error.reason}
         elif "counted blocks" in record.msg:
             names = ("version_number", "counted_blocks", "held_blocks")
@@ -136,7 +136,7 @@ def run_site(directory, name):
     logger.addHandler(site)
     logger.setLevel(logging.INFO)
     # The checker identifies an update by its pattern, and kept progress would add an earlier one.
-    with mock.patch.object(KeptBlocks, "record_outcome"):
+    with mock.patch.object(Resumption, "_resume_blocks"):
         site.run_rounds()
 
 

@@ -7,6 +7,9 @@ steps at a limit of 4. After a pause, a continuous site took 10 to 17 further st
 
 **Fix.** Both loops mask steps, so an edit applies to the values at the limit. Paused time is subtracted. Only a step of the block's own parameters hides its edit.
 
+Two leads of the same test were reproduced and fixed: a block without modalities never reached its limit if its count was given by name and the
+steps by modality, and a buffer that each step replaces was not restored.
+
 **Still open.** If an optimizer cannot skip the block, an edit still sends the excess steps. Separating the two needs a copy of the block after every step, and a clip or
 a permutation of the overtrained values has no meaning for those at the limit.
 

@@ -13,6 +13,7 @@ from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
 from blockfed.torch.tensor_file import TensorFile
 from tests.support import wait_until
+from tests.torch_adapter.models import MultimodalModel, train_model
 from tests.torch_adapter.optimizers import create_schedule_free
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
 
@@ -422,3 +423,28 @@ def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(federatio
     federation.commit_updates()
 
     assert federation.fetch_values("common", 4) == [1, 1, 0, 7]
+
+
+def test_block_with_a_count_by_name_is_limited_by_a_modalitys_examples(federation, set_limits):
+    set_limits(common=1, rare=1)
+    model, counts = StepModel(), {"common": 8}
+    with join_continuously(model, federation.enroll_site(), counts, timeout=TIMEOUT) as site:
+        for index in range(2):
+            train_step(model, index)
+            site.finish_step(example_count={"rare": BATCH_SIZE})
+        assert site.limited_blocks == {"common"}
+
+
+def test_limit_restores_a_buffer_that_each_step_replaces(cluster, enroll_site):
+    cluster.operator.change_settings({KEYS[0]: 1}, TIMEOUT)
+    model, counts = MultimodalModel(), {"report": 16, "xray": 16}
+    layer = model.encoders["xray"][1]
+    for training_round in join_federation(model, enroll_site(), timeout=TIMEOUT):
+        for index in range(2):
+            train_model(model)
+            layer.running_mean = torch.full((8,), index + 1.0)
+            training_round.finish_step(counts, example_count=16)
+        training_round.submit(counts)
+        break
+
+    assert layer.running_mean.tolist() == [1] * 8

@@ -103,6 +103,7 @@ class TrainingLimiter:
         `unused_snapshot` takes the copies in place of a file. Until `start_round`, each capture in
         it must follow `restore_blocks` and include `limited_blocks`.
         """
+        self._session.bind_module()  # a forward pass may replace a buffer
         tensors = self._select_tensors(due_blocks)
         self._select_storage(tensors, unused_snapshot).write_tensors(tensors)
         self.examples.stop_counting(due_blocks)
@@ -142,6 +143,7 @@ class TrainingLimiter:
         session, blocks = self._session, self._exceeded_blocks
         if not blocks:
             return set()
+        session.bind_module()
         sources: list[Any] = [self._file or {}, self._snapshot.tensors if self._snapshot else {}]
         with session.revert_check.record_restore(session.binding, blocks):
             copy_tensors(ChainMap(*sources), self._select_tensors(blocks), session.binding.model)
@@ -207,6 +209,11 @@ class TrainingLimiter:
             key = min(block.modalities, key=sizes.__getitem__)
         else:
             key = max(sizes, key=sizes.__getitem__, default="")
+            if key not in seen:  # the sizes are by block, and the steps by modality
+                modalities = seen.keys() - list_explicit_blocks(schema, seen)
+                if not modalities & sizes.keys():
+                    seen_count = max((seen[name] for name in modalities), default=0)
+                    return seen_count / self._block_counts[block.name]
         return seen.get(key, 0) / (sizes.get(key) or math.inf)
 
 
