@@ -37,6 +37,7 @@ from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
 from blockfed.transport.stream import ConnectionLostError, TlsStream
 from blockfed.transport.tls import Credentials, get_server_name
 from blockfed.transport.upload_body import UploadBody
+from blockfed.transport.upload_progress import PROGRESS_HEADER
 from blockfed.transport.versioning import VERSION_QUERY, check_server_version
 
 MAX_REPLY_BYTES = 1 << 30
@@ -170,7 +171,8 @@ class HttpNetwork:
             is_sent = upload is None
             if upload and isinstance(head, h11.InformationalResponse):
                 is_sent = await upload.send_remainder(stream)
-                head = await read_head(stream, parser)
+                while isinstance(head, h11.InformationalResponse):
+                    head = await read_head(stream, parser)
             check_server_version(address, head)
             body = BodyReader(stream, head, on_end=lambda: None)
             if not (isinstance(head, h11.Response) and head.status_code == 200):
@@ -224,8 +226,9 @@ class HttpNetwork:
         policy: _SlotPolicy,
     ) -> tuple[TlsStream, h11.Connection, Head]:
         headers = [("Host", get_server_name(address))]
+        is_site = self.credentials.peer.role is Role.SITE
         if isinstance(content, UploadBody):
-            headers, message = headers + UPLOAD_HEADERS, b""
+            headers, message = headers + UPLOAD_HEADERS + [PROGRESS_HEADER] * is_site, b""
         else:
             headers, message = [*headers, ("Content-Length", str(len(content)))], content
         parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
@@ -236,7 +239,6 @@ class HttpNetwork:
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 await stream.write(head, message)
             # A node's frames may come from another connection, whose loss must not cause a retry.
-            is_site = self.credentials.peer.role is Role.SITE
             if isinstance(content, UploadBody) and is_site and self.has_long_path():
                 await content.send_start(stream)
             eviction = self.pool.allow_poll_eviction(stream, policy.reserved_seconds)

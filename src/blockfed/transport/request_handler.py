@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import nullcontext
 from functools import partial
 from http import HTTPStatus
 from typing import Any
@@ -16,6 +17,7 @@ from blockfed.transport.body import BodyReader, BodyWriter, read_head
 from blockfed.transport.scheduling import CALL_QUEUE
 from blockfed.transport.stream import TlsStream
 from blockfed.transport.tail_probing import restart_probing_on_drain
+from blockfed.transport.upload_progress import report_progress
 from blockfed.transport.versioning import VERSION_HEADER, check_caller_version
 
 logger = logging.getLogger(__name__)
@@ -120,9 +122,10 @@ class RequestHandler:
                 await self._send_frames(endpoint, handler(self._peer, request))
             return None
         reader = framing.BodyFrameReader(body, is_download=False)
-        reply = await handler(self._peer, request, *([reader] if is_upload else []))
-        while await reader.read_header():
-            pass
+        async with report_progress(self._stream, head) if is_upload else nullcontext():
+            reply = await handler(self._peer, request, *([reader] if is_upload else []))
+            while await reader.read_header():
+                pass
         if is_site_call:  # one commit ends the long polls of all sites
             await CALL_QUEUE.acquire_slot()
         return bytes(reply.encode())

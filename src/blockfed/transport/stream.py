@@ -6,6 +6,7 @@ TCP supplies the backpressure. One task may read while another writes.
 
 import asyncio
 import contextlib
+import math
 import socket
 import time
 from collections.abc import Callable
@@ -77,6 +78,7 @@ class TlsStream:
         self._turn_start_bytes = 0
         self._read_count = 0  # since the last wait
         self._handshake_size = 0
+        self._progressed_at = -math.inf
         configure_socket(connection)
 
     async def accept_handshake(self) -> None:
@@ -137,6 +139,18 @@ class TlsStream:
         """Wait, without a timeout, until a read would make progress."""
         if not self._plaintext:
             await self._extend_plaintext(None)
+
+    async def skip_prefix(self, prefix: bytes) -> bool:
+        """Wait, without a timeout, until it is known whether `prefix` is next. Consume it if so."""
+        while len(self._plaintext) < len(prefix) and prefix.startswith(self._plaintext):
+            await self._extend_plaintext(None)
+        if is_next := self._plaintext.startswith(prefix):
+            del self._plaintext[: len(prefix)]
+        return is_next
+
+    def restart_timeout(self) -> None:
+        """Record progress that the peer has reported, and that the socket does not show."""
+        self._progressed_at = self._loop.time()
 
     async def write(self, prefix: bytes = b"", payload: bytes | memoryview = b"") -> None:
         """Send `prefix` and `payload`. The prefix shares a system call with the payload's start."""
@@ -295,6 +309,8 @@ class TlsStream:
 
     def _extend_timeout(self, timeout: float) -> float:
         """Return what remains of `timeout` while the send buffer drains into a slow link."""
+        if (seconds := self._progressed_at + timeout - self._loop.time()) > 0:
+            return seconds
         statistics = self.read_statistics()
         if statistics and statistics.stalled_seconds < timeout / 2:
             return timeout - statistics.stalled_seconds

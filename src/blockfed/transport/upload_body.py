@@ -8,6 +8,7 @@ from blockfed.protocol.rpc import Frame
 from blockfed.transport import framing
 from blockfed.transport.body import BodyWriter
 from blockfed.transport.stream import ConnectionLostError, TlsStream
+from blockfed.transport.upload_progress import wait_for_reply
 
 START_BYTES = 256 << 10  # the frame that reaches this size is the last one of the start
 
@@ -38,7 +39,7 @@ class UploadBody:
     async def send_remainder(self, stream: TlsStream) -> bool:
         """Return whether all was sent. Otherwise the server has replied, or `stream` is broken."""
         if not (self._is_sent and self._writer and self._writer.stream is stream):
-            await run_until_first(self._send_frames(stream), stream.wait_for_data())
+            await run_until_first(self._send_frames(stream), wait_for_reply(stream))
         return self._is_sent
 
     async def _send_frames(self, stream: TlsStream) -> None:
