@@ -8,6 +8,8 @@ MAX_CONTRIBUTION_COUNT = 300_000
 MAX_SITE_COUNT = 10_000
 MAX_REPLACED_KEY_COUNT = 12_000  # a site has two for a day after its renewal
 MAX_CHUNK_COUNT = 200_000  # one etcd value, of at most 1.5 MiB, names every chunk's owner
+# A masked update's declaration, with the longest names, takes 0.6 kB of 1 MiB for each block.
+MAX_MASKED_BLOCK_COUNT = 1500
 # In one ledger, as JSON:
 MAX_METRIC_BYTES = 16 << 20
 MAX_EVALUATION_BYTES = 32 << 20

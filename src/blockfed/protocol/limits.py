@@ -21,6 +21,15 @@ WASTED_REQUEST_UNITS = 100  # for an invalid message, or a read of chunks that d
 MAX_PARALLEL_READS = 8
 
 
+def has_too_many_values(content: bytes) -> bool:
+    """Estimate by the commas of the JSON `content`. A string is one value, whatever it contains."""
+    if content.count(b",") < MAX_MESSAGE_VALUES:
+        return False
+    max_quote_count = 4 * MAX_MESSAGE_VALUES  # a key and a string for each value
+    parts = content.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', max_quote_count)
+    return len(parts) > max_quote_count or b"".join(parts[::2]).count(b",") >= MAX_MESSAGE_VALUES
+
+
 class RateLimiter:
     """One token bucket for each caller, which holds `burst` units and gains `rate` each second."""
 

@@ -22,6 +22,7 @@ from blockfed.protocol.limits import (
     REQUEST_UNIT_BYTES,
     REQUESTS_PER_SECOND,
     RateLimiter,
+    has_too_many_values,
 )
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
@@ -219,7 +220,7 @@ class Router:
         """Raise unless `content` is within the size and rate limits of `peer`."""
         if peer.is_external:
             self._limiter.acquire_units(peer, len(content) / REQUEST_UNIT_BYTES)
-            if content.count(b",") >= MAX_MESSAGE_VALUES:
+            if has_too_many_values(content):
                 detail = f"a message may have at most {MAX_MESSAGE_VALUES} values"
                 raise RequestError(ErrorCode.TOO_LARGE, detail)
 

@@ -6,19 +6,23 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
+
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import (
     DEFAULT_PLANNED_SITE_COUNT,
     MAX_CHUNK_COUNT,
     MAX_CONTRIBUTION_COUNT,
+    MAX_MASKED_BLOCK_COUNT,
     MAX_SITE_COUNT,
     find_capacity_fault,
 )
+from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.record import compute_digest
-from blockfed.model.schema import build_schema
+from blockfed.model.schema import TensorKind, build_schema
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
@@ -81,6 +85,8 @@ def initialize_federation(
         raise ConfigurationError(f"mask nodes need secure_aggregation.enabled in {config_path}")
     if is_masked and not (mask_nodes or local_mask_nodes):
         raise ConfigurationError("secure_aggregation.enabled needs the option --mask-node")
+    if is_masked:
+        _check_masked_model(layout, model, config.secure_aggregation.max_buffer_value)
 
     with create_directory_atomically(directory) as draft:
         first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
@@ -129,6 +135,23 @@ def write_worker_directory(
     node_directory = _write_node_files(directory, federation, config)
     write_record(node_directory / nodes.WORKER_FILE_NAME, config)
     return node_directory
+
+
+def _check_masked_model(layout: Layout, model: Checkpoint, max_buffer_value: float) -> None:
+    """Refuse a model of which no update could be accepted. No later command could repair it."""
+    if len(layout.blocks) > MAX_MASKED_BLOCK_COUNT:
+        raise ConfigurationError(
+            f"secure aggregation allows {MAX_MASKED_BLOCK_COUNT:,} shared blocks, and the model "
+            f"has {len(layout.blocks):,}; merge blocks"
+        )
+    buffer_chunks = (chunk for chunk in layout.chunks if chunk.kind is TensorKind.BUFFER)
+    for name in dict.fromkeys(piece.name for chunk in buffer_chunks for piece in chunk.slices):
+        magnitude = np.abs(model[name].astype(np.float64)).max(initial=0)
+        if max_buffer_value < magnitude <= MAX_INITIAL_BUFFER_VALUE:  # else it has its own error
+            raise ConfigurationError(
+                f"buffer {name!r} has a magnitude of {magnitude:g}, so every update of its block "
+                f"would be refused; raise secure_aggregation.max_buffer_value={max_buffer_value:g}"
+            )
 
 
 def _write_node_files(
