@@ -9,6 +9,7 @@ from blockfed.cli.options import JsonOption, SiteDirectoryArgument
 from blockfed.cli.output import print_json
 from blockfed.client.connection import CONNECTION_FILE_NAME
 from blockfed.errors import ConfigurationError
+from blockfed.model.text import escape_text
 from blockfed.site.dry_run import format_values
 from blockfed.site.egress_log import INITIAL_DIGEST, EgressLogError, LogLine, read_log
 
@@ -41,7 +42,7 @@ def show_egress_log(
         print_json({"record_count": record_count, "last_digest": digest, "lines": shown_lines})
         return
     for line in lines:
-        print(f"{line.number}. {_describe_line(line)}")
+        print(f"{line.number}. {escape_text(_describe_line(line))}")
     print(f"The hash chain is intact. Records: {record_count}. Last digest: {digest}")
 
 

@@ -8,6 +8,7 @@ import typer
 
 from blockfed.cli.commands import add_commands
 from blockfed.errors import EXPECTED_ERROR_STATUS, BlockfedError
+from blockfed.model.text import escape_text
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 
 app = typer.Typer(
@@ -42,5 +43,5 @@ def main() -> None:
     try:
         app(prog_name="blockfed")
     except (BlockfedError, OSError) as error:  # OSError includes TimeoutError
-        print(f"error: {error}", file=sys.stderr)
+        print(*map(escape_text, f"error: {error}".split("\n")), sep="\n", file=sys.stderr)
         sys.exit(EXPECTED_ERROR_STATUS)

@@ -14,6 +14,7 @@ from rich.console import Console
 from rich.table import Table
 
 from blockfed.client.progress import ProgressCallback
+from blockfed.model.text import escape_text
 
 _MONTHS = {"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"}
 _BOOLEANS = {"true", "false"}
@@ -36,7 +37,7 @@ def print_result(value: Any, text: str, as_json: bool) -> None:
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Lines break only between words, so a table with long names can exceed the console's width."""
-    cells = [list(map(str, row)) for row in rows]
+    headers, *cells = ([escape_text(str(cell)) for cell in row] for row in (headers, *rows))
     columns = list(zip(headers, *cells, strict=True))
     widths = [max(cell_len(word) for word in " ".join(c).split(" ")) for c in columns]
     padding = 2 * (len(headers) - 1)
@@ -70,6 +71,7 @@ def format_csv_cell(value: object) -> object:
     """Prefix text with an apostrophe if a spreadsheet could read it as another type."""
     if not isinstance(value, str):
         return value
+    value = escape_text(value)
     is_number_like = not (value[:1].isalpha() or value.startswith("{"))
     is_date_like = value[:3].lower() in _MONTHS and any(map(str.isdigit, value))
     return f"'{value}" if is_number_like or is_date_like or value.lower() in _BOOLEANS else value

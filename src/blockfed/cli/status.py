@@ -15,6 +15,7 @@ from blockfed.cli.options import (
 )
 from blockfed.cli.output import console, format_duration, print_json, print_table
 from blockfed.model.schema import format_names
+from blockfed.model.text import escape_text
 from blockfed.operator.operator import Operator
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.versioning import RELEASE
@@ -103,7 +104,7 @@ def _print_status(status: ClusterStatus) -> None:
         )
         print_table(("release", "sites", ""), rows)
     for alert in status.alerts:
-        console.print(f"ALERT: {alert}", style="red")
+        console.print(f"ALERT: {escape_text(alert)}", style="red")
 
 
 def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:

@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 from logging.handlers import QueueHandler, QueueListener
 from queue import SimpleQueue
 
+from blockfed.model.text import escape_text
+
 MAX_QUEUED_LINE_COUNT = 10_000
 
 
@@ -31,8 +33,7 @@ class JsonFormatter(logging.Formatter):
 
 class TerminalFormatter(logging.Formatter):
     def formatMessage(self, record: logging.LogRecord) -> str:  # noqa: N802
-        line = super().formatMessage(record)
-        return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in line)
+        return escape_text(super().formatMessage(record))
 
 
 def configure_logging(node_name: str) -> None:
