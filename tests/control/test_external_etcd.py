@@ -43,6 +43,7 @@ def test_a_federation_shares_an_existing_etcd_without_touching_its_keys(tmp_path
             guest.enroll_sites({"guest-site": []}, tmp_path / "guest-sites", timeout=60)
             assert guest.roll_back(0, timeout=60) == 1
             replica.kill()
+            write_record(directory / "replica.json", config)  # as `node reissue --host` writes it
             replica.start()
 
             assert guest.get_status(60).latest.number == 1

@@ -174,7 +174,7 @@ class Cluster:
             node.network,
             store,
             node.disk.directory,
-            attestation_key=b"simulated",
+            attestation_keys=[b"simulated"],
         )
         await node.service.run()
 

@@ -74,3 +74,16 @@ def test_other_encoding_names_the_remedy(tmp_path):
 
     with pytest.raises(ConfigurationError, match="save it as CSV UTF-8"):
         read_roster(tmp_path / "roster.csv", MODALITIES)
+
+
+@pytest.mark.parametrize("heading", ["Read only?", "Read-only (yes/no)"])
+def test_near_miss_of_read_only_is_an_error(heading):
+    with pytest.raises(ConfigurationError, match="is it `read_only`"):
+        parse_roster(f"name,modalities,{heading}\nlab,xray,yes", MODALITIES)
+
+
+def test_exported_list_does_not_invite_a_revoked_site():
+    text = "name,state,modalities,is_read_only\nthief,revoked,xray,no\nlab,enrolled,xray,yes"
+
+    expected = RosterEntry(name="lab", modalities=("xray",), is_read_only=True)
+    assert parse_roster(text, MODALITIES) == [expected]

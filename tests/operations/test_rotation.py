@@ -6,13 +6,14 @@ import os
 import shutil
 import subprocess
 from contextlib import closing
+from datetime import timedelta
 from unittest import mock
 
 import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.client.connection import read_site_connection
+from blockfed.client.connection import Connection, read_site_connection
 from blockfed.errors import BlockfedError
 from blockfed.operator.roster import RosterEntry
 from blockfed.operator.rotation import list_uninformed_sites
@@ -26,12 +27,15 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import GET_TIME, RENEW_CERTIFICATE, Certificate, SigningRequest
 from blockfed.protocol.rpc import Address, Empty, Peer, Role
 from blockfed.security import renewal
+from blockfed.security.authority import CertificateAuthority
 from blockfed.security.trust import read_generation, read_trusted_pems, store_authorities
 from blockfed.site.diagnosis import Diagnosis
+from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
 from blockfed.testing.ports import PortReservations
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
+from blockfed.transport.tls import Credentials
 from tests.cluster.federation import add_noise, write_inputs
 from tests.compatibility.previous_release import write_previous_release
 from tests.operations.harness import capture_error, run_as, run_command, start_cluster, submit_delta
@@ -190,8 +194,15 @@ def test_running_site_follows_every_replica_to_a_new_address(tmp_path):
 
 def test_mask_nodes_block_the_retirement_until_they_have_new_credentials(tmp_path):
     inputs = write_inputs(tmp_path, fusion="[secure_aggregation]\nenabled = true")
-    with LocalCluster(*inputs, tmp_path, 1, 1) as cluster:
+    with LocalCluster(*inputs, tmp_path, 1, 1) as cluster, closing(PortReservations()) as ports:
         operator, sites = cluster.operator, [cluster.enroll_site(name) for name in "abc"]
+        # As behind a gateway or a firewall, the operator has no route to the mask nodes.
+        connection = read_record(
+            path := operator.directory / "mask-credentials/connection.json", Connection
+        )
+        port = ports.reserve_port()
+        addresses = tuple(address.replace(port=port) for address in connection.replicas)
+        write_record(path, connection.replace(replicas=addresses))
         operator.rotate_authority(TIMEOUT_SECONDS)
         for site in sites:
             with Client(site) as client:
@@ -217,6 +228,35 @@ def test_mask_nodes_block_the_retirement_until_they_have_new_credentials(tmp_pat
 
         record = operator.get_record(cluster.close_round(TIMEOUT_SECONDS))
         assert record.manifest.blocks["fusion"].contributor_count == 3
+
+
+def test_unreachable_worker_blocks_the_retirement_until_it_is_revoked(tmp_path):
+    with start_cluster(tmp_path, replica_count=1) as cluster:
+        operator, worker = cluster.operator, cluster.workers[1]
+        worker.kill()
+        wait_until(lambda: operator.get_status(60).lost_workers, TIMEOUT_SECONDS)
+        operator.rotate_authority(TIMEOUT_SECONDS)
+        wait_until(lambda: list_outdated_names(operator) == [worker.name], TIMEOUT_SECONDS)
+        with pytest.raises(BlockfedError, match="'worker-1' would be locked out"):
+            operator.retire_authority(TIMEOUT_SECONDS)
+
+        run_command(cluster, "node", "revoke", worker.directory)
+        operator.retire_authority(TIMEOUT_SECONDS)
+
+
+def test_renewal_during_an_outage_reaches_the_audit_log(tmp_path, monkeypatch):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        directory, (replica,) = cluster.federation_directory, cluster.replicas
+        replica.kill()
+        with monkeypatch.context() as patch:  # a certificate that is due for renewal
+            patch.setattr("blockfed.security.authority.CERTIFICATE_VALIDITY", timedelta(days=9))
+            authority = CertificateAuthority(directory / "authority")
+            authority.issue_credentials(Credentials(directory).peer, directory)
+        run_command(cluster, "status", "--timeout=1", expected_status=2)
+        replica.start()
+
+        serial_number = Credentials(directory).certificate.serial_number
+        assert f"{serial_number:x}" in run_command(cluster, "audit", "certificates", "--json")
 
 
 def test_worker_never_asks_a_follower_to_relay_its_renewal():

@@ -10,7 +10,7 @@ from cryptography.x509.verification import PolicyBuilder, Store, VerificationErr
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority, generate_credential_id
-from blockfed.transport.tls import Credentials
+from blockfed.transport.tls import Credentials, identify_caller
 
 
 @pytest.fixture
@@ -85,3 +85,23 @@ def test_only_a_role_that_cannot_renew_is_valid_as_long_as_the_authority(tmp_pat
     authority_expiry = x509.load_pem_x509_certificate(authority.certificate_pem).not_valid_after_utc
     expiry = Credentials(tmp_path / "peer").certificate.not_valid_after_utc
     assert (expiry >= authority_expiry) == (role in (Role.MONITOR, Role.MASK))
+
+
+@pytest.mark.parametrize("name", ["\u0436" * 40, "\u75c5" * 25])
+def test_name_may_exceed_the_bytes_of_a_common_name(tmp_path, name):
+    peer = Peer(Role.SITE, "st-anne", "id")
+
+    CertificateAuthority.create(tmp_path / "long", name).issue_credentials(peer, tmp_path / "peer")
+
+    assert Credentials(tmp_path / "peer").peer == peer
+
+
+def test_renewal_by_a_late_clock_does_not_shorten_the_validity(tmp_path, authority):
+    authority.issue_credentials(Peer(Role.SITE, "a", "id"), tmp_path / "peer")
+    old = Credentials(tmp_path / "peer").certificate
+
+    with mock.patch("blockfed.security.authority.datetime", wraps=datetime) as clock:
+        clock.now.return_value = datetime.now(UTC) - timedelta(days=900)
+        pem = authority.sign_replacement(identify_caller(old), old.public_key())
+
+    assert x509.load_pem_x509_certificate(pem).not_valid_after_utc >= old.not_valid_after_utc

@@ -13,6 +13,8 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.client.connection import open_network
+from blockfed.client.directory_watcher import watch_directory
+from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Role
@@ -33,9 +35,13 @@ def show_dashboard(
 
     async def serve_dashboard() -> None:
         network, connection = open_network(directory)
-        async with network, Forwarder(network, connection.replicas).serve_dashboard(port) as url:
+        forwarder = Forwarder(network, connection.replicas)
+        async with network, forwarder.serve_dashboard(port) as url:
             print(f"Open this link, which works once: {url}", flush=True)
-            await wait_for_shutdown()
+            await run_until_first(
+                wait_for_shutdown(),
+                watch_directory(network.credentials, lambda c: forwarder.move_replicas(c.replicas)),
+            )
 
     asyncio.run(serve_dashboard())
 

@@ -2,6 +2,7 @@
 
 import csv
 import sys
+import tempfile
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -69,11 +70,13 @@ def create_invitations(
     with Operator(directory) as operator:
         registry = operator.get_registry(timeout)
         if roster:
-            entries = _select_new_entries(read_roster(roster, registry.modalities), registry)
+            names = [site.name for site in registry.sites]
+            entries = _select_new_entries(read_roster(roster, registry.modalities, names), registry)
         else:
             entry = _build_single_entry(str(name), modalities, weight_multiplier, registry)
             entries = [entry.replace(is_read_only=bool(is_read_only))]
-        create_directory(output_directory)
+        # A roster does not invite a site twice, so its token must be writable.
+        tempfile.TemporaryFile(dir=create_directory(output_directory)).close()
         for site, token in invite_sites(operator, entries, timedelta(valid_days), timeout):
             paths[site] = output_directory / f"{site}.token"
             write_file_durably(paths[site], f"{token}\n".encode())
@@ -159,17 +162,22 @@ def _build_single_entry(
 
 
 def _select_new_entries(entries: Sequence[RosterEntry], registry: Registry) -> list[RosterEntry]:
-    """A roster never invalidates a token that was sent, and never readmits a revoked site."""
-    sites = {site.name: site for site in registry.sites if not is_invitation_expired(site)}
+    """A roster never changes a site, invalidates a token, or readmits a revoked site."""
+    sites, new_entries = {site.name: site for site in registry.sites}, []
     for entry in entries:
-        if site := sites.get(entry.name):
-            is_equal = set(site.modalities) == set(entry.modalities) and (
-                site.weight_multiplier == entry.weight_multiplier
-                and site.is_read_only == entry.is_read_only
-            )
-            note = "" if is_equal else "; its row differs, so apply it with `blockfed site update`"
+        if (site := sites.get(entry.name)) is None:
+            new_entries.append(entry)
+            continue
+        stored_entry = RosterEntry(**site.model_dump(include=set(RosterEntry.model_fields)))
+        is_equal = entry == stored_entry.replace(modalities=tuple(sorted(set(site.modalities))))
+        note = "" if is_equal else "; its row differs, so apply it with `blockfed site update`"
+        if not is_invitation_expired(site):
             print(f"Skipped {site.name}, which is {site.state}{note}.", file=sys.stderr)
-    return [entry for entry in entries if entry.name not in sites]
+            continue
+        new_entries.append(stored_entry)
+        if note:
+            print(f"The new token of {site.name} keeps its settings{note}.", file=sys.stderr)
+    return new_entries
 
 
 def _format_row(site: SiteRecord) -> tuple[str, ...]:

@@ -70,6 +70,7 @@ def reissue_node(
     if changed_paths:
         print("These files name the new address. Copy them to their nodes and restart those first:")
         print("\n".join(f"  {path}" for path in changed_paths))
+        print("They lack any setting that you changed on a machine only; add it to them first.")
         print(
             "Once it runs, tell the sites with `blockfed node announce`. A site that misses the "
             "move of every replica needs the new connection.json."

@@ -11,7 +11,8 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from blockfed.client.announcements import AnnouncementFollower
-from blockfed.client.connection import open_network
+from blockfed.client.connection import Connection, open_network
+from blockfed.client.directory_watcher import watch_directory
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import BlockfedError
 from blockfed.security.renewal import Renewer, request_certificate
@@ -105,6 +106,11 @@ class Session:
             return "a callback such as on_progress cannot call the client that runs it"
         return None
 
+    def _adopt_connection(self, connection: Connection) -> None:
+        if connection.replicas != self.connection.replicas:
+            self.connection = connection
+            self._leader.move_replicas(connection.replicas)
+
     def _describe_wait(self) -> str | None:
         return None
 
@@ -137,6 +143,10 @@ class Session:
         asyncio.get_running_loop().set_default_executor(ThreadPool())
         async with self._network:
             tasks = [asyncio.create_task(job.run()) for job in (self._renewer, self._follower)]
+            watcher = watch_directory(
+                self._network.credentials, self._adopt_connection, self._renewer.request_check
+            )
+            tasks.append(asyncio.create_task(watcher))
             started.set_result(asyncio.get_running_loop())
             await self._stop_requested.wait()
             await self._stop_background_work()

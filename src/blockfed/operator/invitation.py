@@ -7,14 +7,11 @@ from datetime import timedelta
 from blockfed.client.connection import read_site_connection
 from blockfed.client.token import Invitation, encode_token
 from blockfed.errors import ConfigurationError
+from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry
 from blockfed.operator.session import OperatorSession
-from blockfed.protocol.membership import (
-    ADD_SITES,
-    SiteRecord,
-    SiteState,
-    split_site_batches,
-)
+from blockfed.protocol.announcements import ReplicaAddresses
+from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
@@ -41,19 +38,21 @@ def invite_sites(
         operator.check_feature_level("a read-only site", timeout)
     authority = CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
     connection = read_site_connection(operator.directory)
-    sites = (
+    has_announcements = operator.get_status(timeout).feature_level >= 2
+    digest = ReplicaAddresses(addresses=connection.replicas).digest if has_announcements else ""
+    sites = [
         SiteRecord(
             **entry.model_dump(),
             credential_id=generate_credential_id(),
             state=SiteState.INVITED,
             authority_generation=authority.generation,
+            replicas_digest=digest,
             invitation_expires_at=time.time() + validity.total_seconds(),
         )
         for entry in entries
-    )
-    for batch in split_site_batches(sites):
-        operator.call(ADD_SITES, batch, timeout)
-        for site in batch.sites:
+    ]
+    for batch in register_sites(operator, sites, timeout):
+        for site in batch:
             key, peer = generate_private_key(), Peer(Role.INVITEE, site.name, site.credential_id)
             certificate_pem = authority.sign_public_key(peer, key.public_key(), validity)
             invitation = Invitation(

@@ -1,6 +1,8 @@
 """The operator's client."""
 
+import asyncio
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
@@ -25,6 +27,7 @@ from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, wr
 from blockfed.operator.evaluations import EvaluationTable
 from blockfed.operator.extension import extend_model
 from blockfed.operator.model_card import ModelCard, build_model_card
+from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry, build_entry
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol import membership, operators
@@ -38,7 +41,7 @@ from blockfed.protocol.control import (
     PinRequest,
     SettingsChange,
 )
-from blockfed.protocol.membership import ADD_SITES, SiteRecord, split_site_batches
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.operators import (
     Progress,
     RollbackRequest,
@@ -50,9 +53,11 @@ from blockfed.security.authority import (
     CertificateAuthority,
     generate_credential_id,
 )
-from blockfed.security.renewal import report_renewal
+from blockfed.security.self_renewals import report_renewals, store_renewal
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
+
+REPORT_TIMEOUT_SECONDS = 30
 
 
 class Operator(OperatorSession):
@@ -74,6 +79,12 @@ class Operator(OperatorSession):
 
     def list_actions(self, timeout: float | None = None) -> list[Action]:
         """Return the whole audit log, oldest first."""
+
+        async def report_own_renewals() -> None:
+            async with self._renewer.lock:
+                await report_renewals(self._leader, [self.directory])
+
+        self.run_coroutine(report_own_renewals(), timeout)
         return audit.list_actions(self, timeout)
 
     def list_certificate_actions(self, timeout: float | None = None) -> list[Action]:
@@ -316,9 +327,8 @@ class Operator(OperatorSession):
             ]
         except ValidationError as error:
             raise ConfigurationError(f"invalid site: {describe_validation_error(error)}") from None
-        for batch in split_site_batches(records):
-            self.call(ADD_SITES, batch, timeout)
-            for site in batch.sites:
+        for batch in register_sites(self, records, timeout):
+            for site in batch:
                 peer = Peer(Role.SITE, site.name, site.credential_id)
                 authority.issue_credentials(peer, output_directory / site.name)
                 write_record(output_directory / site.name / CONNECTION_FILE_NAME, self.connection)
@@ -334,7 +344,10 @@ class Operator(OperatorSession):
 
     async def _report_renewal(self, directory: Path) -> None:
         if (directory / AUTHORITY_DIRECTORY_NAME).exists():
-            await report_renewal(self._leader, directory)
+            store_renewal(directory)
+            with suppress(TimeoutError):  # `list_actions` repeats the report
+                async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
+                    await report_renewals(self._leader, [directory])
 
     async def _poll_progress(self, endpoint: Call[Request, Progress], request: Request) -> int:
         while (number := (await self._leader.call(endpoint, request)).number) is None:

@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from pydantic import ValidationError
@@ -11,7 +11,7 @@ from pydantic import ValidationError
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.record import Name, Record, describe_validation_error
-from blockfed.protocol.membership import WeightMultiplier
+from blockfed.protocol.membership import SiteState, WeightMultiplier
 
 MAX_ROSTER_BYTES = 16 << 20
 MAX_COLUMN_COUNT = 1000
@@ -26,6 +26,7 @@ FIELDS_BY_HEADING = {
     "multiplier": "weight_multiplier",
     "weight": "weight_multiplier",
     "readonly": "is_read_only",
+    "isreadonly": "is_read_only",
 }
 BOOLEANS = {"yes": True, "true": True, "1": True, "no": False, "false": False, "0": False}
 NAME_RULE = "1 to 64 ASCII letters, digits, '.', '_' or '-', starting with a letter or a digit"
@@ -40,21 +41,30 @@ class RosterEntry(Record):
     is_read_only: bool = False
 
 
-def read_roster(path: Path, known_modalities: Sequence[str]) -> list[RosterEntry]:
+def read_roster(
+    path: Path, known_modalities: Sequence[str], site_names: Iterable[str] = ()
+) -> list[RosterEntry]:
     try:
         if path.stat().st_size > MAX_ROSTER_BYTES:
             raise ConfigurationError(f"a roster has at most {MAX_ROSTER_BYTES} bytes")
-        return parse_roster(path.read_text("utf-8-sig"), known_modalities)
+        return parse_roster(path.read_text("utf-8-sig"), known_modalities, site_names)
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} is not UTF-8 ({error}); save it as CSV UTF-8") from None
     except (ConfigurationError, OSError) as error:
         raise ConfigurationError(f"{path}: {error}") from None
 
 
-def parse_roster(text: str, known_modalities: Sequence[str]) -> list[RosterEntry]:
-    """Return one entry for each row below the header. Other columns are ignored."""
+def parse_roster(
+    text: str, known_modalities: Sequence[str], site_names: Iterable[str] = ()
+) -> list[RosterEntry]:
+    """Return one entry for each row below the header, unless its `state` is `revoked`.
+
+    Other columns are ignored. `site_names` are the federation's existing sites.
+    """
+    spellings = {name.lower(): name for name in site_names}
     delimiter, header, rows = _find_header(text)
     column_indexes = _index_columns(header)
+    state_indexes = [i for i, cell in enumerate(header) if _normalize_heading(cell) == "state"]
     entries: dict[str, RosterEntry] = {}  # by lowercase name
     for line_number, cells in rows:
         if not any(cells) or cells == header:
@@ -64,10 +74,13 @@ def parse_roster(text: str, known_modalities: Sequence[str]) -> list[RosterEntry
                 detail = f"{len(cells)} cells under {len(header)} headings"
                 raise ConfigurationError(f"{detail}; quote a cell that contains the separator")
             cells += [""] * (len(header) - len(cells))
+            if any(cells[index].lower() == SiteState.REVOKED for index in state_indexes):
+                continue
             values = {field: cells[index] for field, index in column_indexes.items()}
             entry = _parse_row(values, delimiter, known_modalities)
             if entries.setdefault(entry.name.lower(), entry) is not entry:
                 raise ConfigurationError(f"site {entry.name!r} is listed twice")
+            check_letter_case(entry.name, spellings)
             if len(entries) > MAX_SITE_COUNT:
                 raise ConfigurationError(f"a roster has at most {MAX_SITE_COUNT} sites")
         except ConfigurationError as error:
@@ -75,6 +88,12 @@ def parse_roster(text: str, known_modalities: Sequence[str]) -> list[RosterEntry
     if not entries:
         raise ConfigurationError("there is no site below the header")
     return list(entries.values())
+
+
+def check_letter_case(name: str, spellings: dict[str, str]) -> None:
+    """Add `name` to `spellings`, which has each site's name by its lowercase form, or raise."""
+    if (other := spellings.setdefault(name.lower(), name)) != name:
+        raise ConfigurationError(f"site {name!r} differs from site {other!r} only in letter case")
 
 
 def build_entry(name: str, modalities: Sequence[str], weight_multiplier: object) -> RosterEntry:
@@ -159,6 +178,8 @@ def _index_columns(header: list[str]) -> dict[str, int]:
         elif re.search("weig|wieg|multip", heading.lower()):
             # Ignoring this column would silently give every site the default weight.
             raise ConfigurationError(f"unknown heading {heading!r}; is it `weight_multiplier`?")
+        elif "readonly" in _normalize_heading(heading):  # likewise, every site could train
+            raise ConfigurationError(f"unknown heading {heading!r}; is it `read_only`?")
     return indexes
 
 

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from cryptography import x509
+
 from blockfed.client.connection import (
     CONNECTION_FILE_NAME,
     MASK_CREDENTIALS_DIRECTORY_NAME,
@@ -14,6 +16,7 @@ from blockfed.operator.invitation import is_invitation_expired
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.announcements import (
     GET_ANNOUNCEMENT,
+    GET_MASK_CERTIFICATES,
     LIST_AUTHORITY_KEYS,
     SET_ANNOUNCEMENT,
     Announcement,
@@ -34,6 +37,8 @@ from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import read_record
 from blockfed.transport.tls import CA_FILE_NAME, Credentials, read_certificates
 
+LOST_WORKER_REMEDY = "it does not answer; wait for it, or run `blockfed node revoke`"
+
 
 @dataclass(frozen=True)
 class AuthorityStatus:
@@ -46,11 +51,14 @@ class AuthorityStatus:
 def get_authority_status(operator: OperatorSession, timeout: float | None) -> AuthorityStatus:
     authority = _load_current_authority(operator, timeout)
     certificate, *previous = read_certificates(authority.directory / CA_FILE_NAME)
-    workers = (worker.address for worker in operator.get_status(timeout).workers)
-    nodes = {}
-    for address in (*operator.connection.replicas, *workers, *_list_mask_nodes(operator)):
+    status, mask_nodes = operator.get_status(timeout), _list_mask_nodes(operator)
+    workers = (worker.address for worker in status.workers)
+    nodes = dict.fromkeys(status.lost_workers, LOST_WORKER_REMEDY)
+    reported = _fetch_mask_certificates(operator, timeout) if mask_nodes else {}
+    for address in (*operator.connection.replicas, *workers, *mask_nodes):
         try:
-            if not is_issued_by(operator.fetch_server_certificate(address), certificate):
+            presented = reported.get(address.node) or operator.fetch_server_certificate(address)
+            if not is_issued_by(presented, certificate):
                 nodes[str(address)] = "its certificate is of an earlier generation"
         except RequestError as error:
             nodes[str(address)] = error.detail
@@ -122,7 +130,8 @@ def _distribute_key(
 
     The key is never sent over a connection that the old key authenticates.
     """
-    path = authority.prepare_successor()
+    is_supported = operator.get_status(timeout).feature_level >= 3  # by every replica
+    path = authority.prepare_successor(replaces_etcd_authority=is_supported)
     for directory in operator.directory.glob(f"{NODES_DIRECTORY_NAME}/*/{path.parent.name}"):
         write_file_durably(directory / path.name, path.read_bytes())
     pem, names = encode_certificates(read_certificates(path)[:1]).decode(), []
@@ -154,3 +163,14 @@ def _list_admitted_sites(operator: OperatorSession, timeout: float | None) -> li
 def _list_mask_nodes(operator: OperatorSession) -> tuple[Address, ...]:
     path = operator.directory / MASK_CREDENTIALS_DIRECTORY_NAME / CONNECTION_FILE_NAME
     return read_record(path, Connection).replicas if path.exists() else ()
+
+
+def _fetch_mask_certificates(
+    operator: OperatorSession, timeout: float | None
+) -> dict[str, x509.Certificate]:
+    """Ask a replica, because neither the gateway nor the firewall lets an operator reach them."""
+    try:
+        pems = operator.call(GET_MASK_CERTIFICATES, Empty(), timeout).certificate_pems
+    except RequestError:  # the replica has an earlier release
+        return {}
+    return {name: x509.load_pem_x509_certificate(pem.encode()) for name, pem in pems.items()}

@@ -6,10 +6,12 @@ from collections.abc import Sequence
 from cryptography import x509
 
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
+from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import Summaries
+from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import membership, operators
@@ -56,9 +58,8 @@ class OperatorSession(VersionReader):
         """Use the addresses that `blockfed node reissue` has written since this session began."""
 
         async def move_replicas() -> None:
-            self._leader.move_replicas(self.connection.replicas)
+            self._adopt_connection(read_record(self.directory / CONNECTION_FILE_NAME, Connection))
 
-        self.connection = read_record(self.directory / CONNECTION_FILE_NAME, Connection)
         self.run_coroutine(move_replicas(), None)
 
     def download_chunks(
@@ -103,6 +104,9 @@ class OperatorSession(VersionReader):
     def get_registry(self, timeout: float | None = None) -> membership.Registry:
         """Return the invited, enrolled and revoked sites, and the model's modalities."""
         return self.call(membership.LIST_SITES, Empty(), timeout)
+
+    def fetch_layout(self, timeout: float | None = None) -> Layout:
+        return self.run_coroutine(fetch_profile(self._leader), timeout).layout
 
     def check_feature_level(self, feature: str, timeout: float | None = None) -> None:
         if self.get_status(timeout).feature_level < 2:

@@ -51,6 +51,10 @@ class KeyList(Record):
     certificate_pems: tuple[str, ...]  # of the authorities whose keys a replica has
 
 
+class MaskCertificates(Record):
+    certificate_pems: dict[str, str]  # by name, of the mask nodes that a replica reaches
+
+
 class SelfRenewal(Record):
     subject: str
     serial_number: str
@@ -66,3 +70,7 @@ REPORT_ADOPTION = Call("/v1/adoption", {Role.SITE}, Adoption, Empty, max_request
 REPORT_RENEWAL = Call("/v1/self-renewal", {Role.REPLICA, Role.OPERATOR}, SelfRenewal, Empty)
 # Served by every replica.
 LIST_AUTHORITY_KEYS = Call("/v1/operator/authorities", {Role.OPERATOR}, Empty, KeyList)
+# From release 0.3.1.
+GET_MASK_CERTIFICATES = Call(
+    "/v1/operator/mask-certificates", {Role.OPERATOR}, Empty, MaskCertificates
+)

@@ -2,6 +2,7 @@
 
 import hmac
 import ipaddress
+import re
 import secrets
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
@@ -29,6 +30,9 @@ from blockfed.transport.tls import (
 AUTHORITY_DIRECTORY_NAME = "authority"
 CA_KEY_FILE_NAME = "ca-key.pem"
 SUCCESSOR_FILE_NAME = "generation-{}.pem"
+# In a generation's file, this prefixes the PEM labels of etcd's authority. Other readers skip them.
+ETCD_LABEL = b"ETCD "
+MAX_COMMON_NAME_BYTES = 64
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 AUTHORITY_VALIDITY = timedelta(days=20 * 365)
 CERTIFICATE_VALIDITY = timedelta(days=2 * 365)
@@ -117,7 +121,7 @@ class CertificateAuthority:
         paths = self.directory.glob(SUCCESSOR_FILE_NAME.format("*"))
         return {encode_certificates(read_certificates(path)[:1]).decode(): path for path in paths}
 
-    def prepare_successor(self) -> Path:
+    def prepare_successor(self, *, replaces_etcd_authority: bool = False) -> Path:
         """Return the next generation's file, which is created once. It does not sign yet."""
         path = self.directory / SUCCESSOR_FILE_NAME.format(self.generation + 1)
         if not path.exists():
@@ -130,6 +134,9 @@ class CertificateAuthority:
                 self._finish_certificate(builder, signer) for signer in (key, self._key)
             )
             chain_pem = encode_certificates([*certificates, *self._links])
+            if replaces_etcd_authority:
+                etcd_pem = b"".join(_generate_authority(f"etcd {self.generation + 1}"))
+                chain_pem += re.sub(rb"(-----(?:BEGIN|END) )", rb"\1" + ETCD_LABEL, etcd_pem)
             write_file_durably(path, encode_private_key(key) + chain_pem)
         return path
 
@@ -138,18 +145,23 @@ class CertificateAuthority:
         """Create a self-signed authority. An existing one is never overwritten."""
         if (directory / CA_KEY_FILE_NAME).exists():
             raise ConfigurationError(f"{directory} already contains a certificate authority")
-        key = generate_private_key()
-        subject = _build_common_name(name)
-        certificate = (
-            _start_certificate(subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True)
-            .issuer_name(subject)
-            .not_valid_before(_get_backdated_time())
-            .sign(key, hashes.SHA256())
-        )
-        certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
+        return cls.write_files(directory, *_generate_authority(name))
+
+    @classmethod
+    def write_files(cls, directory: Path, key_pem: bytes, certificate_pem: bytes) -> Self:
         write_file_durably(create_directory(directory) / CA_FILE_NAME, certificate_pem)
-        write_file_durably(directory / CA_KEY_FILE_NAME, encode_private_key(key))
+        write_file_durably(directory / CA_KEY_FILE_NAME, key_pem)
         return cls(directory)
+
+    def read_etcd_authority(self, generation: int) -> tuple[bytes, bytes] | None:
+        """Return the PEM key and certificate for etcd that `generation` introduces, if any."""
+        path = self.directory / SUCCESSOR_FILE_NAME.format(generation)
+        pattern = rb"-----BEGIN %b.*?-----END [A-Z ]+-----" % ETCD_LABEL
+        blocks = re.findall(pattern, path.read_bytes(), re.DOTALL) if path.exists() else []
+        if not blocks:
+            return None
+        key_pem, certificate_pem = (b.replace(b" " + ETCD_LABEL, b" ") + b"\n" for b in blocks)
+        return key_pem, certificate_pem
 
     def copy_to(self, directory: Path) -> None:
         create_directory(directory)
@@ -178,6 +190,11 @@ class CertificateAuthority:
         server_names = [x509.DNSName(get_wildcard_name(peer.name))] if is_server else []
         return self._sign_certificate(build_subject(peer), public_key, server_names, validity)
 
+    def sign_replacement(self, peer: Peer, public_key: CertificatePublicKeyTypes) -> bytes:
+        """Return a certificate that expires no earlier than `peer`'s, even if the clock is late."""
+        remaining = datetime.fromtimestamp(peer.expires_at, UTC) - datetime.now(UTC)
+        return self.sign_public_key(peer, public_key, max(remaining, CERTIFICATE_VALIDITY))
+
     def issue_credentials(self, peer: Peer, directory: Path) -> None:
         """Write a credentials directory for `peer`, with a new key."""
         key = generate_private_key()
@@ -185,13 +202,15 @@ class CertificateAuthority:
             directory, self.certificate_pem, key, self.sign_public_key(peer, key.public_key())
         )
 
-    def issue_etcd_credentials(self, name: str, hosts: Sequence[str], directory: Path) -> None:
+    def issue_etcd_credentials(
+        self, name: str, hosts: Sequence[str], directory: Path, trusted_pem: bytes | None = None
+    ) -> None:
         """Write a credentials directory for an etcd member on `hosts` and on loopback."""
         key = generate_private_key()
         unique_hosts = dict.fromkeys([*hosts, "127.0.0.1", "localhost"])
         server_names = [_parse_host(host) for host in unique_hosts]
         pem = self._sign_certificate(_build_common_name(name), key.public_key(), server_names)
-        write_credentials(directory, self.certificate_pem, key, pem)
+        write_credentials(directory, trusted_pem or self.certificate_pem, key, pem)
 
     def _sign_certificate(
         self,
@@ -223,8 +242,21 @@ class CertificateAuthority:
         )
 
 
+def _generate_authority(name: str) -> tuple[bytes, bytes]:
+    """Return a new key and its self-signed certificate, as PEM."""
+    key, subject = generate_private_key(), _build_common_name(name)
+    certificate = (
+        _start_certificate(subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True)
+        .issuer_name(subject)
+        .not_valid_before(_get_backdated_time())
+        .sign(key, hashes.SHA256())
+    )
+    return encode_private_key(key), encode_certificates([certificate])
+
+
 def _build_common_name(name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    prefix = name.encode()[:MAX_COMMON_NAME_BYTES].decode(errors="ignore")
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, prefix)])
 
 
 def _parse_host(host: str) -> x509.GeneralName:

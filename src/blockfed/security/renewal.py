@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from blockfed.errors import BlockfedError
-from blockfed.protocol.announcements import REPORT_RENEWAL, Authorities, SelfRenewal
+from blockfed.protocol.announcements import Authorities
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import RENEW_CERTIFICATE, SigningRequest
 from blockfed.security.authority import (
@@ -32,7 +32,6 @@ from blockfed.transport.tls import CREDENTIAL_FILE_NAME, RENEWAL_KEY_FILE_NAME, 
 RENEWAL_MARGIN = CERTIFICATE_VALIDITY / 2
 CHECK_INTERVAL_SECONDS = 3600
 RESUME_INTERVAL_SECONDS = 10  # of an incomplete renewal, whose old key may be refused already
-REPORT_TIMEOUT_SECONDS = 30
 LOCK_POLL_SECONDS = 0.05
 LOCK_FILE_NAME = "renewal.lock"
 
@@ -73,21 +72,6 @@ async def request_certificate(leader: LeaderClient, directory: Path) -> None:
             raise
         write_certificate(directory, key, certificate.pem.encode())
         key_path.unlink()
-
-
-async def report_renewal(leader: LeaderClient, directory: Path) -> None:
-    """Add the certificate in `directory`, which its holder has signed itself, to the audit log."""
-    certificate = read_certificate(directory)
-    report = SelfRenewal(
-        subject=certificate.subject.rfc4514_string(),
-        serial_number=f"{certificate.serial_number:x}",
-        valid_until=certificate.not_valid_after_utc.isoformat(),
-    )
-    try:
-        async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
-            await leader.call(REPORT_RENEWAL, report)
-    except (RequestError, TimeoutError) as error:
-        logger.warning("the audit log lacks the renewal %s: %r", report, error)
 
 
 def _find_pending_key(
@@ -139,11 +123,20 @@ class Renewer:
         self._write_credential = write_credential
         self._credentials = credentials
         self._on_renewal = on_renewal
+        self._check_requested = asyncio.Event()
 
     async def run(self) -> NoReturn:
         while True:
-            delay_seconds = await self.renew_if_due()
-            await asyncio.sleep(min(delay_seconds, CHECK_INTERVAL_SECONDS))
+            self._check_requested.clear()
+            delay_seconds = min(await self.renew_if_due(), CHECK_INTERVAL_SECONDS)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_seconds):
+                    await asyncio.sleep(RESUME_INTERVAL_SECONDS)
+                    await self._check_requested.wait()
+
+    def request_check(self) -> None:
+        """Have `run` complete a renewal that another process may have abandoned."""
+        self._check_requested.set()
 
     async def renew_if_due(self) -> float:
         """Return the seconds until the next renewal or attempt. A failure is only logged."""

@@ -132,12 +132,15 @@ class Credentials:
         if (certificate, authorities) != (self.certificate, self.authorities):
             self.reload_files()
 
+    def reload_if_renewed(self) -> None:
+        if Credentials(self.directory).peer == self.peer:  # else the site has joined again
+            self.reload_if_changed()
+
     def is_being_replaced(self, context: SSL.Context) -> bool:
         """Return whether any process is renewing the key of `context`, or has. Loads a new key."""
         is_renewing = (self.directory / RENEWAL_KEY_FILE_NAME).exists()  # deleted last
         with contextlib.suppress(ConfigurationError):
-            if Credentials(self.directory).peer == self.peer:  # else the site has joined again
-                self.reload_if_changed()
+            self.reload_if_renewed()
         return is_renewing or context is not self.context
 
     @cached_property

@@ -19,6 +19,7 @@ from blockfed.security.authority import (
 )
 from blockfed.security.renewal import Renewer
 from blockfed.security.revocation import build_next_id
+from blockfed.server.cluster.replica_secrets import issue_etcd_credentials
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.nodes import ReplicaConfig, WorkerConfig
 from blockfed.server.metadata.peers import MemberSpec
@@ -56,18 +57,20 @@ def issue_node_credentials(
         for name in (AUTHORITY_DIRECTORY_NAME, nodes.ETCD_AUTHORITY_DIRECTORY_NAME):
             CertificateAuthority(directory / name).copy_to(node_directory / name)
         if not config.external_etcd_endpoints:
-            _issue_etcd_credentials(config, node_directory)
+            issue_etcd_credentials(config, node_directory)
 
 
 def build_replica_renewers(
     config: ReplicaConfig,
     credentials: Credentials,
     on_renewal: Callable[[Path], Awaitable[None]] | None = None,
+    before_renewal: Callable[[], None] = lambda: None,
 ) -> list[Renewer]:
     """A replica signs for itself, so it also recovers from certificates that have expired."""
     directory = credentials.directory
 
     def issue_credentials() -> None:
+        before_renewal()
         authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
         authority.issue_credentials(credentials.peer, directory)
 
@@ -75,7 +78,7 @@ def build_replica_renewers(
     renewers = [Renewer(directory, issue, credentials, on_renewal)]
     if not config.external_etcd_endpoints:
         # etcd reads its certificate and key again for each handshake.
-        issue = partial(asyncio.to_thread, _issue_etcd_credentials, config, directory)
+        issue = partial(asyncio.to_thread, issue_etcd_credentials, config, directory)
         etcd_directory = directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
         renewers.append(Renewer(etcd_directory, issue, on_renewal=on_renewal))
     return renewers
@@ -98,10 +101,3 @@ async def follow_authorities(
                 adopted = authorities
             except (BlockfedError, OSError) as error:
                 logger.warning("cannot adopt the announced certificate authority: %s", error)
-
-
-def _issue_etcd_credentials(config: ReplicaConfig, node_directory: Path) -> None:
-    authority = CertificateAuthority(node_directory / nodes.ETCD_AUTHORITY_DIRECTORY_NAME)
-    authority.issue_etcd_credentials(
-        config.name, [config.address.host], node_directory / nodes.ETCD_CREDENTIALS_DIRECTORY_NAME
-    )

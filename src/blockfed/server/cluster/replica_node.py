@@ -9,11 +9,13 @@ from functools import partial
 from pathlib import Path
 
 from blockfed.concurrency import run_until_first
-from blockfed.protocol.announcements import Announcement
+from blockfed.protocol.announcements import GET_MASK_CERTIFICATES, Announcement
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
-from blockfed.security.renewal import report_renewal
+from blockfed.security.self_renewals import keep_reporting_renewals, store_renewal
 from blockfed.server.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
+from blockfed.server.cluster.external_etcd import retain_external_etcd
 from blockfed.server.cluster.keys import build_replica_renewers, follow_authorities
+from blockfed.server.cluster.replica_secrets import ReplicaSecrets
 from blockfed.server.cluster.shutdown import wait_for_shutdown
 from blockfed.server.dashboard.service import add_dashboard
 from blockfed.server.deployment import nodes
@@ -26,6 +28,7 @@ from blockfed.server.metadata.prefix import PrefixedStore
 from blockfed.server.metadata.store import MetadataStore
 from blockfed.server.monitoring.metrics import monitor_replica
 from blockfed.server.replica.enrollment import add_enrollment_routes
+from blockfed.server.replica.mask_certificates import fetch_mask_certificates
 from blockfed.server.replica.revocations import RevocationSynchronizer
 from blockfed.server.replica.service import Replica
 from blockfed.storage.files import create_directory
@@ -45,10 +48,11 @@ logger = logging.getLogger(__name__)
 def run_replica(directory: Path, data_directory: Path | None = None) -> None:
     """Run until SIGTERM or SIGINT."""
     config = read_record(directory / nodes.REPLICA_FILE_NAME, ReplicaConfig)
-    binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
     tune_process()
     with hold_lock(data_directory / REPLICA_LOCK_FILE_NAME):
+        config = retain_external_etcd(config, data_directory)
+        binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)
         asyncio.run(_serve_replica(directory, data_directory, config, binary))
 
 
@@ -83,7 +87,7 @@ async def _serve_replica(
             logger.info("using the external etcd's keys under %s", prefix)
             store = PrefixedStore(store, prefix)
         authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
-        attestation_key = authority.derive_secret("attestation")
+        secrets = ReplicaSecrets(config, directory, supervisor or None)
         replica = Replica(
             config.name,
             federation,
@@ -91,13 +95,22 @@ async def _serve_replica(
             network,
             store,
             data_directory,
-            attestation_key,
+            secrets.attestation_keys,
             supervisor or None,
         )
         network.revoked_servers.check_peer = replica.router.check_peer
-        add_enrollment_routes(replica.router, replica.coordinator, authority)
+        add_enrollment_routes(replica.router, replica.coordinator, authority, secrets.confirm_trust)
+        replica.router.add_call(
+            GET_MASK_CERTIFICATES, partial(fetch_mask_certificates, network, federation.mask_nodes)
+        )
         leader = LeaderClient(network, config.replicas)
-        renewers = build_replica_renewers(config, credentials, partial(report_renewal, leader))
+        # etcd's certificate changes first, because `authority retire` checks only the replica's.
+        renewers = build_replica_renewers(
+            config,
+            credentials,
+            lambda path: asyncio.to_thread(store_renewal, path),
+            secrets.update_secrets,
+        )
 
         async def get_announcement() -> Announcement:
             return replica.state.announcement if replica.state else Announcement()
@@ -116,6 +129,8 @@ async def _serve_replica(
         await run_until_first(
             *services,
             revocations.run(),
+            secrets.run(),
+            keep_reporting_renewals(leader, [directory, etcd_credentials_directory]),
             follow_authorities(renewers[0], get_announcement),
             *(renewer.run() for renewer in renewers),
         )

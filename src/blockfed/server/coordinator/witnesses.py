@@ -1,6 +1,6 @@
 """Issues attestations, and verifies those that workers, sites and other replicas return."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from blockfed.concurrency import Signal, get_monotonic_time
 from blockfed.model.manifest import VersionId
@@ -18,11 +18,14 @@ REPORT_TIMEOUT_SECONDS = 3
 class WitnessTable:
     """The verified attestations that no leader on this replica has found in its history yet."""
 
-    def __init__(self, key: bytes, disk_evidence: DiskEvidence | None = None) -> None:
-        """Only replicas have `key`, so a witness can repeat an attestation but not invent one."""
+    def __init__(self, keys: Sequence[bytes], disk_evidence: DiskEvidence | None = None) -> None:
+        """Only replicas have `keys`, so a witness can repeat an attestation but not invent one.
+
+        The first key signs. The caller changes `keys` in place when the authority is rotated.
+        """
         self.changed = Signal()
         self.disk_evidence = disk_evidence or DiskEvidence()  # empty with an external etcd
-        self._key = key
+        self._keys = keys
         self._attestations: dict[str, Attestation] = {}  # by witness
         self._attesting_workers: set[str] = set()
         self._created_at = get_monotonic_time()
@@ -37,11 +40,11 @@ class WitnessTable:
             disk_generations=self.disk_evidence.member_generations,
             action_count=action_count,
         )
-        return Attestation.sign_claims(claims, self._key)
+        return Attestation.sign_claims(claims, self._keys[0])
 
     def record_report(self, peer: Peer, attestation: Attestation | None) -> None:
         """Record what `peer` has seen. An attestation with an invalid signature has no effect."""
-        if attestation and attestation.is_signed_with(self._key):
+        if attestation and any(map(attestation.is_signed_with, self._keys)):
             if peer.role is Role.WORKER:
                 self._attesting_workers.add(peer.name)
             witness = f"{peer.role}/{peer.name}"

@@ -15,7 +15,7 @@ from blockfed.concurrency import cancel_tasks, get_monotonic_time
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.activity import GET_DASHBOARD, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.rpc import Address, Network, replace_addresses
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
 HOST = "127.0.0.1"
@@ -45,6 +45,9 @@ class Forwarder:
         self._replicas = deque(replicas)  # the last one that knew a leader is first
         self._token: str | None = secrets.token_urlsafe()
         self._session_key = secrets.token_urlsafe()
+
+    def move_replicas(self, addresses: Sequence[Address]) -> None:
+        self._replicas = deque(replace_addresses(self._replicas, addresses))
 
     @asynccontextmanager
     async def serve_dashboard(self, port: int) -> AsyncIterator[str]:
@@ -84,7 +87,8 @@ class Forwarder:
                 address, GET_DASHBOARD, site_filter, CALL_TIMEOUT_SECONDS
             )
             if view.has_leader:
-                self._replicas.rotate(-self._replicas.index(address))
+                names = [replica.node for replica in self._replicas]  # it may have moved
+                self._replicas.rotate(-names.index(address.node))
             return view
 
         tasks = [

@@ -40,6 +40,7 @@ def create_session(credentials_directory: Path) -> aiohttp.ClientSession:
     context.load_cert_chain(credentials_directory / CREDENTIAL_FILE_NAME)
 
     async def load_renewed_certificate(*_: object) -> None:
+        context.load_verify_locations(credentials_directory / CA_FILE_NAME)
         context.load_cert_chain(credentials_directory / CREDENTIAL_FILE_NAME)
 
     hooks = aiohttp.TraceConfig()

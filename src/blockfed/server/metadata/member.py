@@ -35,6 +35,7 @@ from blockfed.server.metadata.startup import (
     compute_majority,
 )
 from blockfed.server.metadata.store import StoreUnavailableError
+from blockfed.transport.tls import CA_FILE_NAME
 
 __all__ = ["MemberSpec", "MemberSupervisor"]
 
@@ -89,6 +90,8 @@ class MemberSupervisor:
         )
         self._state = "starting"
         self._has_run = False
+        self._loaded_trust: bytes | None = None  # `ca.pem` as of etcd's last start
+        self._restart_requested = asyncio.Event()
         self._unexplained_crash_count = 0
 
     def add_routes(self, router: Router) -> None:
@@ -97,6 +100,22 @@ class MemberSupervisor:
     def describe_state(self) -> str:
         """Return a phase such as `running` or `rejoining`, and any detail after a colon."""
         return self._state
+
+    def has_outdated_trust(self) -> bool:
+        """etcd reads `ca.pem` only at its start."""
+        return self._loaded_trust not in (None, self._read_trust())
+
+    def reload_trust(self) -> None:
+        if self.has_outdated_trust():
+            self._restart_requested.set()
+
+    def _read_trust(self) -> bytes:
+        return (self._launcher.credentials_directory / CA_FILE_NAME).read_bytes()
+
+    async def _wait_for_restart_request(self) -> ExitCause:
+        await self._restart_requested.wait()
+        logger.info("etcd member %s restarts with changed authorities", self._name)
+        return ExitCause.HOST_FAULT
 
     async def run(self) -> NoReturn:
         """Run and restart etcd until cancelled. Raises EtcdBinaryError for an unusable binary."""
@@ -131,11 +150,14 @@ class MemberSupervisor:
         await self._publish_identity(identity_file)
         if self._must_stop(identity_file):
             return
+        self._restart_requested.clear()
+        self._loaded_trust = self._read_trust()
         async with launcher.start_process(cluster) as process:
             self._has_run, self._peers.gateway = True, gateway
             try:
                 cause = await run_until_first(
                     process.wait_for_exit(),
+                    self._wait_for_restart_request(),
                     self._publish_generations(identity_file),
                     self._maintain_member(gateway, process.quota_bytes),
                 )

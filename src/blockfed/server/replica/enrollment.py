@@ -1,7 +1,7 @@
 """The endpoints that a site uses outside rounds: certificates, and the test of its link."""
 
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 
 from blockfed.protocol import announcements, membership
@@ -19,8 +19,12 @@ PROBES_PER_SECOND = 0.25
 
 
 def add_enrollment_routes(
-    router: Router, coordinator: Coordinator, authority: CertificateAuthority
+    router: Router,
+    coordinator: Coordinator,
+    authority: CertificateAuthority,
+    confirm_trust: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
+    """`confirm_trust` raises while the etcd member does not accept every key in `authority`."""
     coordinator.add_route(router, membership.JOIN, partial(join_site, authority))
     coordinator.add_route(
         router, membership.RENEW_CERTIFICATE, partial(renew_certificate, authority)
@@ -29,7 +33,9 @@ def add_enrollment_routes(
     coordinator.add_route(router, announcements.SET_ANNOUNCEMENT, handlers.set_announcement)
     coordinator.add_route(router, announcements.REPORT_ADOPTION, handlers.record_adoption)
     coordinator.add_route(router, announcements.REPORT_RENEWAL, handlers.record_renewal)
-    router.add_call(announcements.LIST_AUTHORITY_KEYS, partial(_list_keys, authority))
+    router.add_call(
+        announcements.LIST_AUTHORITY_KEYS, partial(_list_keys, authority, confirm_trust)
+    )
     limiter = RateLimiter("link probes", PROBE_BURST, PROBES_PER_SECOND)
     router.add_call(membership.GET_TIME, _get_time)
     router.add_upload(membership.PROBE_UPLOAD, partial(_discard_frames, limiter))
@@ -37,9 +43,15 @@ def add_enrollment_routes(
 
 
 async def _list_keys(
-    authority: CertificateAuthority, _peer: Peer, _request: Empty
+    authority: CertificateAuthority,
+    confirm_trust: Callable[[], Awaitable[None]] | None,
+    _peer: Peer,
+    _request: Empty,
 ) -> announcements.KeyList:
-    return announcements.KeyList(certificate_pems=tuple(authority.index_successors()))
+    pems = tuple(authority.index_successors())  # first: a file may arrive during the confirmation
+    if confirm_trust:
+        await confirm_trust()
+    return announcements.KeyList(certificate_pems=pems)
 
 
 async def _get_time(_peer: Peer, _request: Empty) -> NodeTime:

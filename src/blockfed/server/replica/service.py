@@ -72,7 +72,7 @@ class Replica:
         network: Network,
         store: MetadataStore,
         data_directory: Path,
-        attestation_key: bytes,
+        attestation_keys: Sequence[bytes],
         supervisor: MemberSupervisor | None = None,
     ) -> None:
         self.name = name
@@ -106,7 +106,7 @@ class Replica:
         self._version_before_read = self.history.highest_version  # which `state` must include
         self._charges = ChargesCopy(data_directory, store)
         self._witnesses = witnesses = WitnessTable(
-            attestation_key, supervisor.disk_evidence if supervisor else None
+            attestation_keys, supervisor.disk_evidence if supervisor else None
         )
         self.router = router = Router(self._check_peer)
         self.coordinator = Coordinator(

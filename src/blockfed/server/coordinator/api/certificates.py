@@ -55,7 +55,7 @@ async def join_site(
     await context.confirm_leadership()
     await context.state_store.save_sites(enroll_site, build_action(peer, "site join"))
     return Certificate(
-        pem=authority.sign_public_key(replace(peer, role=Role.SITE), public_key).decode()
+        pem=authority.sign_replacement(replace(peer, role=Role.SITE), public_key).decode()
     )
 
 
@@ -76,7 +76,7 @@ async def renew_certificate(
         lambda state: _replace_key(state, peer, new_key_id), action
     )
     context.pool.request_reconcile()
-    return Certificate(pem=authority.sign_public_key(peer, public_key).decode())
+    return Certificate(pem=authority.sign_replacement(peer, public_key).decode())
 
 
 def _update_authority(authority: CertificateAuthority, context: LeaderContext) -> None:
