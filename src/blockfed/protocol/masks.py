@@ -7,7 +7,7 @@ from typing import Annotated, NamedTuple
 
 from pydantic import Field, StringConstraints
 
-from blockfed.model.capacity import MAX_MASKED_BLOCK_COUNT, MAX_RECORD_BYTES
+from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.model.layout import Layout
 from blockfed.model.record import (
@@ -24,7 +24,7 @@ from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role
 
 MAX_HEADER_LENGTH = 768 << 10
-MAX_HEADER_VALUES = 12 * (MAX_MASKED_BLOCK_COUNT + 1)  # a block has two sections of six values
+MAX_HEADER_VALUES = 25_000  # a section has six; each invalid one costs microseconds
 MAX_CHUNK_INDEX = 1 << 20
 
 PublicKey = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]  # X25519 or Ed25519
