@@ -30,3 +30,10 @@ def test_unreadable_record_counts_as_corrupt(tmp_path):
 
     with mock.patch("builtins.open", side_effect=OSError(errno.EIO, "Input/output error")):
         assert store.read_record(RECORD.id) is None
+
+
+def test_records_of_a_killed_process_are_durable_before_they_count_as_saved(tmp_path):
+    with mock.patch("blockfed.server.replica.record_store.sync_directory") as sync_directory:
+        RecordStore(tmp_path)
+
+    assert mock.call(tmp_path / "versions") in sync_directory.call_args_list

@@ -36,6 +36,7 @@ class RecordStore:
             create_directory(directory)
             for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
                 path.unlink()
+            sync_directory(directory)  # a killed process may have left renames that are not durable
 
     def list_committed_versions(self) -> list[VersionId]:
         entries = sorted(set(self.scan_committed_versions()))
