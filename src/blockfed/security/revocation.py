@@ -24,14 +24,17 @@ def check_revocation(
     peer: Peer, revoked_credentials: tuple[str, ...] | None, age_seconds: float
 ) -> None:
     """Refuse a revoked peer. A node without a list (None), or with an old one, serves no site."""
-    revoked_ids = _revoked_ids.get_set(revoked_credentials or ())
+    check_revoked_ids(peer, _revoked_ids.get_set(revoked_credentials or ()))
+    is_current = revoked_credentials is not None and age_seconds <= MAX_LIST_AGE_SECONDS
+    if peer.role is Role.SITE and not is_current:
+        raise RequestError(ErrorCode.NO_QUORUM, "this node has no contact with a majority")
+
+
+def check_revoked_ids(peer: Peer, revoked_ids: frozenset[str]) -> None:
     if peer.credential_id in revoked_ids:
         raise RequestError(ErrorCode.FORBIDDEN, f"the certificate of {peer.name!r} is revoked")
     if peer.key_id in revoked_ids:
         raise build_replaced_key_error(peer)
-    is_current = revoked_credentials is not None and age_seconds <= MAX_LIST_AGE_SECONDS
-    if peer.role is Role.SITE and not is_current:
-        raise RequestError(ErrorCode.NO_QUORUM, "this node has no contact with a majority")
 
 
 def build_next_id(credential_id: str) -> str:

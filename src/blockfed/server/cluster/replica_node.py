@@ -98,7 +98,6 @@ async def _serve_replica(
             secrets.attestation_keys,
             supervisor or None,
         )
-        network.revoked_servers.check_peer = replica.router.check_peer
         add_enrollment_routes(replica.router, replica.coordinator, authority, secrets.confirm_trust)
         replica.router.add_call(
             GET_MASK_CERTIFICATES, partial(fetch_mask_certificates, network, federation.mask_nodes)
@@ -116,6 +115,7 @@ async def _serve_replica(
             return replica.state.announcement if replica.state else Announcement()
 
         revocations = RevocationSynchronizer(directory, credentials.peer, replica, leader)
+        network.revoked_servers.check_peer = replica.router.check_peer
         monitor_replica(replica, credentials)
         add_dashboard(replica, config.replicas, network)
         if supervisor:

@@ -14,7 +14,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import GET_REVOCATIONS, REPEAT_REVOCATIONS, RevocationList
 from blockfed.protocol.rpc import Empty, Peer
-from blockfed.security.revocation import list_previous_ids
+from blockfed.security.revocation import check_revoked_ids, list_previous_ids
 from blockfed.server.replica.service import POLL_INTERVAL_SECONDS, Replica
 from blockfed.transport.leader import LeaderClient
 
@@ -31,6 +31,10 @@ class RevocationSynchronizer:
         self._leader = leader
         previous_keys = RevocationList(revoked_credentials=list_previous_ids(peer.credential_id))
         self._revocations = read_revocations(directory).merge_list(previous_keys, time.time())
+        # The synchronization takes a moment after a start, in which the state may lack these IDs.
+        self._initial_ids = frozenset(self._revocations.revoked_credentials)
+        self._check_state = replica.router.check_peer
+        replica.router.check_peer = self._check_peer
         replica.router.add_call(GET_REVOCATIONS, self._get_revocations)
 
     async def run(self) -> NoReturn:
@@ -62,6 +66,10 @@ class RevocationSynchronizer:
             except (OSError, RequestError) as error:
                 logger.warning("cannot synchronize the revocations: %s", error)
                 await asyncio.sleep(RETRY_SECONDS)
+
+    def _check_peer(self, peer: Peer) -> None:
+        check_revoked_ids(peer, self._initial_ids)
+        self._check_state(peer)
 
     async def _get_revocations(self, _peer: Peer, _request: Empty) -> RevocationList:
         return self._revocations
