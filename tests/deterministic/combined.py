@@ -154,7 +154,7 @@ class _Scenario:
             declarations = [u.declaration for u in pending if u.accepted_or_done.is_set()]
             updates = [u for u in program.updates if u.declaration in declarations]
             bases = [update.base.number for update in updates if not update.event.defect]
-            if bases and await site.persist_updates() and node.is_running:
+            if bases and await program.persist_updates() and node.is_running:
                 node.crash()
                 return bases
             return None

@@ -45,8 +45,11 @@ def defer_garbage_collection():
 
 
 @contextlib.contextmanager
-def simulate_environment(scheduler):
-    """Yield a temporary directory for the disks."""
+def simulate_environment(scheduler, is_native):
+    """Yield a temporary directory for the disks.
+
+    With `is_native`, sites use the C code for their files, which a full disk does not affect.
+    """
     list_directory, write_at = os.listdir, os.pwrite
 
     def get_unix_time():
@@ -66,7 +69,7 @@ def simulate_environment(scheduler):
             (tempfile, "_name_sequence", map(str, itertools.count())),
             (os, "listdir", lambda path: sorted(list_directory(path))),
             (os, "pwrite", write_if_space),
-            (chunk_io, "IS_NATIVE", False),  # its C code would bypass replacements and mutations
+            (chunk_io, "IS_NATIVE", chunk_io.IS_NATIVE and is_native),
             (os, "fsync", lambda descriptor: scheduler.running_loop.node.sync_file(descriptor)),
             (os, "fdatasync", lambda descriptor: os.fsync(descriptor)),
             (shutil, "disk_usage", lambda _: DISK_USAGE),

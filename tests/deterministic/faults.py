@@ -297,14 +297,14 @@ class Injector:
     def exit_sites(self, _, seconds):
         """End every site's process once it has persisted its updates, as a batch job does."""
 
-        async def persist_and_exit(node):
-            await node.service.persist_updates()
+        async def persist_and_exit(site):
+            await site.persist_updates()
             self.healed_at = max(self.healed_at, self._scheduler.now + seconds)
-            self.crash_node(node, seconds)
+            self.crash_node(site.node, seconds)
 
         for site in self._workload.sites:
             if site.node.is_running and site.node.service:
-                self._exit_tasks.append(site.node.loop.create_task(persist_and_exit(site.node)))
+                self._exit_tasks.append(site.node.loop.create_task(persist_and_exit(site)))
 
     def have_sites_restarted(self):
         """Return whether every exit, which can outlast the other faults, has ended."""

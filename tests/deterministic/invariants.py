@@ -33,6 +33,7 @@ class Auditor:
         self.corrupted_digests = {}
         # By replica and candidate: the files that were flipped after the first vote request.
         self._exempt_digests = {}
+        self._stored_steps = {}  # by replica: its lossy steps at the commits since it lost data
         self._cluster = cluster
         self._workload = workload
         self._fail = cluster.scheduler.record_failure
@@ -60,10 +61,14 @@ class Auditor:
     def is_disk_complete(self, node):
         """Return whether `node` durably holds every record, and every retained version's chunks.
 
-        It must also hold each of their lossy steps that any replica has.
+        It must also hold each of their lossy steps that any replica has, or that one has stored
+        and no injected fault has removed.
         """
         files = {replica: self.read_intact_files(replica) for replica in self._cluster.replicas}
-        available_steps = self._list_lossy_steps() & set().union(*files.values())
+        for replica in self.destroyed_digests | self.corrupted_digests:
+            self._stored_steps.pop(replica, None)
+        known_digests = set().union(*files.values(), *self._stored_steps.values())
+        available_steps = self._list_lossy_steps() & known_digests
         return self._list_required_digests() | available_steps <= files[node].keys()
 
     def is_disk_minimal(self, node):
@@ -225,6 +230,7 @@ class Auditor:
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)
             contents |= files
+            self._stored_steps.setdefault(node, set()).update(self._list_lossy_steps() & set(files))
             digests = files.keys() | self._exempt_digests.get(node, {}).get(record.digest, set())
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:

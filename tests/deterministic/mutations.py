@@ -13,6 +13,7 @@ from unittest import mock
 
 import numpy as np
 
+from blockfed.client import chunk_io
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.sites import SequenceId
@@ -31,6 +32,7 @@ class Mutation:
     @contextlib.contextmanager
     def apply(self):
         with contextlib.ExitStack() as stack:
+            stack.enter_context(mock.patch.object(chunk_io, "IS_NATIVE", False))  # C has no hooks
             for name, wrapper in self.wrappers.items():
                 stack.enter_context(mock.patch(name, _bind(wrapper, pkgutil.resolve_name(name))))
             yield

@@ -140,8 +140,9 @@ def run_schedule(seed, features=None, steps=None, *, config=None, scenario=injec
         probability = scheduler.random.choice([0.1, 0.25, 0.5])
         features = [name for name in FEATURES if scheduler.draw_chance(probability)]
     scheduler.log_event("schedule", config, features)
+    is_native = seed % 4 > 1  # independent of the other choices, which follow `seed % 2`
     create_federation(config.probe)  # on the real disk and clock
-    with simulate_environment(scheduler) as directory, contextlib.ExitStack() as stack:
+    with simulate_environment(scheduler, is_native) as directory, contextlib.ExitStack() as stack:
         if "unchecked_client" in features:
             stack.enter_context(skip_client_finiteness_check())
         simulation = Simulation(scheduler, directory, config, features, steps)

@@ -163,6 +163,7 @@ class SiteProgram:
             base_version=base.number,
             example_counts=dict.fromkeys(blocks, example_count),
             defect=self._draw_defect(blocks),
+            outbox=self.node.disk.directory.name,
         )
         self.updates.append(Update(event, base))
         return self.updates[-1]
@@ -185,7 +186,8 @@ class SiteProgram:
         with self._record_refusal(update):
             pending = await site.submit_update(update.base, tensors, update.event.example_counts)
             update.declaration = pending.declaration
-            self._record_commit(update, await pending.wait_until_committed())
+            self._workload.record(events.Store, self.name, sequence=update.event.sequence)
+            await self._wait_for_outcome(update, pending)
         if update.declaration and self._draw_anomaly(0.1):  # a retry must give the same outcome
             await self._submit_update(site, update)
 
@@ -194,9 +196,27 @@ class SiteProgram:
             await self._submit_update(site, update)
         elif pending := site.pending_updates.get(update.declaration.update_id):
             with self._record_refusal(update):
-                self._record_commit(update, await pending.wait_until_committed())
+                await self._wait_for_outcome(update, pending)
         else:
             await self._query_outcome(leader, update)
+
+    async def _wait_for_outcome(self, update, pending):
+        await pending.wait_until_accepted()
+        self._workload.record(events.Accept, self.name, sequence=update.event.sequence)
+        self._record_commit(update, await pending.wait_until_committed())
+
+    async def persist_updates(self):
+        """Call `Site.persist_updates`, and record the updates that it confirms."""
+        site = self.node.service
+        pending = site.pending_updates.values()
+        declarations = [
+            u.declaration for u in pending if u.is_resumed or u.accepted_or_done.is_set()
+        ]
+        is_persisted = await site.persist_updates()
+        for update in self.updates:
+            if is_persisted and update.declaration in declarations:
+                self._workload.record(events.Persist, self.name, sequence=update.event.sequence)
+        return is_persisted
 
     async def query_outcomes(self):
         """Ask for every outcome again."""

@@ -105,6 +105,7 @@ def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_upload
             site.resume_update(aborted_updates[site])  # refused as stale
         aborted_updates[site] = scenario.abort_upload(site, 0.9)
 
+    # Not the module's scenario: an aborted upload closes a client that the other tests use.
     with start_mixed_staging_scenario(tmp_path) as scenario:
         for round_index in range(1, 201):
             with ThreadPoolExecutor() as executor:
@@ -117,7 +118,8 @@ def test_memory_disk_and_open_files_are_flat_over_200_rounds_with_aborted_upload
                 print(round_index, usage[round_index])
 
         scenario.assert_counted(updates)
-    for name, (memory_bytes, file_count, disk_bytes) in usage[200].items():
+    later_usage = (entry for index in (100, 150, 200) for entry in usage[index].items())
+    for name, (memory_bytes, file_count, disk_bytes) in later_usage:
         early_memory_bytes, early_file_count, early_disk_bytes = usage[50][name]
         # Leaking one chunk of each aborted upload would add 39 MB, or 150 files.
         assert memory_bytes < early_memory_bytes + 10e6, name

@@ -108,6 +108,21 @@ def test_loss_of_owner_and_backup_voids_the_round_and_sites_resend(scenario):
     scenario.assert_counted(updates)
 
 
+def test_void_keeps_the_persisted_updates_of_exited_sites(scenario):
+    updates, workers = scenario.submit_updates(scenario.sites[:2]), scenario.cluster.workers[:2]
+    for site, update in updates.items():
+        site.exit_client(update)
+
+    for action in ("pause", "kill"):
+        for worker in workers:
+            getattr(worker, action)()
+    updates = finish_round(scenario, updates)
+
+    assert f"voiding round {scenario.number}" in scenario.cluster.get_leader().read_log()
+    scenario.restart_nodes(workers)
+    scenario.assert_counted(updates)
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause", "one_way"])
 def test_leader_loss_keeps_the_updates_of_offline_sites(scenario, fault):
     updates, leader = submit_and_go_offline(scenario), scenario.cluster.get_leader()

@@ -6,10 +6,14 @@ from blockfed.testing.history import check_history
 from blockfed.testing.history.events import (
     OPERATOR,
     Accept,
+    Fault,
     Outcome,
+    Persist,
     Registration,
+    Resume,
     Scan,
     SealedLoss,
+    Store,
     Submit,
 )
 from tests.faults.test_history_checker import PROBE, ModelServer
@@ -27,8 +31,10 @@ def check_round(counts, applied_counts=None, *, is_held=False, events=()):
         updates.append(update)
         base = 3 if index else 0
         server.record_event(update.replace(base_version=base, example_counts={"trunk": count}))
+    for event in events:
+        server.record_event(event)
     server.commit_version(updates, lambda _, members: [] if is_held else members)
-    violations = check_history(PROBE.replace(is_masked=True), [*server.events, *events])
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
     return {violation.promise for violation in violations}
 
 
@@ -37,6 +43,25 @@ def check_round(counts, applied_counts=None, *, is_held=False, events=()):
 )
 def test_weight_must_be_that_of_an_earlier_or_the_final_staleness(weight, promises):
     assert check_round([100, 70, 60], [weight, 70, 60]) == promises
+
+
+@pytest.mark.parametrize("applied_staleness", range(4))
+def test_weight_must_be_that_of_a_version_that_the_site_could_know(applied_staleness):
+    """The site has fetched version 1, and has masked its update before version 3 commits."""
+    server = ModelServer()
+    server.commit_version([])
+    server.fetch_version("site-0")
+    update = server.submit_update(0, ["trunk"], base=0)
+    server.commit_version([])
+    server.record_event(Store(actor=update.actor, sequence=update.sequence))
+    server.fetch_version("site-1", is_latest=True)
+    server.commit_version([])
+
+    applied_update = update.replace(base_version=server.latest - applied_staleness)
+    server.commit_version([applied_update, server.submit_update(1, ["trunk"])])
+
+    promises = {v.promise for v in check_history(PROBE.replace(is_masked=True), server.events)}
+    assert promises == (set() if applied_staleness in (1, 2) else {"P3"})
 
 
 def test_block_is_held_exactly_if_one_site_dominates_it():
@@ -55,6 +80,25 @@ def test_lost_sealed_update_justifies_only_the_hold_of_its_blocks(number, block,
     assert check_round([10, 10, 10], is_held=True, events=[event]) == promises
 
 
+OWNER_LOSS = Fault(actor=OPERATOR, name="kill_worker", workers={"worker-0"})
+BACKUP_LOSS = OWNER_LOSS.replace(workers={"worker-1"})
+PERSISTENCE, RESUMPTION = Persist(actor="site-0", sequence=1), Resume(actor="site-0", sequence=1)
+
+
+@pytest.mark.parametrize(
+    ("events", "promises"),
+    [
+        pytest.param([OWNER_LOSS, BACKUP_LOSS, RESUMPTION], set(), id="offline"),
+        pytest.param([OWNER_LOSS, BACKUP_LOSS, PERSISTENCE, RESUMPTION], set(), id="late_exit"),
+        pytest.param([OWNER_LOSS, BACKUP_LOSS], {"P4"}, id="online"),
+        pytest.param([OWNER_LOSS, OWNER_LOSS, RESUMPTION], {"P4"}, id="intact_backup"),
+        pytest.param([PERSISTENCE, OWNER_LOSS, BACKUP_LOSS, RESUMPTION], {"P4"}, id="persisted"),
+    ],
+)
+def test_hold_needs_two_lost_workers_and_a_member_that_cannot_resend(events, promises):
+    assert check_round([10, 10, 10], is_held=True, events=events) == promises
+
+
 def test_plaintext_update_at_a_server_is_reported():
     scan = Scan(actor=OPERATOR, location="w", has_private_marker=False, has_plaintext_update=True)
 
@@ -66,7 +110,7 @@ def test_plaintext_update_at_a_server_is_reported():
     [
         (["registration", "refusal"], set()),
         (["refusal"], {"P7"}),
-        (["registration", "accept", "refusal"], {"P7"}),
+        (["registration", "accept", "refusal"], {"P7", "acceptance"}),
         (["registration", "other_refusal", "refusal"], {"P7"}),
     ],
 )

@@ -50,6 +50,21 @@ def test_checker_reports_repeated_and_undone_steps(last_values, is_rollback, exp
     assert [violation.detail for violation in violations] == expected_details
 
 
+@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize(("weights", "must_hold"), [([1, 0], True), ([0.5, 0.5], False)])
+def test_checker_derives_holds_from_the_block_that_needs_one_contributor(
+    weights, must_hold, is_held
+):
+    probe = Probe(continuous_site_count=2)
+    old, new = (probe.encode_steps({STEP_TENSOR: np.float32(w)}) for w in ([0, 0], weights))
+    first = Fetch(actor=OBSERVER, number=0, blocks={}, steps=old, unheld_steps=old)
+    second = first.replace(number=1, steps=old if is_held else new, unheld_steps=new)
+
+    violations = check_steps(probe, History(probe, [first, second]))
+
+    assert [v.promise for v in violations] == ([] if is_held == must_hold else ["P4"])
+
+
 def test_checker_reports_a_connection_limit_that_does_not_exist():
     events = [
         ConnectionLimit(actor="site-0", actual_limit=None),

@@ -25,6 +25,7 @@ class Proxy(socketserver.ThreadingTCPServer):
         self.targets = []
         self.sent_bytes = self.received_bytes = 0  # by the clients
         self.idle_close_count = 0
+        self.open_connections = set()
         url = f"http://127.0.0.1:{self.server_address[1]}"
         self.environment = {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
 
@@ -40,6 +41,14 @@ class Proxy(socketserver.ThreadingTCPServer):
             self._link_free_at = free_at = started_at + byte_count / self.bytes_per_second
         time.sleep(max(free_at - now, 0))
 
+    def close_tunnels(self):
+        """Close every tunnel now, as `idle_seconds` without a byte would. Returns their count."""
+        connections = list(self.open_connections)
+        for connection in connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+        return len(connections)
+
     def __enter__(self):
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
         return self
@@ -50,6 +59,10 @@ class Proxy(socketserver.ThreadingTCPServer):
 
 
 class Tunnel(socketserver.StreamRequestHandler):
+    def finish(self):
+        self.server.open_connections.discard(self.connection)
+        super().finish()
+
     def handle(self):
         _, target, _ = self.rfile.readline().decode().split()
         while self.rfile.readline().strip():
@@ -60,6 +73,7 @@ class Tunnel(socketserver.StreamRequestHandler):
             return
         address = "127.0.0.1", self.server.allowed_targets[target]
         with contextlib.suppress(OSError), socket.create_connection(address) as upstream:
+            self.server.open_connections.add(self.connection)
             self.wfile.write(b"HTTP/1.1 200 Connection established\r\n\r\n")
             if self.server.tls_context:
                 self.server.tls_context.wrap_socket(self.connection, server_side=True).close()

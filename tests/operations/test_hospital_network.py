@@ -1,6 +1,7 @@
 """Sites behind a proxy and a single public port, and what `site check` says about each fault."""
 
 import asyncio
+import contextlib
 import json
 import re
 import socket
@@ -15,14 +16,17 @@ import pytest
 
 from blockfed import Client
 from blockfed.client.connection import Connection
+from blockfed.client.token import decode_token
 from blockfed.protocol.membership import REVOKE_SITE, RoundRequirements, SiteName
 from blockfed.protocol.rpc import Peer, Role, Router
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.replica.enrollment import add_enrollment_routes
 from blockfed.site import diagnosis
+from blockfed.site.enrollment import enroll_site
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.ports import PortReservations
+from blockfed.transport.client import HttpNetwork
 from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 from tests.operations.haproxy import run_haproxy
@@ -70,6 +74,36 @@ def list_faults(directory):
 
 def list_ports(nodes):
     return [node.address.port for node in nodes]
+
+
+def test_join_and_check_pass_if_the_proxy_closes_every_tunnel_between_requests(
+    cluster, gateway_port, monkeypatch, tmp_path
+):
+    """An idle timeout would also close a running probe's tunnel whenever the machine stalls."""
+    post_request, active_count, closed_counts = HttpNetwork._post_request, 0, []
+
+    @contextlib.asynccontextmanager
+    async def post_after_closing(*arguments):
+        nonlocal active_count
+        if not active_count:  # the pool has not noticed this when it selects a connection
+            closed_counts.append(proxy.close_tunnels())
+        active_count += 1
+        try:
+            async with post_request(*arguments) as body:
+                yield body
+        finally:
+            active_count -= 1
+
+    run_command(cluster, "site", "invite", "idle", "-m", "report")
+    invitation = decode_token((cluster.directory / "tokens/idle.token").read_text())
+    monkeypatch.setattr(HttpNetwork, "_post_request", post_after_closing)
+    with Proxy([gateway_port]) as proxy:
+        use_proxy(monkeypatch, proxy)
+        asyncio.run(enroll_site(invitation, tmp_path, 60))
+        faults = list_faults(tmp_path)
+
+    assert faults == ""
+    assert sum(closed_counts) >= diagnosis.PROBE_STREAM_COUNT
 
 
 def test_site_joins_and_trains_through_a_proxy_that_allows_one_port_and_closes_idle_tunnels(

@@ -11,11 +11,18 @@ from torch import nn
 
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history.events import Steps
-from blockfed.testing.history.probe import MAX_STEP_COUNT, STEP_MODALITY, STEP_TENSOR, Tensors
+from blockfed.testing.history.probe import (
+    MAX_STEP_COUNT,
+    STEP_MODALITY,
+    STEP_TENSOR,
+    UNHELD_MODALITY,
+    UNHELD_TENSOR,
+    Tensors,
+)
 from blockfed.torch import join_continuously
 
 STEPS_PER_ROUND = 8
-EXAMPLE_COUNTS = {STEP_MODALITY: 100}
+EXAMPLE_COUNTS = {STEP_MODALITY: 100, UNHELD_MODALITY: 100}
 EXIT_PROBABILITY = 0.06  # for each round's steps, as is the next one
 CRASH_PROBABILITY = 0.01
 
@@ -29,8 +36,8 @@ def train_continuously(recording: RecordingSite, is_stop_requested: Callable[[],
     row_index = plan.probe.continuous_site_names.index(name)
     while not is_stop_requested():
         model = _build_module(plan.probe.create_initial_tensors())
-        parameter = model.get_parameter(STEP_TENSOR).requires_grad_()
-        optimizer = torch.optim.SGD([parameter], lr=1, maximize=True)
+        parameters = [model.get_parameter(n).requires_grad_() for n in (STEP_TENSOR, UNHELD_TENSOR)]
+        optimizer = torch.optim.SGD(parameters, lr=1, maximize=True)
         with join_continuously(model, directory, EXAMPLE_COUNTS) as site:
             while not is_stop_requested() and generator.random() > EXIT_PROBABILITY:
                 if first_index + STEPS_PER_ROUND > MAX_STEP_COUNT:
@@ -38,7 +45,9 @@ def train_continuously(recording: RecordingSite, is_stop_requested: Callable[[],
                 recording.recorder.append(Steps(actor=name, first_index=first_index))
                 for index in range(first_index, first_index + STEPS_PER_ROUND):
                     optimizer.zero_grad()
-                    torch.autograd.backward(parameter[row_index, index])
+                    torch.autograd.backward(
+                        [parameter[row_index, index] for parameter in parameters]
+                    )
                     optimizer.step()
                     site.finish_step(example_count=100)
                     time.sleep(plan.round_seconds / STEPS_PER_ROUND)

@@ -27,7 +27,6 @@ from blockfed.testing.history.events import (
     Steps,
     Submit,
 )
-from blockfed.testing.history.probe import STEP_BLOCK
 from blockfed.testing.record import Recorder, RecordReader
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -82,36 +81,12 @@ class Experiment:
 
         wait_until(has_progressed, f"{version_count} versions with new updates")
 
-    def wait_for_continuous_updates(self) -> None:
-        """Wait until each continuous site has committed an update whose base is a future version.
+    def wait_for_continuous_steps(self, *, is_fault_active: bool = False) -> None:
+        """Wait until a version holds, of each continuous site, a step that it took from now on.
 
-        Its delta must not be zero, and its block must advance unless it has fewer than K sites:
-        while a fault slows them, they may miss each other's rounds.
+        While a fault slows the sites, they may miss each other's rounds. With `is_fault_active`,
+        this therefore reads the block that needs one contributor.
         """
-        if not (absent_names := set(self.plan.probe.continuous_site_names)):
-            return
-        number = initial_number = self.get_status().latest.number
-        min_contributors = self.plan.probe.min_contributors
-
-        def are_committed() -> bool:
-            nonlocal number
-            latest_number = self.get_status().latest.number
-            while number < latest_number:
-                number += 1
-                ledger = self.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).ledger
-                updates = [update for update in ledger.updates if update.norms.get(STEP_BLOCK)]
-                if len(updates) < min_contributors or ledger.blocks[STEP_BLOCK].step_norm:
-                    absent_names.difference_update(
-                        update.site for update in updates if update.base_version > initial_number
-                    )
-            return not absent_names
-
-        if not poll_until(are_committed, RECOVERY_TIMEOUT_SECONDS, self.plan.round_seconds):
-            detail = f"new updates of {sorted(absent_names)} within {RECOVERY_TIMEOUT_SECONDS} s"
-            raise TimeoutError(f"expected {detail}")
-
-    def wait_for_continuous_steps(self) -> None:
-        """Wait until a version holds, of each continuous site, a step that it took from now on."""
         started_at, names = time.monotonic(), self.plan.probe.continuous_site_names
         first_indexes: dict[str, int] = {}
         uncounted_names = set(names)
@@ -121,8 +96,10 @@ class Experiment:
                 if isinstance(event, Steps) and event.started_at > started_at:
                     first_indexes.setdefault(event.actor, event.first_index)
             for event in self._observer_reader.read_new_events():
-                if isinstance(event, Fetch) and event.steps:
-                    rows = dict(zip(names, self.plan.probe.decode_steps(event.steps), strict=True))
+                if not isinstance(event, Fetch):
+                    continue
+                if content := event.unheld_steps if is_fault_active else event.steps:
+                    rows = dict(zip(names, self.plan.probe.decode_steps(content), strict=True))
                     uncounted_names.difference_update(
                         name for name, index in first_indexes.items() if rows[name][index:].any()
                     )

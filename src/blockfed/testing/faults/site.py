@@ -19,7 +19,18 @@ from blockfed.site.client import Client, Submission
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import write_file_durably
 from blockfed.testing.faults.plan import RunDirectory
-from blockfed.testing.history.events import Accept, Exit, Failure, Fetch, Outcome, Report, Submit
+from blockfed.testing.history.events import (
+    Accept,
+    Exit,
+    Failure,
+    Fetch,
+    Outcome,
+    Report,
+    Resume,
+    Store,
+    Submit,
+)
+from blockfed.testing.history.probe import UNHELD_TENSOR
 from blockfed.testing.record import Recorder, read_events
 
 KEPT_VERSION_INTERVAL = 8  # a kept version is compared again this many versions later
@@ -75,6 +86,11 @@ class RecordingSite:
             is_latest=number is None,
             site_blocks_only=site_blocks_only,
             steps=self.plan.probe.encode_steps(version.tensors) if self._is_observer else None,
+            unheld_steps=(
+                self.plan.probe.encode_steps(version.tensors, UNHELD_TENSOR)
+                if self._is_observer
+                else None
+            ),
         )
         self.recorder.append(event, started_at)
         kept = self._kept_version
@@ -117,7 +133,7 @@ class RecordingSite:
         started_at = time.monotonic()
         tensors = self.plan.probe.create_trained_tensors(base.tensors, update)
         try:
-            submission = self.client.submit_update(
+            submission = self.client.start_update(
                 base,
                 tensors,
                 update.example_counts,
@@ -125,6 +141,8 @@ class RecordingSite:
                 timeout=self._timeout,
                 on_progress=on_progress,
             )
+            self.recorder.append(Store(actor=self.name, sequence=update.sequence), started_at)
+            submission.wait_until_accepted(self._timeout - (time.monotonic() - started_at))
         except UpdateRefusedError as error:
             self._record_refusal(update, error, started_at)
             return None
@@ -177,6 +195,7 @@ class RecordingSite:
 
     def resume_update(self, update: Submit) -> None:
         """Learn the last update's outcome in a new client: from the outbox, else by a retry."""
+        self.recorder.append(Resume(actor=self.name, sequence=update.sequence))
         self.reopen_client()
         pending = self.client.pending_submissions
         submission = pending[0] if pending else self.submit_update(update, self._load_base())

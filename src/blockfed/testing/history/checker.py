@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from blockfed.testing.history.acceptance import check_acceptances
 from blockfed.testing.history.contributions import (
     Contributions,
     check_counted_updates,
@@ -54,6 +55,7 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *check_rounds(history, contributions),
         *check_isolations(history, contributions),
         *check_outcomes(history, contributions),
+        *check_acceptances(history),
         *check_exits(history),
         *check_reports(history),
         *_check_privacy(history),

@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import SealedLoss, Submit
+from blockfed.testing.history.events import Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
+from blockfed.testing.history.masking import fit_staleness, may_withhold_sum
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE, Probe, SlotContent
 
 
@@ -54,14 +55,14 @@ def _decode_block(
     probe: Probe, history: History, number: int, block: str, contributions: Contributions
 ) -> Iterator[Violation]:
     old, new = history.versions[number - 1][block], history.versions[number][block]
-    chunks, tolerance = probe.decode_block(block, old, new)
+    chunks, tolerance, quanta = probe.decode_block(block, old, new)
     location = f"version {number}, block {block}"
-    if new.spread > old.spread + tolerance:
+    if new.spread > old.spread + tolerance + max(quanta):
         yield Violation("P6", f"{location}: parts of one chunk differ by {new.spread:.3g}")
 
     chunk_indexes = defaultdict(list)
     for index, slots in enumerate(chunks):
-        yield from _check_chunk(history, number, block, index, slots, tolerance)
+        yield from _check_chunk(history, number, block, index, slots, tolerance, quanta[index])
         for site, sequence, _ in slots:
             if sequence is not None and UpdateKey(site, sequence) in history.updates:
                 chunk_indexes[UpdateKey(site, sequence)].append(index)
@@ -94,8 +95,12 @@ def _check_chunk(
     index: int,
     slots: list[SlotContent],
     tolerance: float,
+    quantum: float,
 ) -> Iterator[Violation]:
-    """Check that a chunk is the weighted mean of submitted updates that declared `block`."""
+    """Check that a chunk is the weighted mean of submitted updates that declared `block`.
+
+    A quantized step keeps its largest magnitude exactly, which shows any error in the total weight.
+    """
     location = f"version {number}, block {block}, chunk {index}"
     weights = {}
     for site, sequence, weight in slots:
@@ -110,7 +115,7 @@ def _check_chunk(
         staleness = number - 1 - update.base_version
         weights[key] = (weight, update.example_counts[block] / math.sqrt(1 + staleness))
     if history.is_masked and weights:
-        weights = _fit_staleness(
+        weights = fit_staleness(
             history, number, block, {key: pair[0] for key, pair in weights.items()}
         )
         if (share := max(weights.values())[0]) > MAX_WEIGHT_SHARE + tolerance:
@@ -119,37 +124,14 @@ def _check_chunk(
     differences = [
         f"{key} has weight {weight:.6f}, expected {expected_weight / total_weight:.6f}"
         for key, (weight, expected_weight) in weights.items()
-        if abs(weight - expected_weight / total_weight) > tolerance
+        if abs(weight - expected_weight / total_weight) > tolerance + quantum
     ]
+    if quantum and weights and not differences:
+        largest, largest_weight = map(max, zip(*weights.values(), strict=True))
+        if abs(largest - (expected := largest_weight / total_weight)) > tolerance:
+            differences.append(f"the largest weight is {largest:.6f}, expected {expected:.6f}")
     if differences:
         yield Violation("P3", f"{location}: {'; '.join(differences)}")
-
-
-def _fit_staleness(
-    history: History, number: int, block: str, shares: dict[UpdateKey, float]
-) -> dict[UpdateKey, tuple[float, float]]:
-    """Return each of `shares` with the permitted weight that explains all of them best.
-
-    A site masks an update with its staleness at that time, which is at most that of round `number`.
-    """
-
-    def list_weights(key: UpdateKey) -> list[float]:
-        update = history.updates[key]
-        ages = range(1, number - update.base_version + 1)
-        return [update.example_counts[block] / math.sqrt(age) for age in ages]
-
-    def fit_weights(total: float) -> dict[UpdateKey, tuple[float, float]]:
-        return {
-            key: (share, min((abs(w - share * total), w) for w in list_weights(key))[1])
-            for key, share in shares.items()
-        }
-
-    def compute_error(fit: dict[UpdateKey, tuple[float, float]]) -> float:
-        total = sum(weight for _, weight in fit.values())
-        return max(abs(share - weight / total) for share, weight in fit.values())
-
-    totals = (weight / share for key, share in shares.items() for weight in list_weights(key))
-    return min(map(fit_weights, totals), key=compute_error)
 
 
 def check_counted_updates(history: History, contributions: Contributions) -> Iterator[Violation]:
@@ -219,23 +201,6 @@ def _check_hold(
     elif (
         is_held
         and len(updates) >= history.rules.get_min_contributors(block)
-        and not (history.is_masked and _may_withhold_sum(history, number, block, updates))
+        and not (history.is_masked and may_withhold_sum(history, number, block, updates))
     ):
         yield Violation("P4", f"version {number} holds {block} with {len(updates)} contributors")
-
-
-def _may_withhold_sum(history: History, number: int, block: str, updates: list[Submit]) -> bool:
-    """Return whether a sealed update was lost, or one site can dominate a sum of `block`."""
-    if any(e.number == number and block in e.blocks for e in history.get_events(SealedLoss)):
-        return True
-    for members in (updates, [u for u in updates if block not in u.buffer_only_blocks]):
-        counts = [update.example_counts[block] for update in members]
-        min_weights = [
-            u.example_counts[block] / math.sqrt(number - u.base_version) for u in members
-        ]
-        if len(members) >= history.rules.get_min_contributors(block) and any(
-            count > MAX_WEIGHT_SHARE * (count + sum(min_weights) - min_weight)
-            for count, min_weight in zip(counts, min_weights, strict=True)
-        ):
-            return True
-    return False

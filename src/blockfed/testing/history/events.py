@@ -23,6 +23,10 @@ class BaseEvent(Record):
     started_at: float = 0
     finished_at: float = 0
 
+    def precedes(self, other: "BaseEvent") -> bool:
+        """Return whether this event is known to have ended before `other` began."""
+        return self.clock == other.clock and self.finished_at < other.started_at
+
     def contains(self, other: "BaseEvent") -> bool:
         return (
             self.clock == other.clock
@@ -40,10 +44,32 @@ class Submit(BaseEvent):
     example_counts: dict[str, int]
     buffer_only_blocks: frozenset[str] = frozenset()
     defect: RefusalReason | None = None  # the reason for which the content must be refused
+    outbox: str = ""  # tells apart the copies of one site's directory
+
+
+class Store(BaseEvent):
+    """An update is encoded, and is in an outbox."""
+
+    kind: Literal["store"] = "store"
+    sequence: int
 
 
 class Accept(BaseEvent):
     kind: Literal["accept"] = "accept"
+    sequence: int
+
+
+class Persist(BaseEvent):
+    """The cluster has confirmed that an update is on the workers' disks, or is final."""
+
+    kind: Literal["persist"] = "persist"
+    sequence: int
+
+
+class Resume(BaseEvent):
+    """A new client takes over an update whose first client was closed or killed."""
+
+    kind: Literal["resume"] = "resume"
     sequence: int
 
 
@@ -125,6 +151,7 @@ class Fetch(BaseEvent):
     is_latest: bool = False  # the request was for the latest version
     site_blocks_only: bool = False
     steps: bytes | None = None  # the continuous sites' tensor, from `Probe.encode_steps`
+    unheld_steps: bytes | None = None  # likewise, of the block that needs one contributor
 
 
 class LatestRead(BaseEvent):
@@ -146,7 +173,10 @@ class Threshold(BaseEvent):
 
 
 class SealedLoss(BaseEvent):
-    """The round of version `number` lost its accumulators after the seal, which may hold blocks."""
+    """The round of version `number` lost its accumulators after the seal, which may hold blocks.
+
+    Only a simulation, which sees the store's transactions, can record this.
+    """
 
     kind: Literal["sealed_loss"] = "sealed_loss"
     number: int
@@ -199,11 +229,12 @@ class Scan(BaseEvent):
 
 
 class Fault(BaseEvent):
-    """An injected fault, from its start until it was undone. For reports only."""
+    """An injected fault, from its start until it was undone."""
 
     kind: Literal["fault"] = "fault"
     name: str
     targets: tuple[str, ...] = ()
+    workers: frozenset[str] = frozenset()  # those of `targets`
 
 
 class Failure(BaseEvent):
@@ -215,7 +246,10 @@ class Failure(BaseEvent):
 
 Event = Annotated[
     Submit
+    | Store
     | Accept
+    | Persist
+    | Resume
     | Outcome
     | Exit
     | Steps

@@ -1,28 +1,36 @@
 """A history, indexed for the checks."""
 
+import bisect
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from itertools import accumulate
 from typing import NamedTuple, Protocol, TypeVar
 
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import (
+    Accept,
     BaseEvent,
     BlockObservation,
     Event,
+    Exit,
     Extension,
     Fetch,
     LatestRead,
     Outcome,
+    Persist,
     Rollback,
+    Store,
     Submit,
     Threshold,
 )
 
 EventType = TypeVar("EventType", bound=BaseEvent)
+UpdateEvent = TypeVar("UpdateEvent", bound=Store | Accept | Persist | Exit)
 
 
 class Violation(NamedTuple):
-    promise: str  # "P1" to "P10", "liveness", or "record" for a history that cannot be checked
+    promise: str  # "P1" to "P10", a name such as "liveness", or "record" for an incomplete history
     detail: str
 
     def __str__(self) -> str:
@@ -75,6 +83,16 @@ class History:
             key = UpdateKey(outcome.actor, outcome.sequence)
             if key not in self.outcomes or self.is_envelope_refusal(self.outcomes[key]):
                 self.outcomes[key] = outcome
+        self.stores = _index_first_events(self.get_events(Store))
+        self.acceptances = _index_first_events(self.get_events(Accept))
+        exits = [event for event in self.get_events(Exit) if event.is_persisted]
+        persistences: list[Persist | Exit] = [*self.get_events(Persist), *exits]
+        self.persistences = _index_first_events(persistences)
+        for outcome in filter(self.is_envelope_refusal, self.get_events(Outcome)):
+            key = UpdateKey(outcome.actor, outcome.sequence)
+            self.stores.pop(key, None)  # it was masked again at an unknown time
+            if key not in self.acceptances:
+                self.persistences.pop(key, None)
         self.acknowledgements = [
             Acknowledgement(number, event)
             for event in events
@@ -124,6 +142,42 @@ class History:
             name in blocks and blocks[name].patterns for name in self.get_block_names(number)
         )
 
+    def find_known_number(self, update: Submit, actor: str | None = None) -> int:
+        """Return the highest version that `actor`, or else anyone, knew of before `update`."""
+        times, numbers = self._known_numbers.get((update.clock, actor), ([], []))
+        index = bisect.bisect_left(times, update.started_at)
+        return max(update.base_version, numbers[index - 1] if index else 0)
+
+    def find_max_latest_number(self, event: BaseEvent) -> int:
+        """Return an upper bound of the latest version at the end of `event`, from later reads."""
+        times, numbers = self._latest_reads.get(event.clock, ([], []))
+        index = bisect.bisect_right(times, event.finished_at)
+        return numbers[index] if index < len(numbers) else self.latest_number
+
+    @cached_property
+    def _known_numbers(self) -> dict[tuple[str, str | None], tuple[list[float], list[int]]]:
+        """By clock and actor: the acknowledgements' end times, and the highest number by each."""
+        timelines: dict[tuple[str, str | None], tuple[list[float], list[int]]] = {}
+        for number, event in sorted(self.acknowledgements, key=lambda a: a.event.finished_at):
+            for actor in (event.actor, None):
+                times, numbers = timelines.setdefault((event.clock, actor), ([], []))
+                times.append(event.finished_at)
+                numbers.append(max([number, *numbers[-1:]]))
+        return timelines
+
+    @cached_property
+    def _latest_reads(self) -> dict[str, tuple[list[float], list[int]]]:
+        """By clock: the start times of the reads, and the lowest number from each one on."""
+        timelines: dict[str, tuple[list[float], list[int]]] = {}
+        for number, event in sorted(self.acknowledgements, key=lambda a: a.event.started_at):
+            if is_latest_read(event):
+                times, numbers = timelines.setdefault(event.clock, ([], []))
+                times.append(event.started_at)
+                numbers.append(number)
+        for _, numbers in timelines.values():
+            numbers[::-1] = list(accumulate(reversed(numbers), min))
+        return timelines
+
     def _find_rollbacks(self) -> dict[int, int]:
         """Return each rollback's target by version. Content identifies an unacknowledged one."""
         requests = self.get_events(Rollback)
@@ -135,6 +189,14 @@ class History:
             and self.get_digests(number) != self.get_digests(number - 1)
         }
         return rollbacks | {r.number: r.target for r in requests if r.number is not None}
+
+
+def is_latest_read(event: BaseEvent) -> bool:
+    return isinstance(event, LatestRead) or (isinstance(event, Fetch) and event.is_latest)
+
+
+def _index_first_events(events: Iterable[UpdateEvent]) -> dict[UpdateKey, UpdateEvent]:
+    return {UpdateKey(event.actor, event.sequence): event for event in reversed(list(events))}
 
 
 def _get_acknowledged_number(event: Event) -> int | None:

@@ -66,10 +66,16 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
     update = history.updates[key]
     match outcome.refusal_reason:
         case RefusalReason.STALE_BASE_VERSION:
-            return bound is None or history.is_stale(update.base_version, bound)
+            if bound is None and not history.is_complete:
+                return True
+            max_number = history.latest_number if bound is None else bound
+            return history.is_stale(update.base_version, max_number)
         case RefusalReason.BASE_ROLLED_BACK:
-            has_unknown_rollback = any(r.number is None for r in history.get_events(Rollback))
-            return has_unknown_rollback or max(history.rollbacks, default=0) > update.base_version
+            return any(
+                (rollback.number is None or rollback.number > update.base_version)
+                and not outcome.precedes(rollback)
+                for rollback in history.get_events(Rollback)
+            )
         case RefusalReason.DUPLICATE_UPDATE:
             return any(
                 other_key.site == key.site

@@ -38,6 +38,11 @@ PRIVATE_MARKER = b"private-to-site!"  # four finite float32 values, the private 
 STEP_BLOCK = "encoder.steps"
 STEP_TENSOR = f"{STEP_BLOCK}.weight"
 STEP_MODALITY = "steps"
+# Each step also enters this block. Its K is 1, so its values show every update with new steps.
+UNHELD_BLOCK = "encoder.unheld"
+UNHELD_TENSOR = f"{UNHELD_BLOCK}.weight"
+UNHELD_MODALITY = "unheld"
+STEP_MODALITIES = {STEP_BLOCK: (STEP_MODALITY,), UNHELD_BLOCK: (UNHELD_MODALITY,)}
 MAX_STEP_COUNT = 1 << 15
 # With secure aggregation:
 MASKING_CONFIG = SecureAggregationConfig(
@@ -97,7 +102,7 @@ class Probe(Record):
     def get_modalities(self, site: str) -> list[str]:
         """Return the modalities of `site`. One that only reads has those of the first site."""
         if site in self.continuous_site_names:
-            return [STEP_MODALITY]
+            return [STEP_MODALITY, UNHELD_MODALITY]
         index = self.site_names.index(site) if site in self.site_names else 0
         presence = {"text": True, "image": index % 2 == 0, "rare": index < self.rare_site_count}
         return [modality for modality, is_present in presence.items() if is_present]
@@ -122,9 +127,11 @@ class Probe(Record):
         }
         if self.is_masked:
             tables["secure_aggregation"] = MASKING_CONFIG.model_dump()
+        if self.continuous_site_count:
+            tables[f"modalities.{UNHELD_MODALITY}"] = {"min_contributors": 1}
         for name, values in sections.items():
             tables.setdefault(name, {}).update(values)
-        step_modalities = {STEP_BLOCK: (STEP_MODALITY,)} if self.continuous_site_count else {}
+        step_modalities = STEP_MODALITIES if self.continuous_site_count else {}
         blocks = [
             BlockConfig(name=name, tensors=(f"{name}.*",), modalities=modalities)
             for name, modalities in (BLOCK_MODALITIES | step_modalities).items()
@@ -144,11 +151,12 @@ class Probe(Record):
             patterns = generator.integers(-8, 9, (self.chunk_count + 1, self.pattern_size)) / 8
             tensors |= self._expand_patterns(block, patterns)
         if self.continuous_site_count:
-            tensors[STEP_TENSOR] = np.zeros((self.continuous_site_count, MAX_STEP_COUNT), "f4")
+            for name in (STEP_TENSOR, UNHELD_TENSOR):
+                tensors[name] = np.zeros((self.continuous_site_count, MAX_STEP_COUNT), "f4")
         return tensors
 
-    def encode_steps(self, tensors: Mapping[str, Any]) -> bytes | None:
-        return zlib.compress(tensors[STEP_TENSOR].tobytes()) if STEP_TENSOR in tensors else None
+    def encode_steps(self, tensors: Mapping[str, Any], name: str = STEP_TENSOR) -> bytes | None:
+        return zlib.compress(tensors[name].tobytes()) if name in tensors else None
 
     def decode_steps(self, content: bytes) -> NDArray[np.float32]:
         values = np.frombuffer(zlib.decompress(content), np.float32)
@@ -184,7 +192,7 @@ class Probe(Record):
     ) -> dict[str, BlockObservation]:
         """Summarize each block in `tensors`. The checker needs each version's patterns once."""
         observations = {}
-        for block in sorted({name.rpartition(".")[0] for name in tensors} - {STEP_BLOCK}):
+        for block in sorted({name.rpartition(".")[0] for name in tensors} - STEP_MODALITIES.keys()):
             if block not in BLOCK_MODALITIES:
                 observations[block] = BlockObservation(revision=0, digest="")
                 continue
@@ -203,8 +211,8 @@ class Probe(Record):
 
     def decode_block(
         self, block: str, old: BlockObservation, new: BlockObservation
-    ) -> tuple[list[list[SlotContent]], float]:
-        """Return each chunk's nonzero slots in the step from `old` to `new`, and the tolerance."""
+    ) -> tuple[list[list[SlotContent]], float, list[float]]:
+        """Return each chunk's nonzero slots, the rounding tolerance, and each chunk's quantum."""
         old_patterns, new_patterns = (
             np.frombuffer(observation.patterns or b"", np.float32).reshape(-1, self.pattern_size)
             for observation in (old, new)
@@ -213,24 +221,28 @@ class Probe(Record):
         tolerance += RING_TOLERANCE * self.is_masked
         steps = new_patterns.astype(np.float64)
         steps[:-1] -= old_patterns[:-1]  # the buffer is a mean of values, not of deltas
+        quanta = [0.0] * len(steps)  # a buffer is never quantized
         if not (download := Encoding(self.encodings.download)).is_exact:
-            # Near a tie, equal weights round one quantum apart. A smaller weight is invisible.
-            tolerance += float(np.abs(steps[:-1]).max()) / download.max_element
+            # Near a tie, equal weights round one quantum apart. Half of one is invisible.
+            quanta[:-1] = (np.abs(steps[:-1]).max(axis=1) / download.max_element).tolist()
         chunks = [
-            self._decode_slots(np.roll(step, -offset).reshape(-1, SLOT_SIZE), tolerance)
-            for step, offset in zip(steps, self._get_offsets(block), strict=True)
+            self._decode_slots(np.roll(step, -offset).reshape(-1, SLOT_SIZE), tolerance, quantum)
+            for step, offset, quantum in zip(steps, self._get_offsets(block), quanta, strict=True)
         ]
-        return chunks, tolerance
+        return chunks, tolerance, quanta
 
-    def _decode_slots(self, slots: NDArray[np.float64], tolerance: float) -> list[SlotContent]:
+    def _decode_slots(
+        self, slots: NDArray[np.float64], tolerance: float, quantum: float
+    ) -> list[SlotContent]:
         magnitudes = np.abs(slots)
         maxima, minima = magnitudes.max(axis=1), magnitudes.min(axis=1)
         codes = (slots > 0) @ (1 << np.arange(SLOT_SIZE))
         sequences = codes * pow(CODE_MULTIPLIER, -1, 1 << SLOT_SIZE) % (1 << SLOT_SIZE)
+        max_spread = tolerance + quantum
         return [
             SlotContent(
                 f"site-{index}",
-                int(sequences[index]) if maxima[index] - minima[index] <= tolerance else None,
+                int(sequences[index]) if maxima[index] - minima[index] <= max_spread else None,
                 float(maxima[index]),
             )
             for index in np.flatnonzero(maxima > tolerance)

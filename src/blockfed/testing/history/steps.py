@@ -7,15 +7,35 @@ import numpy as np
 from blockfed.model.config import EncodingConfig
 from blockfed.testing.history.events import Fetch
 from blockfed.testing.history.index import History, Violation
-from blockfed.testing.history.probe import Probe
+from blockfed.testing.history.probe import STEP_BLOCK, Probe
 
 LOSSLESS_TOLERANCE = 1e-6
 QUANTIZED_TOLERANCE = 0.03  # three sites' weights may each round by 1/127
 
 
 def check_steps(probe: Probe, history: History) -> Iterator[Violation]:
+    """Check both blocks' steps. The unheld block's contributors decide the other's holds."""
+    fetches = history.get_events(Fetch)
+    contents = {e.number: e.steps for e in fetches if e.steps}
+    unheld_contents = {e.number: e.unheld_steps for e in fetches if e.unheld_steps}
+    yield from _check_block(probe, history, contents)
+    yield from _check_block(probe, history, unheld_contents)
+    for number, content in unheld_contents.items():
+        if number in history.rollbacks or not (old_content := unheld_contents.get(number - 1)):
+            continue
+        changes = probe.decode_steps(content) - probe.decode_steps(old_content)
+        # An update may consist of held progress alone, which the unheld block does not show.
+        is_changed = probe.decode_steps(contents[number]) != probe.decode_steps(
+            contents[number - 1]
+        )
+        count, is_held = (changes.any(axis=1) | is_changed.any(axis=1)).sum(), not is_changed.any()
+        if is_held != (count < probe.min_contributors):
+            verb = "holds" if is_held else "advances"
+            yield Violation("P4", f"version {number} {verb} {STEP_BLOCK} with {count} contributors")
+
+
+def _check_block(probe: Probe, history: History, contents: dict[int, bytes]) -> Iterator[Violation]:
     """A step enters one version, with at most its site's weight, and no later one changes it."""
-    contents = {e.number: e.steps for e in history.get_events(Fetch) if e.steps}
     tolerance = LOSSLESS_TOLERANCE if probe.encodings == EncodingConfig() else QUANTIZED_TOLERANCE
     for number, content in contents.items():
         if not (old_content := contents.get(history.rollbacks.get(number, number - 1))):

@@ -6,13 +6,12 @@ from collections.abc import Iterator
 from blockfed.testing.history.contributions import Contributions
 from blockfed.testing.history.events import (
     OPERATOR,
-    BaseEvent,
     DiskAudit,
     Fetch,
     Isolation,
     LatestRead,
 )
-from blockfed.testing.history.index import History, Violation
+from blockfed.testing.history.index import History, Violation, is_latest_read
 
 
 def check_fetches(history: History) -> Iterator[Violation]:
@@ -70,7 +69,7 @@ def check_durability(history: History) -> Iterator[Violation]:
     # (clock, time, whether it ends an acknowledgement, number, actor): reads sort first on a tie.
     timeline = [(e.clock, e.finished_at, True, n, e.actor) for n, e in history.acknowledgements]
     for number, event in history.acknowledgements:
-        if _is_latest_read(event):
+        if is_latest_read(event):
             timeline.append((event.clock, event.started_at, False, number, event.actor))
         if isinstance(event, LatestRead) and event.is_final and number < history.latest_number:
             detail = f"the final version is {number}, but {history.latest_number} was acknowledged"
@@ -96,7 +95,7 @@ def check_isolations(history: History, contributions: Contributions) -> Iterator
         acknowledgements = [a for a in history.acknowledgements if isolation.contains(a.event)]
         for number, event in acknowledgements:
             replica = event.replica if isinstance(event, LatestRead) else None
-            if _is_latest_read(event) and (is_total or replica in isolation.replicas):
+            if is_latest_read(event) and (is_total or replica in isolation.replicas):
                 source = replica or "the cluster"
                 yield Violation("P5", f"{source} confirmed version {number} as latest {subject}")
         numbers = {number for number, _ in acknowledgements}
@@ -112,7 +111,3 @@ def check_isolations(history: History, contributions: Contributions) -> Iterator
         if len(new_numbers) < isolation.min_version_count:
             counts = f"{len(new_numbers)} of at least {isolation.min_version_count} versions"
             yield Violation("P5", f"the majority committed {counts} {subject}")
-
-
-def _is_latest_read(event: BaseEvent) -> bool:
-    return isinstance(event, LatestRead) or (isinstance(event, Fetch) and event.is_latest)
