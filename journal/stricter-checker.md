@@ -18,6 +18,9 @@ checks that were missing, or that had been relaxed after a failure.
 **What the new checks found.** In 1 of the first 100 schedules (seed 74), a retrained update from the same base displaced
 an accepted one after a void. `precedence.py` now makes it wait.
 
+With the site's wait for lower bases and the leader's precedence both removed, 1 of 25 schedules with power losses reports
+an overtaken update.
+
 **A wrong guess.** The first rule for the continuous block took all contributors from the block with K = 1, and failed in 2 of 5 runs. In the one that was
 inspected, a site had sent its held progress without a new step. The rule now counts the sites in either block.
 

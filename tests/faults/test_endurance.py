@@ -8,6 +8,7 @@ from unittest import mock
 import psutil
 import pytest
 
+from blockfed.client import attestation
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.leases import VersionLease
 from blockfed.server.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
@@ -91,7 +92,8 @@ def measure_resources(scenario):
             for path in node.data_directory.glob(f"{name}/*")
         ]
         files += [p for p in node.data_directory.iterdir() if p.is_file()]
-        disk_bytes = sum(os.path.getsize(path) for path in files)
+        # A worker's attestation holds no chunk, and grows with the digits of the version number.
+        disk_bytes = sum(os.path.getsize(p) for p in files if p.name != attestation.FILE_NAME)
         usage[node.name] = process.memory_info().rss, process.num_fds(), disk_bytes
     return usage
 
