@@ -13,6 +13,7 @@ checks that were missing, or that had been relaxed after a failure.
 | A lossy step could vanish from every replica. | A step that a replica had stored must remain, unless a fault hit that disk. | Requiring every step: no vote depends on one. |
 | The simulation never ran the sites' C code. | Half of the seeds do. | All seeds: mutations and a full disk cannot reach into C. |
 | `site join` and `site check` no longer ran while tunnels closed. | The proxy closes every tunnel between requests. | An idle timeout of 0.5 s, which also closes a running probe on a busy machine. |
+| The guard's tests had only one of its boundaries exactly. | Both sides of the limits on counts and norms, as documented for a site without step counts. | |
 | The endurance test compared only round 200 with round 50. | It also compares rounds 100 and 150. | |
 
 **What the new checks found.** In 1 of the first 100 schedules (seed 74), a retrained update from the same base displaced

@@ -136,6 +136,27 @@ def test_large_site_is_limited_to_80_percent_in_any_order_and_round(index, offli
     assert run_round(updates, sites, feature_level=1)[0] == {"large": COUNT}
 
 
+@pytest.mark.parametrize(
+    ("other_count", "fields", "expected"),
+    [
+        (3, {"count": 200 * 1000}, None),
+        (3, {"count": 200 * 1000 + 1}, 4 * 3000),
+        (30, {"count": 9 * 30_000}, None),
+        (30, {"count": 9 * 30_000 + 1}, 4 * 30_000),
+        (3, {"count": 1000 * 1024}, 4 * 3000),
+        (3, {"count": 1000 * 1024 + 1}, COUNT),
+        (3, {"norm": 100}, None),
+        (3, {"norm": 100.01}, NORM),
+        (3, {"buffer_norm": 100}, None),
+        (3, {"buffer_norm": 100.01}, NORM),
+    ],
+)
+def test_each_documented_boundary_is_exact(other_count, fields, expected):
+    updates = [*create_updates(other_count), create_update("large", **fields)]
+
+    assert run_round(updates)[0] == ({} if expected is None else {"large": expected})
+
+
 @pytest.mark.parametrize("step_count", [300, 100_000])
 def test_sites_that_exit_after_one_step_get_no_site_refused(step_count):
     updates = create_updates(2, count=16, step_count=1)

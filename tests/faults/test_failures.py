@@ -95,22 +95,10 @@ def test_worker_that_only_sites_cannot_reach_costs_one_timeout(scenario):
     scenario.assert_counted(updates | {s: u for s, (u, _) in zip(sites, arguments, strict=True)})
 
 
-def test_loss_of_owner_and_backup_voids_the_round_and_sites_resend(scenario):
+@pytest.mark.parametrize("have_exited", [False, True], ids=["resend", "replay"])
+def test_loss_of_owner_and_backup_voids_the_round_and_keeps_its_updates(scenario, have_exited):
     updates, workers = scenario.submit_updates(scenario.sites[:2]), scenario.cluster.workers[:2]
-
-    for action in ("pause", "kill"):
-        for worker in workers:
-            getattr(worker, action)()
-    updates = finish_round(scenario, updates)
-
-    assert f"voiding round {scenario.number}" in scenario.cluster.get_leader().read_log()
-    scenario.restart_nodes(workers)
-    scenario.assert_counted(updates)
-
-
-def test_void_keeps_the_persisted_updates_of_exited_sites(scenario):
-    updates, workers = scenario.submit_updates(scenario.sites[:2]), scenario.cluster.workers[:2]
-    for site, update in updates.items():
+    for site, update in updates.items() if have_exited else ():
         site.exit_client(update)
 
     for action in ("pause", "kill"):
