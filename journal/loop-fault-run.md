@@ -1,0 +1,21 @@
+# Accounting for every step of the loops
+
+`python -m benchmarks.loop_faults` runs six sites, of which two use master weights and two use DDP, through jobs of both loops that
+signals and exceptions end. Each step changes its own element, so the versions show how often it counted. An earlier checker, by a model, excused
+any loss near a warning. This one reads the steps that each update holds, and accepts a loss only for a cause in the ledgers, the faults or the site's state.
+
+| Code | Seconds, seed | Versions | Result |
+|---|---|---|---|
+| 0.3.0 | 150, 2 | 58 | 44 steps of a block lost without a cause |
+| 0.3.1 | 220, 2 | 81 | No violation |
+| 0.3.1, masked, `max_local_epochs = 0.15` | 170, 3 | 74 | No violation |
+
+Two earlier runs of 0.3.1 failed because of the harness, which was then corrected:
+
+| Symptom | Cause |
+|---|---|
+| DDP jobs hung | The ranks drew their choices from the global random generator, which rank 0's client also uses. The hangs ended with a separate one. |
+| 15 lost steps | A rollback came between a job's fetch and its read of the round's status, so the next update's base was still below it. |
+| 26 lost steps | They were taken after an unfreezing, while the block was still in the site's `frozen_blocks`. |
+
+The checker trusts a site's `limited_blocks` and `frozen_blocks`, and excuses the steps that are still pending when the run ends.
