@@ -6,7 +6,7 @@ import logging
 import os
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 
 from blockfed.model.manifest import VersionId
@@ -101,9 +101,9 @@ class RecordStore:
     def sync_records(self) -> None:
         sync_directory(self._committed_directory)
 
-    def remove_candidates(self, max_number: int) -> None:
+    def remove_candidates(self, max_number: int, kept_numbers: Container[int] = ()) -> None:
         for number, digest in sorted(_scan_versions(self._candidate_directory)):
-            if number <= max_number:
+            if number <= max_number and number not in kept_numbers:
                 version = VersionId(number=number, digest=digest)
                 with contextlib.suppress(FileNotFoundError):
                     os.unlink(_get_path(self._candidate_directory, version))

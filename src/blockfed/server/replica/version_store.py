@@ -85,6 +85,8 @@ class VersionStore:
         self._candidates: dict[int, _VersionContent] = {}  # pinned until their number commits
         self._retained: dict[int, _VersionContent] = {}  # by version number
         self._reservations: dict[Digest, float] = {}  # when each expires
+        # By the number of a retained version without a readable record: a superset of its chunks.
+        self._protected_digests: dict[int, set[Digest]] = {}
         self._collection_lock = asyncio.Lock()
 
     async def reserve_chunks(self, digests: Collection[Digest]) -> None:
@@ -135,20 +137,21 @@ class VersionStore:
         has. A vote is copying `skipped_number`.
         """
         await self._history.load_chain(state.latest)
-        retained, errors = {}, dict[int, MissingRecordError]()
+        retained, unreadable_numbers = {}, set[int]()
         for number in state.retained_versions:
             try:
                 retained[number] = self._retained.get(number) or _VersionContent(
                     self._layout, await self._history.read_version(number)
                 )
-            except MissingRecordError as error:
-                errors[number] = error
+            except MissingRecordError:
+                unreadable_numbers.add(number)
         self._retained = retained
-        # The chunks of a version are unknown while only an absent replica may have its record.
-        if all(error.is_lost for error in errors.values()):
-            await self._collect_garbage(state.latest.number)
+        await self._protect_unknown_chunks(unreadable_numbers)
+        await self._collect_garbage(state.latest.number)
         missing_numbers = await self._history.save_records(state.retained_versions)
-        await asyncio.to_thread(self._records.remove_candidates, state.latest.number)
+        await asyncio.to_thread(
+            self._records.remove_candidates, state.latest.number, missing_numbers
+        )
 
         all_digests = set[Digest]().union(*(c.chunk_digests for c in self._retained.values()))
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, all_digests)
@@ -173,7 +176,7 @@ class VersionStore:
             await self._copy_steps(
                 {d: None for c in self._retained.values() for d in c.lossy_steps}
             )
-        return incomplete_numbers, sorted({*errors, *missing_numbers})
+        return incomplete_numbers, sorted({*unreadable_numbers, *missing_numbers})
 
     def find_exact_step(self, digest: Digest) -> tuple[StoredStep, Digest] | None:
         """Return the step `digest` and the digest of its result, if a stored version lists it."""
@@ -182,12 +185,24 @@ class VersionStore:
                 return entry
         return None
 
+    async def _protect_unknown_chunks(self, unreadable_numbers: set[int]) -> None:
+        """Keep every chunk that was on this disk when each of these records was first unreadable.
+
+        The read error may be temporary, or an operator may copy the record from a backup. Later
+        chunks are collected as usual, so that a lost record does not fill the disk.
+        """
+        protected = {n: d for n, d in self._protected_digests.items() if n in unreadable_numbers}
+        if new_numbers := unreadable_numbers - protected.keys():
+            digests = set(await asyncio.to_thread(self._chunks.list_digests))
+            protected |= dict.fromkeys(new_numbers, digests)
+        self._protected_digests = protected
+
     async def _collect_garbage(self, latest_number: int) -> None:
         async with self._collection_lock:
             self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
             now = get_monotonic_time()
             self._reservations = {d: end for d, end in self._reservations.items() if end > now}
-            kept_digests = set(self._reservations)
+            kept_digests = set(self._reservations).union(*self._protected_digests.values())
             for content in (*self._retained.values(), *self._candidates.values()):
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
             await asyncio.to_thread(self._chunks.remove_except, kept_digests)
