@@ -61,10 +61,11 @@ SETTINGS = {
     "trained-table": Setting(3, 128, 1, NO_THRESHOLD | {"model": {"trained_tables": [TABLE_NAME]}}),
     "no-threshold": Setting(3, 1024, 1, NO_THRESHOLD),
     "text-threshold": Setting(17, 1024, 30, {}),
-    "head-threshold": Setting(9, 64, 30, {}, ("head",)),
-    "head-14-sites": Setting(14, 100, 1, {}, ("head",)),
-    "head-4096": Setting(9, 512, 1, {}, ("head",)),
-    "head-16384": Setting(17, 1024, 1, {}, ("head",)),
+    "head-512": Setting(9, 64, 30, NO_THRESHOLD, ("head",)),
+    "head-14-sites": Setting(14, 100, 1, NO_THRESHOLD, ("head",)),
+    "head-4096": Setting(9, 512, 10, NO_THRESHOLD, ("head",)),
+    "head-8192": Setting(17, 512, 10, {}, ("head",)),
+    "head-16384": Setting(17, 1024, 10, {}, ("head",)),
 }
 
 
