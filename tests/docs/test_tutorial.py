@@ -13,6 +13,8 @@ import pytest
 from blockfed.testing.ports import HOST, PortReservations
 
 PAGE = (Path(__file__).parents[2] / "docs" / "tutorial.md").read_text()
+# httpcore2 2.19 passes the timeout to epoll, which raises OverflowError above 2**31 ms.
+MAX_HUB_TIMEOUT_SECONDS = 2_000_000
 
 
 def extract_code(language):
@@ -27,12 +29,15 @@ def write_page_files(directory):
 def run_script(script, directory):
     """Return the script's output. If it fails, kill its background processes too."""
     search_path = sysconfig.get_path("scripts") + os.pathsep + os.environ["PATH"]
+    environment = {**os.environ, "PATH": search_path}
+    if int(environment.get("HF_HUB_ETAG_TIMEOUT", 0)) > MAX_HUB_TIMEOUT_SECONDS:
+        environment["HF_HUB_ETAG_TIMEOUT"] = str(MAX_HUB_TIMEOUT_SECONDS)
     output_path = directory / "output.log"
     with output_path.open("a") as output_file:
         shell = subprocess.Popen(
             ["bash", "-eu", "-c", script + "wait\n"],
             cwd=directory,
-            env={**os.environ, "PATH": search_path},
+            env=environment,
             stdout=output_file,
             stderr=subprocess.STDOUT,
             start_new_session=True,
