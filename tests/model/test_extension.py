@@ -121,3 +121,10 @@ def test_tensor_keeps_the_kind_that_an_earlier_release_gave_it(row_count, stored
     extension = build_extension(schema, Settings(), build_config([TRUNK, ENCODER]), headers, {})
 
     assert schema.append_extension(extension).tensors[name].kind is stored_kind
+
+
+def test_listing_an_existing_tensor_as_a_table_is_refused():
+    config = build_config([TRUNK, ENCODER], model={"lookup_tables": ["trunk.weight"]})
+
+    with pytest.raises(ConfigurationError, match="its kind from parameter to constant"):
+        build_extension(SCHEMA, Settings(), config, NEW_HEADERS, {})

@@ -9,7 +9,14 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.adapters import ADAPTERS_KEY, merge_adapter_metadata
 from blockfed.model.config import FederationConfig, OptimizerSettings, Settings, list_modalities
 from blockfed.model.lookup_tables import METADATA_KEY, LookupTables, detect_tables
-from blockfed.model.schema import Schema, SchemaExtension, TensorHeader, build_schema, format_names
+from blockfed.model.schema import (
+    Schema,
+    SchemaExtension,
+    TensorHeader,
+    build_schema,
+    format_names,
+    list_configured_tensors,
+)
 
 APPEND_ONLY = "a running model can only gain new blocks"
 
@@ -32,7 +39,7 @@ def build_extension(
     if METADATA_KEY in merged_metadata:  # it replaces the detection by name for every tensor
         merged_metadata[METADATA_KEY] = json.dumps(_detect_tables(schema, headers, file_metadata))
     new = build_schema(config, all_headers, merged_metadata)
-    _validate_existing_tensors(schema, new, headers)
+    _validate_existing_tensors(schema, new, headers, list_configured_tensors(config, all_headers))
     existing_names = {block.name for block in schema.blocks}
     if not (blocks := tuple(b for b in config.blocks if b.name not in existing_names)):
         raise ConfigurationError("the running model already has every block of the configuration")
@@ -101,15 +108,20 @@ def _validate_existing_blocks(schema: Schema, settings: Settings, config: Federa
 
 
 def _validate_existing_tensors(
-    old: Schema, new: Schema, headers: Mapping[str, TensorHeader]
+    old: Schema, new: Schema, headers: Mapping[str, TensorHeader], configured_names: set[str]
 ) -> None:
+    """Releases derive other kinds by default, so only one that `[model]` sets is compared."""
     existing_blocks = {block.name for block in old.blocks}
     blocks_in_file = {new.tensors[name].block for name in headers}
     for name, tensor in new.tensors.items():
         if (expected := old.tensors.get(name)) is None:
             fault = tensor.block in existing_blocks and f"is new in block {tensor.block!r}"
-        elif expected != (tensor := tensor.replace(kind=expected.kind)):  # releases differ in kinds
-            key = next(key for key, value in tensor if value != getattr(expected, key))
+        elif keys := [
+            key
+            for key, value in tensor
+            if value != getattr(expected, key) and (key != "kind" or name in configured_names)
+        ]:
+            key = keys[0]
             fault = f"changes its {key} from {getattr(expected, key)} to {getattr(tensor, key)}"
         else:
             is_missing = name not in headers and tensor.block in blocks_in_file

@@ -171,6 +171,16 @@ def build_schema(
     )
 
 
+def list_configured_tensors(config: FederationConfig, names: Collection[str]) -> set[str]:
+    """Return those of `names` that a pattern of `[model]` matches."""
+    sorted_names = sorted(names)
+    return {
+        name
+        for key, patterns in config.model
+        for name in _match_patterns(patterns, sorted_names, f"model.{key}")
+    }
+
+
 def validate_tie(block_names: Mapping[str, str | None]) -> None:
     """Raise unless the tied tensors, which are the keys of `block_names`, are in one block."""
     tensor_names = {block: name for name, block in block_names.items() if block is not None}
