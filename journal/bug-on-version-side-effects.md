@@ -15,3 +15,6 @@ non-persistent buffers rounded. Schedule-free optimizers enter in evaluation mod
 module away from the version. A flat master that matches only in a constant prefix is no master.
 
 **Tests.** `tests/torch_adapter/test_on_version.py`, and `test_zero_tensor_is_no_flat_master_of_a_smaller_zero_bias`.
+
+**Regression.** A later independent test, by a model, found that this fix raised `AttributeError` for a TorchScript module with a
+buffer: its `_buffers` has no `get`. Test: `test_torchscript_module_keeps_its_buffers`.

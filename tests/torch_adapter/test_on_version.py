@@ -198,3 +198,15 @@ def test_merged_adapter_enters_no_update(cluster, run_job, phase):
     state = fetch_state(directory)
     assert_close(state["0.weight"], initial["0.weight"])
     assert not torch.equal(state["0.adapter"], initial["0.adapter"])
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_torchscript_module_keeps_its_buffers():
+    model = torch.jit.script(nn.BatchNorm1d(4))
+    buffer = model.running_var
+
+    with preserve_training_state(model):
+        model.eval().double().float()
+
+    assert model.training
+    assert model.running_var is buffer

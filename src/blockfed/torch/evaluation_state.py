@@ -100,7 +100,7 @@ def _restore_modes(modes: Iterable[tuple[nn.Module, bool]]) -> None:
 @torch.no_grad()
 def _restore_buffer(module: nn.Module, name: str, original: Tensor | None) -> None:
     """A cast or a move replaces each buffer, while loads and captured graphs use the original."""
-    current = module._buffers.get(name)
+    current = dict(module._buffers.items()).get(name)  # TorchScript's mapping has no `get`
     if original is None or current is None or current is original:
         return
     if all(getattr(current, key) == getattr(original, key) for key in ("shape", "dtype", "device")):
