@@ -13,3 +13,6 @@ rejected by reasoning: data also gives rank 1, in one step on one example or beh
 
 **Still open.** A patterned placeholder under SGD, 16-bit weights, and the other limits in `docs/pytorch.md`. The opposite
 error, a refusal of a zero side input under TorchScript, needs the data flow; no fix was built.
+
+**Regression.** A later independent test, by a model, found that images with a constant border raised: only the first 256
+columns were read. A hit is now confirmed on all columns. Test: `test_constant_border_is_no_blank_image`.

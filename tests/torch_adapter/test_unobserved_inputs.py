@@ -27,9 +27,9 @@ pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 
 
 class Encoder(nn.Module):
-    def __init__(self):
+    def __init__(self, pixel_count):
         super().__init__()
-        self.image, self.side = nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH)
+        self.image, self.side = nn.Linear(pixel_count, WIDTH), nn.Linear(WIDTH, WIDTH)
         self.output = nn.Linear(WIDTH, 1)
 
     def forward(self, images, side_inputs):
@@ -37,7 +37,8 @@ class Encoder(nn.Module):
 
 
 def declare_blocks(create_inputs, optimizer_type, step_count=10, is_compiled=False):
-    model = Encoder() if is_compiled else torch.jit.script(Encoder())
+    model = Encoder(create_inputs()[0].shape[1])
+    model = model if is_compiled else torch.jit.script(model)
     base = copy_state(model)
     headers = {name: TensorHeader(dtype="F32", shape=tuple(x.shape)) for name, x in base.items()}
     binding = ModelBinding(model, build_schema(parse_config(CONFIG), headers), ["xray"])
@@ -76,6 +77,22 @@ def test_data_is_declared_beside_a_fixed_side_input(optimizer_type, step_count, 
         return mean + torch.randn(batch_size, WIDTH), torch.ones(batch_size, WIDTH)
 
     assert declare_blocks(create_inputs, optimizer_type, step_count) == {"encoder": 1}
+
+
+@pytest.mark.parametrize("optimizer_type", OPTIMIZERS)
+@pytest.mark.parametrize("is_blank", [False, True])
+def test_constant_border_is_no_blank_image(optimizer_type, is_blank):
+    def create_inputs():
+        images = torch.full((8, 1024), -0.1)
+        if not is_blank:
+            images[:, 300:-300] = 0.1 * torch.randn(8, 424)
+        return images, torch.ones(8, WIDTH)
+
+    if is_blank:
+        with pytest.raises(AmbiguousTrainingError, match="the same input"):
+            declare_blocks(create_inputs, optimizer_type)
+    else:
+        assert declare_blocks(create_inputs, optimizer_type) == {"encoder": 1}
 
 
 @pytest.mark.xfail(strict=True, reason="data can give a change of rank 1 too")

@@ -257,12 +257,17 @@ class RoundEvidence:
 
 
 def _has_fixed_input(reference: Tensor, weight: Tensor) -> bool:
+    """The first columns exclude most data quickly, but may belong to an image's constant border."""
+    old, new = (x.detach()[:64].flatten(1) for x in (reference, weight))
+    return all(_has_uniform_rows(old[:, :end].cpu(), new[:, :end].cpu()) for end in (256, None))
+
+
+def _has_uniform_rows(old: Tensor, new: Tensor) -> bool:
     """Return whether each row of the change has one magnitude, apart from weight decay.
 
     So it is with any fixed input under Adam, and with a blank one under every optimizer. Data under
     Adam can give all elements one magnitude, but not each row its own.
     """
-    old, new = (x.detach()[:64].flatten(1)[:, :256].cpu() for x in (reference, weight))
     if min(new.shape) < MIN_FIXED_INPUT_SIZE or new.itemsize < 4:
         return False
     old = old.to(new).double()
