@@ -19,3 +19,11 @@ A tighter tolerance could not work: converged training repeats its result to the
 
 **Cost.** CPU time of an SGD step over 300 small tensors, alternately on a loaded machine: 4.2, 3.5 and 3.3 ms against 2.0, 2.3
 and 2.4 ms in 0.3.0. Over 4 tensors: 0.33, 0.41 and 0.34 ms against 0.21, 0.27 and 0.35 ms. It does not depend on their size.
+
+**Regression.** A later independent test, by a model, found that SwAV's normalization of one weight raised with a server
+learning rate of 0.7 or Nesterov momentum. The version violates the constraint, so the projection lands near the site's last values.
+Two kinds of edit are now no jump: a scaling of rows, and a tensor's first edit since the load if it equals no earlier state and two
+more edits to new values follow. The second covers other projections, such as that of columns, which 32 adjacent elements cannot show.
+It misses an inexact checkpoint in that first edit, and a projection other than of rows can still raise if it runs only once or
+twice after a load. Tests: `test_normalization_before_each_step_is_not_stale` and the next one. The added cost was not measured; it
+arises only in intervals with an edit.

@@ -10,3 +10,6 @@ parameter's shape was found, so other sites' training counted as this site's dis
 a zero bias. A `p0` of any other shape is refused before the load.
 
 **Test.** `test_prodigy_keeps_its_distance_from_the_initial_weights` in `tests/torch_adapter/test_weight_copies.py`.
+
+**Regression.** A later independent test, by a model, found that this refused `prodigy-plus-schedule-free`, which slices `p0`
+without a `slice_p` key. The stride is now read from its `get_sliced_tensor`. Its `p0` is in bfloat16, so each shift is rounded.

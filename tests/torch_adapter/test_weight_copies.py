@@ -376,6 +376,48 @@ def test_each_tensor_of_a_large_block_is_checked_across_jobs(tmp_path, memory_fo
             site.verify()
 
 
+def create_large_block():
+    """Return a site and its training step. Only the check of single tensors reads `23.weight`."""
+    site = Site(False, nn.Sequential(*(nn.Linear(16, 16, bias=False) for _ in range(24))))
+    optimizer = torch.optim.SGD(site.model.parameters(), lr=0.01)
+
+    def compute_loss():
+        return sum((layer(site.inputs) - site.targets).square().mean() for layer in site.model)
+
+    return site, lambda: site.train(optimizer, 1, compute_loss)
+
+
+@pytest.mark.parametrize(("dim", "step_count"), [(1, 1), (1, 5), (0, 5)])
+@pytest.mark.parametrize("server_learning_rate", [0.7, 1.3])
+def test_normalization_before_each_step_is_not_stale(dim, step_count, server_learning_rate):
+    site, run_step = create_large_block()
+    weight, version = site.model[23].weight, site.copy_state()
+    version["23.weight"] *= 0.5 if server_learning_rate < 1 else 2.5
+    for _ in range(4):
+        site.load_state(version)
+        for _ in range(step_count):
+            weight.data.copy_(nn.functional.normalize(weight.data, dim=dim))
+            run_step()
+        site.verify()
+        state = site.copy_state()
+        version = {name: x.lerp(state[name], server_learning_rate) for name, x in version.items()}
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_checkpoint_of_a_tensor_with_repeated_edits_raises(is_repeated):
+    site, run_step = create_large_block()
+    weight = site.model[23].weight
+    checkpoint = site.load_version(0.02)["23.weight"] + 1e-3 * torch.randn_like(weight)
+    run_step()
+    site.load_version(0.02)
+    for index in range(6):
+        weight.data.copy_(checkpoint if is_repeated or index == 2 else 0.999 * weight.data)
+        run_step()
+
+    with pytest.raises(StaleWeightsError, match=r"23\.weight"):
+        site.verify()
+
+
 @pytest.mark.parametrize("is_stale", [False, True])
 def test_only_a_fresh_copy_may_train_back_to_the_local_optimum(is_stale):
     site = Site(is_continuous=False)
@@ -393,11 +435,14 @@ def test_only_a_fresh_copy_may_train_back_to_the_local_optimum(is_stale):
         site.verify()
 
 
-@pytest.mark.parametrize("slice_p", [1, 3])
-def test_prodigy_keeps_its_distance_from_the_initial_weights(slice_p):
+@pytest.mark.parametrize(("slice_p", "has_group_key"), [(1, True), (3, True), (11, False)])
+def test_prodigy_keeps_its_distance_from_the_initial_weights(slice_p, has_group_key):
     site = Site(is_continuous=False)  # its layer norms have zero biases
     optimizer = Prodigy(site.model.parameters(), slice_p=slice_p)
     site.train(optimizer, 5)
+    if not has_group_key:  # as in prodigy-plus-schedule-free
+        del optimizer.param_groups[0]["slice_p"]
+        optimizer.get_sliced_tensor = lambda tensor: tensor.ravel()[::slice_p]
 
     def measure_distances():
         return [x.flatten()[::slice_p] - state["p0"] for x, state in optimizer.state.items()]
@@ -406,6 +451,7 @@ def test_prodigy_keeps_its_distance_from_the_initial_weights(slice_p):
     for _ in range(2):
         site.load_version()
         assert_close(measure_distances(), expected)
+    optimizer.param_groups[0]["slice_p"] = slice_p
     site.train(optimizer, 1)
 
 

@@ -236,9 +236,10 @@ def _find_prodigy_copies(
     """`prodigyopt` flattens `p0`, slices it by `slice_p`, and stores zeros as a scalar."""
     for group in optimizer.param_groups:
         for owner in (x for x in group["params"] if id(x) in parameters or id(x) in masters):
-            state, stride = getattr(optimizer, "state", {}).get(owner, {}), group.get("slice_p", 1)
+            state = getattr(optimizer, "state", {}).get(owner, {})
             if "p0" not in state or state["p0"].shape == owner.shape:
                 continue
+            stride = _get_prodigy_stride(optimizer, group)
             elements = get_local_values(owner).reshape(-1)[::stride]
             if state["p0"].dim() == 0 and not state["p0"].any():
                 state["p0"] = torch.zeros_like(elements)
@@ -250,6 +251,13 @@ def _find_prodigy_copies(
                     "create a new optimizer in each round"
                 )
             yield WeightCopy(trained[0], get_local_values(state["p0"]), True, 0, stride)
+
+
+def _get_prodigy_stride(optimizer: Optimizer, group: Mapping[str, Any]) -> int:
+    """`prodigy-plus-schedule-free` has no `slice_p` key, but a method that slices a tensor."""
+    if "slice_p" not in group and hasattr(optimizer, "get_sliced_tensor"):
+        return int(optimizer.get_sliced_tensor(torch.arange(COMPARED_ELEMENT_COUNT))[1])
+    return int(group.get("slice_p", 1))
 
 
 def _find_deepspeed_copies(parameter: Tensor) -> Iterator[WeightCopy]:

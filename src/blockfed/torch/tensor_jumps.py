@@ -19,10 +19,12 @@ from blockfed.torch.trajectory import (
     MIN_ELEMENT_COUNT,
     MIN_JUMP_FACTOR,
     MIN_REVERTED_SHARE,
+    MIN_SINE_FACTOR,
 )
 
 RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
 MAX_DISTANCE_RATIO = 0.5  # to a state after a jump, over the least distance since the load
+MIN_CONSTRAINT_EDIT_COUNT = 3  # of one tensor between steps, each to new values
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 
 
@@ -79,6 +81,7 @@ class _Jump(NamedTuple):
     state: Tensor  # the run that it approached
     is_exact: bool
     is_unchanged: Tensor  # by tensor, in the same interval
+    may_be_projection: bool  # the first edit since the load, and not equal to `state`
 
 
 class TensorJumpCheck:
@@ -98,6 +101,7 @@ class TensorJumpCheck:
         self._minimum, self._maximum, self._current = loaded.clone(), loaded.clone(), loaded
         self._step_start = self._step_end = loaded  # of the last step
         self._is_stepped = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
+        self._edit_counts, self._last_edits = torch.zeros(len(loaded), dtype=torch.int64), loaded
         self._is_write_expected, self._are_steps_observed = False, True
         self._pending: list[tuple[Tensor, bool, bool]] = []
         self._jumps: dict[int, _Jump] = {}  # the last one of each tensor
@@ -127,6 +131,9 @@ class TensorJumpCheck:
         self._read_pending_samples()
         names = []
         for index, jump in self._jumps.items():
+            # A version may violate a constraint that the site's earlier states satisfy.
+            if jump.may_be_projection and self._edit_counts[index] >= MIN_CONSTRAINT_EDIT_COUNT:
+                continue
             # Steps that are not observed would also have changed every other trained tensor.
             is_isolated = self._is_stepped[index] and (self._is_stepped & jump.is_unchanged).any()
             is_frozen = not self.sampler.tensors[index].requires_grad
@@ -149,9 +156,16 @@ class TensorJumpCheck:
                 self._step_start, self._step_end = previous, self._current
             elif not is_expected:
                 self._find_jumps(previous, self._current)
+                self._count_edits(previous, self._current)
             self._minimum.clamp_max_(self._current)
             self._maximum.clamp_min_(self._current)
         self._pending = []
+
+    def _count_edits(self, previous: Tensor, sample: Tensor) -> None:
+        """A checkpoint that is restored repeatedly counts once."""
+        is_edited = (sample != previous).any(1) & (sample != self._last_edits).any(1)
+        self._edit_counts += is_edited
+        self._last_edits = sample.where(is_edited[:, None], self._last_edits)
 
     def _find_jumps(self, previous: Tensor, sample: Tensor) -> None:
         """A checkpoint or an average of the steps since the load stays within their range."""
@@ -171,8 +185,16 @@ class TensorJumpCheck:
         max_ratios = MAX_DISTANCE_RATIO * (magnitudes > previous.abs()).any(1)[indexes]
         for row in (least_ratios <= max_ratios).nonzero()[:, 0].tolist():
             is_exact = bool(least_ratios[row] <= MAX_EXACT_RATIO)
-            state = states[row, state_indexes[row]].clone()
-            self._jumps[int(indexes[row])] = _Jump(state, is_exact, is_unchanged)
+            index, state = int(indexes[row]), states[row, state_indexes[row]].clone()
+            if not _is_row_scaling(previous[index], sample[index], state):
+                may_be_projection = bool(least_ratios[row] > 0 and self._edit_counts[index] == 0)
+                self._jumps[index] = _Jump(state, is_exact, is_unchanged, may_be_projection)
+
+
+def _is_row_scaling(previous: Tensor, sample: Tensor, state: Tensor) -> bool:
+    """Return whether adjacent elements changed by far more similar factors than in a jump."""
+    change_spread, jump_spread = ((x / previous).diff().abs().nanmedian() for x in (sample, state))
+    return bool(MIN_SINE_FACTOR * change_spread < jump_spread)
 
 
 def _order_dimensions(tensor: Tensor) -> list[int]:
