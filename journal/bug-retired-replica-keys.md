@@ -18,4 +18,8 @@ asks for its keys, which is one replica at a time, and 5 s after its predecessor
 
 **Cost.** Sites' stored attestations have no effect from the retirement until their next version. An earlier rotation must be repeated.
 
+**A gap in the first fix,** found by an independent test of rotation, by a model. An unannounced generation's file from an attempt below level 3 was
+reused without an authority for etcd, so the rotation silently kept the old one. `authority rotate` now appends that authority, and waits until each replica
+lists its certificate. The signing key stays, because a replica may already sign with it if a restore has lost the announcement.
+
 **Tests.** `tests/operations/test_retired_keys.py`.

@@ -9,15 +9,26 @@ import pytest
 
 from blockfed import Client
 from blockfed.client.attestation import read_attestation
+from blockfed.errors import BlockfedError
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.security.authority import CertificateAuthority
 from blockfed.security.trust import read_trusted_pems
 from blockfed.server.deployment.nodes import ReplicaConfig
+from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import read_record
 from tests.operations.harness import run_as, run_command, start_cluster, submit_delta
 from tests.support import wait_until
 
 TIMEOUT_SECONDS = 120
+
+
+def rotate_and_retire_authority(operator):
+    operator.rotate_authority(TIMEOUT_SECONDS)
+    wait_until(
+        lambda: not operator.get_authority_status(TIMEOUT_SECONDS).outdated_nodes,
+        TIMEOUT_SECONDS,
+    )
+    operator.retire_authority(TIMEOUT_SECONDS)
 
 
 @pytest.fixture(scope="module")
@@ -27,13 +38,7 @@ def rotated_cluster(tmp_path_factory):
     with start_cluster(directory, worker_count=1) as cluster:
         ignore = shutil.ignore_patterns("data")
         old_disk = shutil.copytree(cluster.replicas[2].directory, directory / "old", ignore=ignore)
-        operator = cluster.operator
-        operator.rotate_authority(TIMEOUT_SECONDS)
-        wait_until(
-            lambda: not operator.get_authority_status(TIMEOUT_SECONDS).outdated_nodes,
-            TIMEOUT_SECONDS,
-        )
-        operator.retire_authority(TIMEOUT_SECONDS)
+        rotate_and_retire_authority(cluster.operator)
         for node in cluster.replicas:
             wait_until(lambda n=node: len(read_trusted_pems(n.directory)) == 1, TIMEOUT_SECONDS)
         yield cluster, old_disk
@@ -95,3 +100,21 @@ def test_only_the_current_key_signs_an_attestation(rotated_cluster):
 
     report_lost_version(cluster.replicas[0].directory / "etcd-authority/1")
     wait_until(lambda: "1000" in str(operator.check_health()), TIMEOUT_SECONDS)
+
+
+def test_key_from_below_feature_level_3_gets_an_etcd_authority(tmp_path, monkeypatch):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        operator, (replica,) = cluster.operator, cluster.replicas
+        ignore = shutil.ignore_patterns("data")
+        old_disk = shutil.copytree(replica.directory, tmp_path / "old", ignore=ignore)
+        path = CertificateAuthority(operator.directory / "authority").prepare_successor()
+        shutil.copy(path, replica.directory / "authority")
+        # The replica's directory is on another machine.
+        monkeypatch.setattr("blockfed.operator.rotation.NODES_DIRECTORY_NAME", "absent")
+
+        with pytest.raises(BlockfedError, match=r"'replica-0' cannot sign.*any earlier copy"):
+            operator.rotate_authority(TIMEOUT_SECONDS)
+        write_file_durably(replica.directory / "authority" / path.name, path.read_bytes())
+        rotate_and_retire_authority(operator)
+
+        wait_until_refused(cluster, old_disk)

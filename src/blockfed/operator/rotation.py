@@ -135,14 +135,18 @@ def _distribute_key(
     for directory in operator.directory.glob(f"{NODES_DIRECTORY_NAME}/*/{path.parent.name}"):
         write_file_durably(directory / path.name, path.read_bytes())
     pem, names = encode_certificates(read_certificates(path)[:1]).decode(), []
+    required_pems = {pem}
+    if is_supported and (etcd_pems := authority.read_etcd_authority(authority.generation + 1)):
+        required_pems.add(etcd_pems[1].decode())  # a copy from below feature level 3 lacks it
     for address in operator.connection.replicas:
         keys = operator.call_replica(address, LIST_AUTHORITY_KEYS, Empty(), timeout)
-        if pem not in keys.certificate_pems:
+        if not required_pems.issubset(keys.certificate_pems):
             names.append(address.node)
     if names:
         raise BlockfedError(
             f"{format_names(names)} cannot sign with the new key yet; copy {path} into "
-            f"{AUTHORITY_DIRECTORY_NAME}/ on each, with mode 0600, and repeat this command"
+            f"{AUTHORITY_DIRECTORY_NAME}/ on each, with mode 0600, replacing any earlier copy, "
+            "and repeat this command"
         )
     return pem
 

@@ -122,8 +122,9 @@ class CertificateAuthority:
         return {encode_certificates(read_certificates(path)[:1]).decode(): path for path in paths}
 
     def prepare_successor(self, *, replaces_etcd_authority: bool = False) -> Path:
-        """Return the next generation's file, which is created once. It does not sign yet."""
-        path = self.directory / SUCCESSOR_FILE_NAME.format(self.generation + 1)
+        """Return the next generation's file, whose keys are created once. It does not sign yet."""
+        generation = self.generation + 1
+        path = self.directory / SUCCESSOR_FILE_NAME.format(generation)
         if not path.exists():
             # With one subject, a link is self-issued, which a path length of 0 permits (RFC 5280).
             key, subject = generate_private_key(), self._certificate.subject
@@ -134,10 +135,11 @@ class CertificateAuthority:
                 self._finish_certificate(builder, signer) for signer in (key, self._key)
             )
             chain_pem = encode_certificates([*certificates, *self._links])
-            if replaces_etcd_authority:
-                etcd_pem = b"".join(_generate_authority(f"etcd {self.generation + 1}"))
-                chain_pem += re.sub(rb"(-----(?:BEGIN|END) )", rb"\1" + ETCD_LABEL, etcd_pem)
             write_file_durably(path, encode_private_key(key) + chain_pem)
+        if replaces_etcd_authority and not self.read_etcd_authority(generation):
+            etcd_pem = b"".join(_generate_authority(f"etcd {generation}"))
+            etcd_pem = re.sub(rb"(-----(?:BEGIN|END) )", rb"\1" + ETCD_LABEL, etcd_pem)
+            write_file_durably(path, path.read_bytes() + etcd_pem)
         return path
 
     @classmethod
@@ -155,13 +157,12 @@ class CertificateAuthority:
 
     def read_etcd_authority(self, generation: int) -> tuple[bytes, bytes] | None:
         """Return the PEM key and certificate for etcd that `generation` introduces, if any."""
-        path = self.directory / SUCCESSOR_FILE_NAME.format(generation)
-        pattern = rb"-----BEGIN %b.*?-----END [A-Z ]+-----" % ETCD_LABEL
-        blocks = re.findall(pattern, path.read_bytes(), re.DOTALL) if path.exists() else []
-        if not blocks:
-            return None
-        key_pem, certificate_pem = (b.replace(b" " + ETCD_LABEL, b" ") + b"\n" for b in blocks)
-        return key_pem, certificate_pem
+        return _read_etcd_authority(self.directory / SUCCESSOR_FILE_NAME.format(generation))
+
+    def list_etcd_certificates(self) -> list[str]:
+        """Return the PEM certificate of each authority for etcd in a generation's file."""
+        authorities = map(_read_etcd_authority, self.index_successors().values())
+        return [pems[1].decode() for pems in authorities if pems]
 
     def copy_to(self, directory: Path) -> None:
         create_directory(directory)
@@ -240,6 +241,15 @@ class CertificateAuthority:
             .add_extension(key_id, critical=False)
             .sign(key, hashes.SHA256())
         )
+
+
+def _read_etcd_authority(path: Path) -> tuple[bytes, bytes] | None:
+    pattern = rb"-----BEGIN %b.*?-----END [A-Z ]+-----" % ETCD_LABEL
+    blocks = re.findall(pattern, path.read_bytes(), re.DOTALL) if path.exists() else []
+    if not blocks:
+        return None
+    key_pem, certificate_pem = (b.replace(b" " + ETCD_LABEL, b" ") + b"\n" for b in blocks)
+    return key_pem, certificate_pem
 
 
 def _generate_authority(name: str) -> tuple[bytes, bytes]:

@@ -48,7 +48,8 @@ async def _list_keys(
     _peer: Peer,
     _request: Empty,
 ) -> announcements.KeyList:
-    pems = tuple(authority.index_successors())  # first: a file may arrive during the confirmation
+    # Read first, because a file may arrive during the confirmation.
+    pems = (*authority.index_successors(), *authority.list_etcd_certificates())
     if confirm_trust:
         await confirm_trust()
     return announcements.KeyList(certificate_pems=pems)
