@@ -11,7 +11,9 @@ from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, VersionNumber
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.rpc import Empty, Role
 from blockfed.server.coordinator.state import INCARNATION_PREFIX
+from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.version_loss import VERSION_LOSS_KEY
+from blockfed.server.metadata.store import StoreUnavailableError
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.cluster import Node
@@ -194,5 +196,36 @@ def test_leader_that_reaches_etcd_but_no_majority_of_voters_is_replaced():
 
         assert cluster.find_leader() is not leader
         cluster.fabric.step_observers.remove(drop_votes)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("failure_count", [1, 2, 100])
+def test_failed_read_at_the_start_of_a_term_costs_no_leader_timeout(monkeypatch, failure_count):
+    """A replica whose reads keep failing must still yield to another one."""
+    load_state, attempts = StateStore.load_state, []
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.auditor.is_void_justified = True
+
+        async def fail_load(store, leadership, *arguments):
+            attempts.append((leadership.replica, simulation.scheduler.now))
+            if leadership.replica == attempts[0][0] and len(attempts) <= failure_count:
+                raise StoreUnavailableError("etcdserver: no leader")
+            return await load_state(store, leadership, *arguments)
+
+        monkeypatch.setattr(StateStore, "load_state", fail_load)
+        await crash_replicas(simulation.cluster)
+        await start_replicas(simulation.cluster, *copy_replicas(simulation.cluster))
+        await simulation.wait_for_progress()
+
+        names, times = zip(*attempts, strict=True)
+        if failure_count < 100:
+            assert names == (names[0],) * (failure_count + 1)
+            assert times[-1] - times[0] < 1
+        else:
+            assert names[-1] != names[0]
+        monkeypatch.undo()
 
     run_scenario(scenario)

@@ -45,6 +45,7 @@ from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError,
 from blockfed.transport.leader import Backoff
 
 TERM_START_TIMEOUT_SECONDS = 1
+TERM_START_ATTEMPT_COUNT = 3  # that fail to read etcd, before the other replicas are preferred
 BOOTSTRAP_ATTEMPT_COUNT = 10
 ACCEPTANCE_SECONDS = 60  # for which a request to accept a loss applies; the command repeats it
 
@@ -164,11 +165,11 @@ class Coordinator:
         self._acceptance = operator, highest_number, get_monotonic_time()
 
     async def run(self) -> NoReturn:
-        has_been_leader = False
+        prefer_others, failed_start_count = False, 0
         while True:
             await self.reachability.wait_until_reachable()
-            leadership = await self.election.acquire_leadership(prefer_others=has_been_leader)
-            has_been_leader, self._has_term_started = True, False
+            leadership = await self.election.acquire_leadership(prefer_others=prefer_others)
+            prefer_others, self._has_term_started = True, False
             try:
                 await run_until_first(
                     leadership.keep_alive(),
@@ -177,6 +178,13 @@ class Coordinator:
                 )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
+                # etcd may be electing its own leader. This replica still holds the leader key, so
+                # it starts the next term at once; the others would wait for the leader timeout.
+                if isinstance(error, StoreUnavailableError) and not self._has_term_started:
+                    failed_start_count = (failed_start_count + 1) % TERM_START_ATTEMPT_COUNT
+                    prefer_others = failed_start_count == 0
+                else:
+                    failed_start_count = 0
             finally:
                 self.election.leader = self._loss_guard = None
                 if context := self.context:
