@@ -1,12 +1,22 @@
 """A worker that is down holds the feature level, also after a change of the leader."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
+from blockfed.protocol.control import GET_SNAPSHOT
 from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
+from blockfed.protocol.rpc import Empty
 from blockfed.protocol.versioning import PROTOCOL_VERSION
-from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY
+from blockfed.server.cluster.restore import _build_values
+from blockfed.server.coordinator.state import (
+    OBSERVATION_PREFIX,
+    PLACEMENT_KEY,
+    STATE_KEY,
+    ClusterState,
+)
+from tests.deterministic.test_persistence import get_context
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
 
@@ -44,6 +54,42 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observat
         assert auditor.state.feature_level == level
         revocation = Revocation(name=worker.name, credential_id=worker.peer.credential_id)
         await connect_operator(simulation).call(REVOKE_CREDENTIAL, revocation)
+        await simulation.wait_until(lambda: auditor.state.feature_level > level, "the level rises")
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("has_worker_list", [False, True], ids=["of 0.3.0", "of 0.3.1"])
+def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(has_worker_list):
+    async def scenario(simulation):
+        cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
+        await simulation.wait_for_progress()
+        auditor.is_void_justified = True
+        state_store = get_context(simulation).state_store
+        state = state_store.state
+        state_store.state = state.replace(feature_level=level)
+        snapshot = await connect_operator(simulation).call(GET_SNAPSHOT, Empty())
+        restored = _build_values(snapshot, SimpleNamespace(sites={}, state=state_store.state))
+        # With the list, one absent worker suffices.
+        stopped_workers = cluster.workers[:1] if has_worker_list else cluster.workers
+        for worker in stopped_workers:
+            worker.crash()
+        await crash_replicas(cluster)
+        values, images = copy_replicas(cluster)
+        prefixes = OBSERVATION_PREFIX, PLACEMENT_KEY
+        values = {k: v for k, v in values.items() if not k.startswith(prefixes)}
+        if has_worker_list:
+            values |= {k: v.encode() for k, v in restored.items() if k.startswith(prefixes)}
+        values[STATE_KEY] = auditor.state.replace(feature_level=level).encode()
+
+        await start_replicas(cluster, values, images)
+        await asyncio.sleep(20)
+
+        assert cluster.list_leaders()
+        assert ClusterState.decode(cluster.consensus.values[STATE_KEY]).feature_level == level
+        for worker in stopped_workers:
+            worker.start()
+        await simulation.wait_for_progress()
         await simulation.wait_until(lambda: auditor.state.feature_level > level, "the level rises")
 
     run_scenario(scenario)

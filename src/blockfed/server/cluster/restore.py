@@ -16,6 +16,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.budget import Charges
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.cluster.backup_directory import (
     SNAPSHOT_FILE_NAME,
@@ -26,6 +27,7 @@ from blockfed.server.cluster.restore_actions import ActionReplay
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.cluster.restore_versions import VersionCopy
 from blockfed.server.coordinator.audit import build_action, list_new_actions
+from blockfed.server.coordinator.observations import select_lost_workers
 from blockfed.server.coordinator.restore import build_successor, expire_invitations
 from blockfed.server.coordinator.state import (
     BUDGET_PREFIX,
@@ -157,6 +159,8 @@ def _build_values(snapshot: Snapshot, replay: ActionReplay) -> dict[str, str]:
         logger.warning(message, format_names([site.name for site in expired_sites]))
     sites = (*replay.sites.values(), *expired_sites)
     values = {k: v for k, v in snapshot.values.items() if not k.startswith(OBSERVATION_PREFIX)}
+    if replay.state.feature_level < PROTOCOL_VERSION:
+        values |= select_lost_workers(snapshot.values)
     return values | {SITE_PREFIX + site.name: site.model_dump_json() for site in sites}
 
 

@@ -42,6 +42,8 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
             for name, worker in workers.items()
             if worker.credential_id not in revoked_ids
         }
+        if versions.keys() <= statuses.keys():  # as after a restore, before any worker has started
+            versions["all workers"] = level
         if not (names := sorted(name for name, version in versions.items() if version <= level)):
             new_level = min(versions.values())  # this replica is among them
             actor = Peer(Role.REPLICA, context.leadership.replica, credential_id="")

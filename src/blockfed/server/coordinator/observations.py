@@ -7,8 +7,10 @@ continues from the last checkpoint. See journal/dashboard.md.
 import asyncio
 import contextlib
 import logging
+import time
 import zlib
 from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import NoReturn
 
@@ -18,11 +20,14 @@ from blockfed.protocol.activity import Contribution
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.sites import Telemetry
+from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.state import OBSERVATION_PREFIX
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
 SHARD_COUNT = 64
+CLUSTER_SHARD_NAME = "cluster"
+CLUSTER_SHARD_KEY = OBSERVATION_PREFIX + CLUSTER_SHARD_NAME
 CHECKPOINT_INTERVAL_SECONDS = 2
 CHECKPOINT_BYTES_PER_SECOND = 16_000  # bounds the growth of etcd's history
 MAX_ROLLBACK_COUNT = 100
@@ -60,6 +65,13 @@ class _Shard(Record):
     rollbacks: dict[int, int] = {}
 
 
+def select_lost_workers(values: Mapping[str, str]) -> dict[str, str]:
+    """Return, by key, the observations of a snapshot's `values` that hold the feature level."""
+    lost_workers = _Shard.decode_tolerantly(values.get(CLUSTER_SHARD_KEY, "{}")).lost_workers
+    value = _Shard(lost_workers=lost_workers).model_dump_json(exclude_defaults=True)
+    return {CLUSTER_SHARD_KEY: value} if lost_workers else {}
+
+
 class ObservationTable:
     def __init__(self, checkpoint: dict[str, bytes]) -> None:
         """`checkpoint` has etcd's values under `OBSERVATION_PREFIX`, by key."""
@@ -95,6 +107,17 @@ class ObservationTable:
             )
             self.sites[update.site].add_contribution(contribution)
 
+    def encode_cluster_shard(self, workers: Iterable[WorkerInfo]) -> bytes:
+        """Return the shard for a snapshot, in which `workers` are lost until they report again."""
+        lost_workers = {
+            worker.address.node: LostWorker(
+                machine=worker.machine, credential_id=worker.credential_id, lost_at=time.time()
+            )
+            for worker in workers
+        }
+        shard = _Shard(lost_workers=lost_workers | self.lost_workers, rollbacks=self.rollbacks)
+        return shard.model_dump_json(exclude_defaults=True).encode()
+
     async def _record_last_round(self, state_store: StateStore) -> None:
         """A rollback or an extension may have followed that round before any checkpoint."""
         record = state_store.round.parent
@@ -125,7 +148,7 @@ class ObservationTable:
 
     async def _write_cluster_shard(self, store: MetadataStore) -> None:
         shard = _Shard(lost_workers=self.lost_workers, rollbacks=self.rollbacks)
-        await self._write_shard(store, "cluster", shard)
+        await self._write_shard(store, CLUSTER_SHARD_NAME, shard)
 
     async def _write_shard(self, store: MetadataStore, name: str, shard: _Shard) -> None:
         key = OBSERVATION_PREFIX + name

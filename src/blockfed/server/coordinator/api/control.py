@@ -11,10 +11,12 @@ from blockfed.protocol.control import (
 )
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
+from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.server.coordinator import state as keys
 from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.encodings import validate_encodings
+from blockfed.server.coordinator.observations import CLUSTER_SHARD_KEY
 from blockfed.server.coordinator.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.coordinator.retention import apply_retention
 from blockfed.server.coordinator.settings import apply_change, validate_optimizers
@@ -129,6 +131,11 @@ async def get_snapshot(
         state, actions = context.state_store.state, tuple(context.state_store.actions)
         evaluations = tuple(context.state_store.evaluations)
     await context.confirm_leadership()
+    if state.feature_level < PROTOCOL_VERSION:  # a restored cluster must wait for these workers
+        placement = context.state_store.placement
+        workers = [member.info for member in context.pool.members.values()]
+        workers += placement.workers if placement else ()
+        values[CLUSTER_SHARD_KEY] = context.observations.encode_cluster_shard(workers)
     values[keys.STATE_KEY] = state.replace(grant_key="").encode()
     return Snapshot(
         values={
