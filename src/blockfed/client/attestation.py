@@ -1,21 +1,29 @@
 """The attestation on a site's or a worker's disk, with which it exposes outdated replicas."""
 
+import logging
+from collections.abc import Callable
 from pathlib import Path
-
-from pydantic import ValidationError
 
 from blockfed.protocol.witnesses import Attestation
 from blockfed.storage.records import write_record
 
 FILE_NAME = "attestation.json"
 
+logger = logging.getLogger(__name__)
 
-def read_attestation(directory: Path) -> Attestation | None:
-    """Return None for a missing or corrupt file, which the next version's attestation replaces."""
+
+def read_attestation(
+    directory: Path, decode: Callable[[bytes], Attestation] = Attestation.decode
+) -> Attestation | None:
+    """Return None for a missing, unreadable or corrupt file. The next attestation replaces it."""
+    path = directory / FILE_NAME
     try:
-        attestation = Attestation.decode((directory / FILE_NAME).read_bytes())
+        attestation = decode(path.read_bytes())
         return attestation if attestation.claims else None  # `claims` validates the content
-    except (FileNotFoundError, ValidationError):
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError) as error:
+        logger.warning("%s is ignored: it is unreadable or corrupt: %s", path, error)
         return None
 
 

@@ -9,7 +9,6 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
-from blockfed.client.attestation import read_attestation
 from blockfed.codec.kernels import view_bytes, view_values
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.model.layout import MutableLayout
@@ -23,7 +22,7 @@ from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import create_aggregator
-from blockfed.server.worker.attestation import persist_attestations
+from blockfed.server.worker.attestation import persist_attestations, read_worker_attestation
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
 from blockfed.server.worker.finalizer import Finalizer
 from blockfed.server.worker.persistence import PersistedChunks
@@ -54,7 +53,7 @@ class Worker:
     ) -> None:
         self.info = info
         self._state = WorkerState(info)
-        self._state.attestation = read_attestation(spill_directory)
+        self._state.attestation = read_worker_attestation(spill_directory)
         self._layout = MutableLayout(federation.layout.schema)
         self._replicas = replicas
         self._network = network
