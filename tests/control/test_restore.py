@@ -1,6 +1,7 @@
 """What a restore yields from damaged and incomplete sources, and what it reports."""
 
 import getpass
+import json
 import shutil
 from types import SimpleNamespace
 from unittest import mock
@@ -9,7 +10,9 @@ import pytest
 from safetensors.numpy import load_file
 
 from blockfed import Client
+from blockfed.operator.audit import verify_history
 from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.lineage import trace_influence
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.budget import MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.protocol.control import Snapshot
@@ -19,7 +22,7 @@ from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record, write_record
-from tests.control.harness import create_cluster, submit_increment
+from tests.control.harness import create_cluster, run_command, submit_increment
 
 TIMEOUT = 60
 CHARGE = Charge(mechanism=Mechanism(noise_multiplier=1, sample_rate=0.1), step_count=9)
@@ -227,6 +230,45 @@ def test_second_restore_excuses_the_versions_that_the_first_one_lost(tmp_path):
 
         with Client(site) as client:
             assert client.fetch_version(timeout=TIMEOUT).number == 12
+
+
+def test_audit_commands_omit_only_a_lost_record(tmp_path, caplog):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        operator, site = cluster.operator, cluster.enroll_site("site")
+        for number in range(1, 4):  # each ledger has an action
+            operator.change_settings(
+                {"rounds.min_contributors": 1, "rounds.max_staleness": number}, TIMEOUT
+            )
+            commit_versions(cluster, site, 1)
+        lost_actions, actions = (
+            operator.get_record(2).ledger.actions,
+            operator.list_actions(TIMEOUT),
+        )
+        write_backup(operator, tmp_path / "backup", TIMEOUT)
+        move_data_aside(cluster, tmp_path / "old")
+        next(tmp_path.glob("backup/versions/00000002-*")).write_text("corrupt")
+        restore_cluster(cluster, 3)
+
+        def read_json(*arguments):
+            return json.loads(run_command(cluster, *arguments, "--json"))
+
+        assert lost_actions
+        assert operator.list_actions(TIMEOUT)[:-1] == [a for a in actions if a not in lost_actions]
+        assert "the record of version 2 is lost" in caplog.text
+        assert [row["number"] for row in read_json("version", "list")] == [0, 1, 3, 4, 5]
+        assert {row["version"] for row in read_json("audit", "contributions", "--from", 0)} == {
+            1,
+            3,
+        }
+        assert "records of versions [2] are lost" in run_command(cluster, "version", "card")
+        ranges = trace_influence(operator, "site", TIMEOUT).ranges
+        (unknown,) = (r for r in ranges if r.first_version <= 2 <= r.last_version)
+        assert set(unknown.direct_blocks) == set(operator.get_record(3).manifest.blocks)
+        verification = verify_history(operator, TIMEOUT)
+        assert verification.chunk_count > 0
+        assert [*verification.faults.values()] == [
+            ["the record of version 2 is missing or corrupt"]
+        ]
 
 
 def test_cluster_restores_and_updates_an_interrupted_backup_with_a_corrupt_record(tmp_path, caplog):

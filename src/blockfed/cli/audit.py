@@ -55,8 +55,8 @@ def list_contributions(
             raise ConfigurationError(f"block {block!r} is not among {list(status.blocks)}")
 
         def generate_rows() -> Iterator[Sequence[object]]:
-            for number in range(first, last + 1):
-                for contribution in audit.list_contributions(operator.get_record(number, timeout)):
+            for record in operator.read_records(range(first, last + 1), timeout):
+                for contribution in audit.list_contributions(record):
                     if site in (None, contribution.site) and block in (None, contribution.block):
                         yield astuple(contribution)
 

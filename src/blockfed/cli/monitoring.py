@@ -74,7 +74,7 @@ def export_tensorboard(
     _check_output_directory(output_directory)
     with Operator(directory) as operator:
         numbers = range(first, operator.get_status(timeout).latest.number + 1)
-        write_events(output_directory, (operator.get_record(n, timeout) for n in numbers))
+        write_events(output_directory, operator.read_records(numbers, timeout))
     print(f"Wrote {len(numbers)} versions. Run `tensorboard --logdir={output_directory}`.")
 
 

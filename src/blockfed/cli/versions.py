@@ -51,12 +51,13 @@ def list_versions(
         status = operator.get_status(timeout)
         numbers = status.best_versions if best_only else range(status.latest.number + 1)[-limit:]
         summaries: list[dict[str, Any]] = [
-            _summarize_version(operator.get_record(number, timeout))
+            _summarize_version(record)
             | {"is_retained": number in status.retained_versions}
             | {"is_pinned": number in status.pinned_versions}
             | {"names": [name for name, n in status.version_names.items() if n == number]}
             | {"is_best": number in status.best_versions}
             for number in numbers
+            if (record := operator.find_record(number, timeout))
         ]
     if as_json:
         print_json(summaries)

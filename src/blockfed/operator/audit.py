@@ -72,20 +72,30 @@ def list_actions(operator: OperatorSession, timeout: float | None = None) -> lis
     recent = operator.call(control.GET_RECENT_ACTIONS, Empty(), timeout)
     actions = list(recent.actions)
     number: int | None = recent.latest.number
-    while number is not None:
-        ledger = operator.get_record(number, timeout).ledger
-        actions += ledger.actions
-        number = ledger.previous_action_version
+    while number is not None and number >= 0:
+        if record := operator.find_record(number, timeout):
+            actions += record.ledger.actions
+            number = record.ledger.previous_action_version
+        else:  # the parent has actions, or links to the last version that has some
+            number -= 1
     return sorted(actions, key=lambda action: action.sequence)
 
 
 def walk_chain(
     operator: OperatorSession, latest: VersionId, timeout: float | None
 ) -> Iterator[VersionRecord]:
-    """Yield `latest` and its ancestors, each verified against the digest in its successor."""
+    """Yield `latest` and its ancestors, each verified against the digest in its successor.
+
+    A lost record is omitted, and no digest then verifies its parent.
+    """
     expected_digest: Digest | None = latest.digest
+    is_successor_lost = False
     for number in range(latest.number, -1, -1):
-        record = operator.get_record(number, timeout)
+        if (record := operator.find_record(number, timeout)) is None:
+            is_successor_lost = True
+            continue
+        if is_successor_lost:
+            expected_digest, is_successor_lost = record.digest, False
         if not record.matches_digest(expected_digest or "") or record.header.number != number:
             raise BrokenChainError(f"version {number} does not have the digest {expected_digest}")
         expected_digest = record.header.parent_digest
@@ -99,14 +109,19 @@ def verify_history(operator: OperatorSession, timeout: float | None = None) -> V
     for check in checks:
         check.wait_until_stored(status.latest.number)
     versions, retained_digests = [], {}
+    lost_numbers = set(range(status.latest.number + 1))
     for record in walk_chain(operator, status.latest, timeout):
         versions.append(version := record.id)
+        lost_numbers.remove(version.number)
         if version.number in status.retained_versions:
             retained_digests[version.number] = record.chunk_digests
-        if version.number % MAX_ITEMS_PER_CHECK == 0:
+        if len(versions) == MAX_ITEMS_PER_CHECK:
             for check in checks:
                 check.verify_items(StoredItems(versions=tuple(versions)))
             versions.clear()
+    for check in checks:
+        check.verify_items(StoredItems(versions=tuple(versions)))
+        check.corrupt_numbers += sorted(lost_numbers)
     digests = tuple(sorted(frozenset[Digest]().union(*retained_digests.values())))
     for start in range(0, len(digests), MAX_ITEMS_PER_CHECK):
         items = StoredItems(chunk_digests=digests[start : start + MAX_ITEMS_PER_CHECK])
@@ -127,7 +142,7 @@ class _StorageCheck:
         self._operator = operator
         self._timeout = timeout
         self._error: TimeoutError | None = None
-        self._corrupt_numbers: list[int] = []
+        self.corrupt_numbers: list[int] = []
         self._corrupt_digests: set[Digest] = set()
 
     def wait_until_stored(self, number: int) -> None:
@@ -143,7 +158,7 @@ class _StorageCheck:
 
     def verify_items(self, items: StoredItems) -> None:
         if corrupt_items := self._call_replica(control.CHECK_STORAGE, items):
-            self._corrupt_numbers += (version.number for version in corrupt_items.versions)
+            self.corrupt_numbers += (version.number for version in corrupt_items.versions)
             self._corrupt_digests.update(corrupt_items.chunk_digests)
 
     def list_faults(self, retained_digests: Mapping[int, frozenset[Digest]]) -> list[str]:
@@ -151,7 +166,7 @@ class _StorageCheck:
             return [f"not checked: {self._error}"]
         return [
             f"the record of version {number} is missing or corrupt"
-            for number in self._corrupt_numbers
+            for number in self.corrupt_numbers
         ] + [
             f"version {number} has {len(corrupt)} missing or corrupt chunks"
             for number, digests in retained_digests.items()

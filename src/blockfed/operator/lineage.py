@@ -37,13 +37,21 @@ def list_counted_updates(ledger: Ledger) -> Iterator[tuple[str, AcceptedUpdate]]
 
 
 def walk_lineage(
-    read_record: Callable[[int], VersionRecord], number: int
+    find_record: Callable[[int], VersionRecord | None], newest: VersionRecord
 ) -> Iterator[tuple[VersionRecord, set[str]]]:
-    """Yield version `number` and its ancestors, newest first, each with the blocks it supplies."""
-    pending_blocks = defaultdict(set, {number: set(read_record(number).manifest.blocks)})
+    """Yield `newest` and its ancestors, newest first, each with the blocks it supplies.
+
+    A version whose record is lost is omitted, and taken to descend from its parent.
+    """
+    pending_blocks = defaultdict(set, {newest.manifest.number: set(newest.manifest.blocks)})
     while pending_blocks:
         blocks = pending_blocks.pop(number := max(pending_blocks))
-        yield (record := read_record(number)), blocks
+        if (record := find_record(number)) is None:
+            if number > 0:
+                pending_blocks[number - 1] |= blocks
+            continue
+        if blocks := blocks & record.manifest.blocks.keys():  # a lost version may have added some
+            yield record, blocks
         if (source := record.manifest.rollback_of) is not None:
             # A block that was appended after the source returns to its initial values.
             extensions = record.manifest.extensions
@@ -58,11 +66,17 @@ def walk_lineage(
 
 
 def list_influence_ranges(records: Iterable[VersionRecord], site_name: str) -> list[InfluenceRange]:
-    """Return the ranges of `records`, which are consecutive from version 0."""
+    """Return the ranges of `records`, which ascend from version 0.
+
+    A missing record may have counted an update of the site in any block.
+    """
     empty = frozenset[str]()
     state = empty, empty  # the blocks with direct influence, and those with any
     states: list[tuple[frozenset[str], frozenset[str]]] = []  # by version
     for record in records:
+        while len(states) < record.manifest.number:
+            all_blocks = frozenset(record.manifest.blocks) if states else empty
+            states.append(state := (all_blocks, all_blocks))
         source = record.manifest.rollback_of
         direct, influenced = map(set, state if source is None else states[source])
         for block, update in list_counted_updates(record.ledger):
@@ -89,7 +103,7 @@ def trace_influence(operator: OperatorSession, site_name: str, timeout: float | 
         if site_name not in latest.ledger.last_counted_bases:
             raise ConfigurationError(f"there is no site {site_name!r}; see `blockfed site list`")
     status = operator.get_status(timeout)
-    records = (operator.get_record(n, timeout) for n in range(status.latest.number + 1))
+    records = operator.read_records(range(status.latest.number + 1), timeout)
     ranges = list_influence_ranges(records, site_name)
     numbers = {
         number

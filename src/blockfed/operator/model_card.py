@@ -3,11 +3,11 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import astuple, dataclass, replace
+from dataclasses import astuple, dataclass, field, replace
 from datetime import UTC, datetime
-from functools import partial
 
 from blockfed.model.evaluation import Summaries
+from blockfed.model.version import VersionRecord
 from blockfed.operator.lineage import list_counted_updates, walk_lineage
 from blockfed.operator.session import OperatorSession
 
@@ -46,6 +46,7 @@ class ModelCard:
     evaluation: Summaries
     lineage: list[LineageRange]  # oldest first
     blocks: dict[str, BlockSummary]
+    lost_versions: list[int] = field(default_factory=list)  # ancestors without a record
 
     def render_markdown(self) -> str:
         created = f"{datetime.fromtimestamp(self.created_at, UTC):%F %T} UTC"
@@ -80,6 +81,11 @@ class ModelCard:
                 ),
             ),
         ]
+        if self.lost_versions:
+            parts.append(
+                f"The records of versions {self.lost_versions} are lost. The lineage and the counts "
+                "omit them, and assume that none was a rollback."
+            )
         for name, block in self.blocks.items():
             if block.contributors:
                 rows = map(astuple, block.contributors)
@@ -91,16 +97,20 @@ class ModelCard:
 def build_model_card(
     operator: OperatorSession, number: int | None, has_site_names: bool, timeout: float | None
 ) -> ModelCard:
-    status, read_record = (
-        operator.get_status(timeout),
-        partial(operator.get_record, timeout=timeout),
-    )
+    status, lost_numbers = operator.get_status(timeout), list[int]()
     number = status.latest.number if number is None else number
+    newest = operator.get_record(number, timeout)
+
+    def find_record(number: int) -> VersionRecord | None:
+        if (record := operator.find_record(number, timeout)) is None:
+            lost_numbers.append(number)
+        return record
+
     ranges: list[LineageRange] = []
     first_versions: dict[str, int] = {}
     update_counts: dict[str, Counter[str]] = defaultdict(Counter)  # by block, then by site
     example_counts: dict[str, Counter[str]] = defaultdict(Counter)
-    for record, blocks in walk_lineage(read_record, number):
+    for record, blocks in walk_lineage(find_record, newest):
         current, source = record.manifest.number, record.manifest.rollback_of
         if ranges and (ranges[-1].first_version, ranges[-1].rollback_of) == (current + 1, None):
             ranges[-1] = replace(ranges[-1], first_version=current, rollback_of=source)
@@ -119,18 +129,18 @@ def build_model_card(
         totals = len(updates), updates.total(), examples.total()
         return BlockSummary(revision, first_versions[name], *totals, contributors)
 
-    record = read_record(number)
     return ModelCard(
         federation=status.federation,
         number=number,
-        digest=record.digest,
+        digest=newest.digest,
         names=sorted(name for name, n in status.version_names.items() if n == number),
-        created_at=record.manifest.created_at,
+        created_at=newest.manifest.created_at,
         evaluation=operator.get_evaluation(number, timeout),
         lineage=ranges[::-1],
         blocks={
-            name: summarize_block(name, e.revision) for name, e in record.manifest.blocks.items()
+            name: summarize_block(name, e.revision) for name, e in newest.manifest.blocks.items()
         },
+        lost_versions=sorted(lost_numbers),
     )
 
 

@@ -1,7 +1,8 @@
 """The calls and reads that the operator's commands are built from."""
 
+import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from cryptography import x509
 
@@ -15,7 +16,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import membership, operators
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import (
     ClusterStatus,
@@ -28,6 +29,8 @@ from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 HANDSHAKE_TIMEOUT_SECONDS = 5
+
+logger = logging.getLogger(__name__)
 
 
 class OperatorSession(VersionReader):
@@ -96,6 +99,22 @@ class OperatorSession(VersionReader):
     def get_record(self, number: int, timeout: float | None = None) -> VersionRecord:
         """Return the manifest and the ledger of a version. Both are kept forever."""
         return self.call(operators.GET_RECORD, VersionNumber(number=number), timeout)
+
+    def find_record(self, number: int, timeout: float | None = None) -> VersionRecord | None:
+        """Return the record of a committed version. Warn and return None if it is lost."""
+        try:
+            return self.get_record(number, timeout)
+        except RequestError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            logger.warning("the record of version %d is lost, so its ledger is omitted", number)
+            return None
+
+    def read_records(
+        self, numbers: Iterable[int], timeout: float | None = None
+    ) -> Iterator[VersionRecord]:
+        """Yield the records of the committed versions `numbers`, except for the lost ones."""
+        return filter(None, (self.find_record(number, timeout) for number in numbers))
 
     def get_evaluation(self, number: int, timeout: float | None = None) -> Summaries:
         """Return each metric's mean, site count and example count for a version."""

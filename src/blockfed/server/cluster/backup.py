@@ -7,11 +7,9 @@ from pathlib import Path
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
-from blockfed.model.version import VersionRecord
 from blockfed.operator.audit import BrokenChainError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
-from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.cluster.backup_directory import (
     EARLIER_BACKUPS_FILE_NAME,
@@ -99,7 +97,7 @@ def _copy_cluster(
     """Store every record up to the latest version of `snapshot`, and the chunks of `numbers`."""
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
     _prepare_directory(operator, backup, state.latest, timeout)
-    records = filter(None, (_fetch_record(operator, number, timeout) for number in numbers))
+    records = filter(None, (operator.find_record(number, timeout) for number in numbers))
     digests = {digest for record in records for digest in record.chunk_digests}
 
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
@@ -120,7 +118,7 @@ def _prepare_directory(
     if not (newest := state.latest if state else versions[-1] if versions else None):
         return
     if newest.number > latest.number or (
-        (record := _fetch_record(operator, newest.number, timeout)) and record.id != newest
+        (record := operator.find_record(newest.number, timeout)) and record.id != newest
     ):
         detail = f"its version {newest.number} is not in this cluster's history"
         raise ConfigurationError(f"{backup.path} holds another backup: {detail}")
@@ -138,7 +136,7 @@ def _copy_records(
     for number in range(latest.number, -1, -1):
         version = expected or versions.get(number, VersionId(number=number, digest=UNKNOWN_DIGEST))
         if (record := backup.records.read_record(version)) is None:
-            if (record := _fetch_record(operator, number, timeout)) is None:
+            if (record := operator.find_record(number, timeout)) is None:
                 logger.warning(
                     "no replica has the record of version %d, nor does the backup", number
                 )
@@ -151,13 +149,3 @@ def _copy_records(
                 )
         expected = record.header.parent_id if record else None
     backup.records.sync_records()
-
-
-def _fetch_record(operator: Operator, number: int, timeout: float | None) -> VersionRecord | None:
-    """Return None for a committed version whose record every replica has lost."""
-    try:
-        return operator.get_record(number, timeout)
-    except RequestError as error:
-        if error.code is not ErrorCode.NOT_FOUND:
-            raise
-        return None
