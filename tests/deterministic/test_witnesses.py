@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from blockfed.protocol.control import SET_PAUSED, SET_PINNED, PauseRequest, PinRequest
+from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, VersionNumber
+from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.version_loss import VERSION_LOSS_KEY, VersionLoss
 from tests.deterministic.test_regressions import block_links, connect_operator, run_scenario
 
@@ -95,6 +97,58 @@ def test_lost_action_suspends_the_service(has_power_loss):
         )
         await crash_replicas(cluster)
         await start_replicas(cluster, *newest)
+        cluster.fabric.blocked_until.clear()
+        await operator.call(SET_PAUSED, PauseRequest(is_paused=False))
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("round_count", [0, 1, 3])
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "kept"])
+def test_late_witness_exposes_a_lost_action_after_as_many_others(is_lost, round_count):
+    async def scenario(simulation):
+        cluster, operator = simulation.cluster, connect_operator(simulation)
+        await simulation.wait_for_progress()
+        await operator.call(SET_PAUSED, PauseRequest(is_paused=True))
+        await asyncio.sleep(5)
+        outdated = copy_replicas(cluster)
+        await operator.call(SET_PINNED, PinRequest(number=1, is_pinned=True))
+        await asyncio.sleep(2)
+        simulation.auditor.is_void_justified = True
+        for site in simulation.workload.sites:
+            block_links(simulation, site.node, cluster.replicas)
+        await crash_replicas(cluster)
+        newest, (witness, *others) = copy_replicas(cluster), cluster.workers
+        for node in cluster.workers:
+            image = node.disk.read_durable_image()
+            node.crash(image if node is witness else {})
+        await asyncio.sleep(1)
+        for node in others:
+            node.start()
+        await start_replicas(cluster, *(outdated if is_lost else newest))
+        await operator.call(SET_PINNED, PinRequest(number=2, is_pinned=True))
+        for _ in range(round_count):
+            request = VersionNumber(number=(await operator.call(GET_LATEST, Empty())).number + 1)
+            while (await operator.call(CLOSE_ROUND, request)).number is None:
+                pass
+        assert VERSION_LOSS_KEY not in cluster.consensus.values
+
+        witness.start()
+        await asyncio.sleep(30)
+
+        assert (VERSION_LOSS_KEY in cluster.consensus.values) == is_lost
+        assert bool(cluster.list_leaders()) != is_lost
+        if is_lost:
+            assert (
+                witness.name
+                in VersionLoss.decode(cluster.consensus.values[VERSION_LOSS_KEY]).witness
+            )
+            await crash_replicas(cluster)  # the final checks need a cluster that serves
+            values, images = copy_replicas(cluster)
+            del values[VERSION_LOSS_KEY]
+            witness.crash({})
+            await start_replicas(cluster, values, images)
+            witness.start()
         cluster.fabric.blocked_until.clear()
         await operator.call(SET_PAUSED, PauseRequest(is_paused=False))
 

@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from blockfed import Client
 from blockfed.client.revocations import read_revocations
 from blockfed.protocol.membership import (
@@ -15,6 +17,7 @@ from blockfed.protocol.membership import (
 )
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
+from blockfed.server.worker.attestation import read_worker_attestation
 from blockfed.transport.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import capture_error, run_command, start_cluster, submit_delta
@@ -74,7 +77,8 @@ def test_restore_keeps_later_revocations_and_deletes_persisted_updates(tmp_path)
             wait_until(lambda paths=paths: not any(path.exists() for path in paths))
 
 
-def test_old_disk_does_not_undo_another_operators_revocation(tmp_path):
+@pytest.mark.parametrize("has_witness", [False, True])
+def test_old_disk_does_not_undo_another_operators_revocation(tmp_path, has_witness):
     with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
         site, replica = cluster.enroll_site("a"), cluster.replicas[0]
         replica.stop()
@@ -82,14 +86,26 @@ def test_old_disk_does_not_undo_another_operators_revocation(tmp_path):
         replica.start()
         cluster.operator.call(REVOKE_SITE, SiteName(name="a"), 60)
         wait_until(lambda: read_revocations(replica.directory).revoked_credentials)
+        action_count = len(cluster.operator.list_actions(60))
 
-        for node in cluster.nodes:  # the worker's attestation would suspend the service
+        def has_attested_revocation():
+            paths = cluster.workers[0].data_directory.rglob("attestation.json")
+            attestations = filter(None, (read_worker_attestation(path.parent) for path in paths))
+            return any(a.claims.action_count == action_count for a in attestations)
+
+        wait_until(has_attested_revocation, 60)
+        for node in cluster.nodes:
             node.kill()
-            shutil.rmtree(node.data_directory)
+            if node is replica or not has_witness:
+                shutil.rmtree(node.data_directory)
         shutil.move(old_disk, replica.data_directory)
         for node in cluster.nodes:
             node.start()
 
+        if has_witness:
+            wait_until(lambda: "proves that version 0" in replica.read_log(), 60)
+            assert is_revoked(replica, site)  # while the service is suspended
+            cluster.operator.accept_loss(0, 120)
         wait_until(lambda: get_site_states(cluster) == {"a": "revoked"}, 60)
         assert is_revoked(replica, site)
 

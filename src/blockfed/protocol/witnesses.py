@@ -20,6 +20,7 @@ class AttestationClaims(Record):
     # By disk ID: a generation that the disk of a current etcd member has stored.
     disk_generations: Annotated[dict[Name, Count], Field(max_length=MAX_ATTESTED_DISK_COUNT)]
     action_count: Count = 0  # of the audit log, with the entries that no ledger has yet
+    action_digest: Digest | None = None  # of the last one, unless the ledger of `version` has it
 
     @property
     def position(self) -> tuple[int, int]:

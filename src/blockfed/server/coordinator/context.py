@@ -270,9 +270,7 @@ class LeaderContext:
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
             is_needed=self._is_worker_needed(worker),
-            attestation=self.witnesses.issue_attestation(
-                self.state_store.state, self.state_store.action_count
-            ),
+            attestation=self.witnesses.attest_state(self.state_store),
             is_closing=self.is_closing and self.state_store.state.feature_level >= 2,
         )
 

@@ -289,7 +289,7 @@ async def _get_attested_version(
 ) -> sites.VersionOffer:
     offer = await api.versions.get_version(context, peer, request)
     state = context.state_store.state
-    attestation = context.witnesses.issue_attestation(state, context.state_store.action_count)
+    attestation = context.witnesses.attest_state(context.state_store)
     return offer.replace(
         attestation=attestation,
         feature_level=state.feature_level,

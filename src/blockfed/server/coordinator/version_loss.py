@@ -1,9 +1,11 @@
 """Suspends the service while the history lacks a committed version, until an operator decides."""
 
+import asyncio
 import logging
 from collections.abc import Sequence
 from typing import NoReturn
 
+from blockfed.concurrency import run_until_first
 from blockfed.model.ledger import Action
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -22,6 +24,7 @@ from blockfed.server.metadata.store import MetadataStore, Transaction
 
 VERSION_LOSS_KEY = "version-loss"  # VersionLoss
 MAX_EXTRA_VERSION_COUNT = 10_000
+ACTION_CHECK_INTERVAL_SECONDS = 0.5
 # Workers refuse the epochs of the lost history, and sites hold grants with their stamps.
 SKIPPED_EPOCH_COUNT = 1_000_000
 
@@ -81,9 +84,17 @@ class LossGuard:
 
     async def detect_loss(self) -> NoReturn:
         """End the term once a version is missing. Every later term then starts suspended."""
-        await self._witnesses.changed.wait_until(lambda: self.find_loss() is not None)
+        await run_until_first(
+            self._witnesses.changed.wait_until(lambda: self.find_loss() is not None),
+            self._verify_actions(),
+        )
         await self._store_loss()
         raise LeadershipLostError(str(self.loss))
+
+    async def _verify_actions(self) -> NoReturn:
+        while True:
+            await self._witnesses.verify_actions(self._state_store)
+            await asyncio.sleep(ACTION_CHECK_INTERVAL_SECONDS)
 
     async def resolve_loss(
         self, store: MetadataStore, network: Network, replicas: Sequence[Address]

@@ -3,10 +3,13 @@
 from collections.abc import Collection, Sequence
 
 from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, compute_digest
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.witnesses import Attestation, AttestationClaims
+from blockfed.server.coordinator.history import read_unless_lost
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.metadata.evidence import DiskEvidence
@@ -27,18 +30,31 @@ class WitnessTable:
         self.disk_evidence = disk_evidence or DiskEvidence()  # empty with an external etcd
         self._keys = keys
         self._attestations: dict[str, Attestation] = {}  # by witness
+        # With their witnesses, by action digest. A witness's next report does not replace these.
+        self._unverified_actions: dict[Digest, tuple[str, AttestationClaims]] = {}
+        self._lost_actions: dict[Digest, tuple[str, AttestationClaims]] = {}
         self._attesting_workers: set[str] = set()
         self._created_at = get_monotonic_time()
 
+    def attest_state(self, state_store: StateStore) -> Attestation:
+        """Attest the latest version and the audit log."""
+        state, actions = state_store.state, state_store.actions
+        digest = _compute_action_digest(actions[-1]) if actions else None
+        return self.issue_attestation(state, state.latest, state_store.action_count, digest)
+
     def issue_attestation(
-        self, state: ClusterState, action_count: int, version: VersionId | None = None
+        self,
+        state: ClusterState,
+        version: VersionId,
+        action_count: int = 0,
+        action_digest: Digest | None = None,
     ) -> Attestation:
-        """Attest `action_count` actions, and `version`: by default, the latest of `state`."""
         claims = AttestationClaims.model_construct(
             cluster_id=_compute_cluster_id(state),
-            version=version or state.latest,
+            version=version,
             disk_generations=self.disk_evidence.member_generations,
             action_count=action_count,
+            action_digest=action_digest,
         )
         return Attestation.sign_claims(claims, self._keys[0])
 
@@ -50,6 +66,8 @@ class WitnessTable:
             witness = f"{peer.role}/{peer.name}"
             if attestation.supersedes(self._attestations.get(witness)):
                 self._attestations[witness] = attestation
+            if digest := attestation.claims.action_digest:
+                self._unverified_actions.setdefault(digest, (witness, attestation.claims))
             self.disk_evidence.record_generations(attestation.claims.disk_generations, witness)
             self.changed.notify()
 
@@ -71,7 +89,46 @@ class WitnessTable:
             for witness, attestation in self._attestations.items()
             if _is_missing(attestation.claims, state_store)
         }
-        return {witness: a.claims.version.number for witness, a in self._attestations.items()}
+        numbers = {witness: a.claims.version.number for witness, a in self._attestations.items()}
+        for witness, claims in self._lost_actions.values():
+            if _is_binding(claims, state_store.state):
+                numbers[witness] = max(claims.version.number, numbers.get(witness, 0))
+        return numbers
+
+    async def verify_actions(self, state_store: StateStore) -> None:
+        """Compare each attested action with the one that has its sequence number in the log.
+
+        After a loss, the log may have grown to the attested length with other actions.
+        """
+        for digest, (witness, claims) in list(self._unverified_actions.items()):
+            if _is_binding(claims, state_store.state):
+                try:
+                    action = await _find_action(claims, state_store)
+                except RequestError:
+                    continue  # the next call reads the record again
+                if action and _compute_action_digest(action) != digest:
+                    self._lost_actions[digest] = witness, claims
+                    self.changed.notify()
+            self._unverified_actions.pop(digest, None)
+
+
+async def _find_action(claims: AttestationClaims, state_store: StateStore) -> Action | None:
+    """Return None if the log is shorter than in `claims`, or if the action's ledger is lost."""
+    sequence, parent = claims.action_count - 1, state_store.round.parent
+    actions = (*parent.ledger.actions, *state_store.actions)
+    if sequence < parent.ledger.action_count - len(parent.ledger.actions):
+        for number in range(claims.version.number + 1, parent.manifest.number):
+            record = await read_unless_lost(state_store.history, number)
+            if record and record.ledger.action_count > sequence:
+                actions = record.ledger.actions
+                break
+    return next((action for action in actions if action.sequence == sequence), None)
+
+
+def _compute_action_digest(action: Action) -> Digest:
+    """Without the arguments, whose encoding may differ between etcd and a ledger."""
+    fields = action.sequence, action.created_at, action.actor, action.command
+    return compute_digest(repr(fields).encode())
 
 
 def _is_missing(claims: AttestationClaims, state_store: StateStore) -> bool:
@@ -82,7 +139,13 @@ def _is_missing(claims: AttestationClaims, state_store: StateStore) -> bool:
         and claims.action_count <= state_store.action_count
     ):
         return False
-    return not state.is_loss_accepted(number) and claims.cluster_id == _compute_cluster_id(state)
+    return _is_binding(claims, state)
+
+
+def _is_binding(claims: AttestationClaims, state: ClusterState) -> bool:
+    """Return whether `claims` is from after the last restore and the last accepted loss."""
+    is_accepted = state.is_loss_accepted(claims.version.number)
+    return not is_accepted and claims.cluster_id == _compute_cluster_id(state)
 
 
 def _compute_cluster_id(state: ClusterState) -> Digest:

@@ -228,7 +228,7 @@ class Replica:
         """Raise if this disk has versions that etcd has lost, so that they are not deleted."""
         version = self._version_before_read
         if version and version.number > state.latest.number:
-            attestation = self._witnesses.issue_attestation(state, 0, version)
+            attestation = self._witnesses.issue_attestation(state, version)
             await report_attestation(self._network, self._replicas, attestation)
             detail = f"this disk has version {version.number}, etcd only {state.latest.number}"
             raise RequestError(ErrorCode.FORKED_HISTORY, detail)
