@@ -13,6 +13,7 @@ from blockfed.operator.invitation import is_invitation_expired
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.errors import RequestError
 from blockfed.server.metadata.identity import DiskIdentity
+from blockfed.server.worker.attestation import read_worker_attestation
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import run_blockfed, wait_until
 
@@ -216,3 +217,45 @@ def test_edited_attestation_has_no_effect(tmp_path):
             (site / "attestation.json").write_text(content)
             assert fetch_trunk_value(site, timeout=10) == (0, 0)
         assert cluster.close_round() == 1
+
+
+def test_witness_of_an_accepted_loss_does_not_stop_a_majority(tmp_path):
+    def get_identity_path(node):
+        return next(node.data_directory.rglob("identity.json"))
+
+    def read_identity(node):
+        return DiskIdentity.decode(get_identity_path(node).read_bytes())
+
+    def read_attested_generations():
+        path = next(witness.data_directory.rglob("attestation.json"))
+        return read_worker_attestation(path.parent).claims.disk_generations.values()
+
+    with create_cluster(tmp_path, worker_count=2) as cluster:
+        replicas, witness, lost_generation = cluster.replicas, cluster.workers[1], 100_000
+        for node in replicas:
+            node.kill()
+        for node in replicas:  # the copy is 14 hours old
+            shutil.copytree(node.data_directory, node.directory / "disk-copy")
+            identity = read_identity(node).replace(generation=lost_generation)
+            get_identity_path(node).write_bytes(identity.encode())
+        for node in replicas:
+            node.start()
+        number = cluster.close_round()
+        wait_until(lambda: min(read_attested_generations()) > lost_generation, 60)
+        for node in (witness, *replicas):
+            node.kill()
+        for node in replicas:
+            restore_disk(node)
+        for node in replicas:
+            node.start()
+        latest_number = cluster.operator.accept_loss(number, 120)
+        wait_until(
+            lambda: all(read_identity(n).generation > 2 * lost_generation for n in replicas), 60
+        )
+
+        for node in cluster.nodes:
+            node.kill()
+        for node in (*replicas[:2], *cluster.workers):
+            node.start()
+
+        assert cluster.close_round(timeout=120) == latest_number + 1

@@ -3,12 +3,15 @@
 from collections.abc import Iterable, Mapping
 
 from blockfed.protocol.witnesses import MAX_ATTESTED_DISK_COUNT
-from blockfed.server.metadata.identity import DiskIdentity
+from blockfed.server.metadata.identity import ABANDONED_GENERATION, DiskIdentity
+
+GENERATIONS_PER_LOST_NUMBER = 1 << 28  # four years of a running disk
 
 
 class DiskEvidence:
     def __init__(self) -> None:
         self.member_generations: dict[str, int] = {}  # to attest, by disk ID
+        self.min_generation = 0  # for this disk's next one
         self.blocking_witness: str | None = None  # for whose attestation etcd does not start
         self._attested: dict[str, tuple[int, str]] = {}  # by disk ID: (generation, witness)
         self._is_outdated_disk_accepted = False
@@ -24,6 +27,15 @@ class DiskEvidence:
         for disk_id, generation in generations.items():
             if generation > self._attested.get(disk_id, (0, ""))[0]:
                 self._attested[disk_id] = generation, witness
+
+    def record_accepted_loss(self, highest_number: int) -> None:
+        """Let this disk pass every generation of the lost history, which witnesses still attest.
+
+        The bound depends only on the state, so an old copy of a disk that has passed it cannot
+        overtake that disk's generation by passing it again.
+        """
+        generation = (highest_number + 1) * GENERATIONS_PER_LOST_NUMBER
+        self.min_generation = min(generation, ABANDONED_GENERATION // 2)
 
     def find_witness(self, disk: DiskIdentity) -> str | None:
         """Return a witness of a generation that `disk` lacks, unless an operator accepted it."""

@@ -62,9 +62,10 @@ class DiskIdentity(Record):
         generations = self.seen_generations | dict.fromkeys(sorted(disk_ids), ABANDONED_GENERATION)
         return self.replace(disk_id=DiskIdentity().disk_id, seen_generations=generations)
 
-    def advance_generation(self) -> Self:
+    def advance_generation(self, min_generation: int = 0) -> Self:
         # An outdated disk must not overtake the generation that exposes it.
-        return self if self.must_rejoin else self.replace(generation=self.generation + 1)
+        generation = max(self.generation + 1, min_generation)
+        return self if self.must_rejoin else self.replace(generation=generation)
 
 
 Change = Callable[[DiskIdentity], DiskIdentity]

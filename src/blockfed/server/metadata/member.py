@@ -290,7 +290,9 @@ class MemberSupervisor:
             await asyncio.sleep(GENERATION_INTERVAL_SECONDS)
             # On a full disk etcd continues in its preallocated files, or exits by itself.
             with contextlib.suppress(OSError):
-                await identity_file.commit_change(DiskIdentity.advance_generation)
+                await identity_file.commit_change(
+                    lambda own: own.advance_generation(self.disk_evidence.min_generation)
+                )
             await self._publish_identity(identity_file)
         return ExitCause.INVALID_LOG
 
