@@ -126,7 +126,7 @@ def test_late_witness_exposes_a_lost_action_after_as_many_others(is_lost, round_
         for node in others:
             node.start()
         await start_replicas(cluster, *(outdated if is_lost else newest))
-        await operator.call(SET_PINNED, PinRequest(number=2, is_pinned=True))
+        await operator.call(SET_PINNED, PinRequest(number=0, is_pinned=True))
         for _ in range(round_count):
             request = VersionNumber(number=(await operator.call(GET_LATEST, Empty())).number + 1)
             while (await operator.call(CLOSE_ROUND, request)).number is None:

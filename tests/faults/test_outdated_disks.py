@@ -230,8 +230,8 @@ def test_witness_of_an_accepted_loss_does_not_stop_a_majority(tmp_path):
         path = next(witness.data_directory.rglob("attestation.json"))
         return read_worker_attestation(path.parent).claims.disk_generations.values()
 
-    with create_cluster(tmp_path, worker_count=2) as cluster:
-        replicas, witness, lost_generation = cluster.replicas, cluster.workers[1], 100_000
+    with create_cluster(tmp_path) as cluster:
+        replicas, witness, lost_generation = cluster.replicas, cluster.workers[0], 100_000
         for node in replicas:
             node.kill()
         for node in replicas:  # the copy is 14 hours old

@@ -83,8 +83,8 @@ class ModelCard:
         ]
         if self.lost_versions:
             parts.append(
-                f"The records of versions {self.lost_versions} are lost. The lineage and the counts "
-                "omit them, and assume that none was a rollback."
+                f"The records of versions {self.lost_versions} are lost. The lineage and the "
+                "counts omit them, and assume that none was a rollback."
             )
         for name, block in self.blocks.items():
             if block.contributors:
