@@ -7,3 +7,5 @@
 **Fix.** The operator's number is itself a loss, and each replica remembers it for a term that is about to start. Retention omits the copies. The accepted disk takes a new ID and records an unreachable generation for each absent disk, which must therefore rejoin.
 
 **Test.** Two tests of an accepted loss in `tests/faults/test_outdated_disks.py`, and `test_copies_that_skip_lost_numbers_are_not_retained`.
+
+Another independent test found that a witness that was absent during `accept-loss` later stopped a healthy majority, if all replicas had returned on old disks. They had kept their IDs and low generations. A running disk now raises its generation to a bound that follows from the accepted number. A new ID would need a durable marker for a replica that is absent at the time. The test is `test_witness_of_an_accepted_loss_does_not_stop_a_majority`.

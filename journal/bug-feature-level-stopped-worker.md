@@ -9,3 +9,5 @@
 **Test.** `tests/deterministic/test_feature_level.py`.
 
 **Open:** the case as found. A leader of 0.2.0 removes a stopped worker from the placement and stores nothing else, and neither `federation.json` nor `replica.json` lists workers. No later leader can know of it; a new etcd prefix would be empty too. The upgrade steps now start every worker first.
+
+**After a restore,** another independent test found, the level rose before any worker had started. It now stays while no worker is known. Below the highest level, a snapshot also lists the workers as lost ones, and a restore keeps them. A backup from a leader of 0.3.0 lacks that list, so the workers that report first decide. The test is `test_restored_snapshot_keeps_the_feature_level_until_the_workers_start`.

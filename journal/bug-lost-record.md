@@ -11,3 +11,5 @@
 The outcome of an update that only the lost ledger could hold stays unknown, so its lookup fails with `not_found`.
 
 **A regression of this fix,** found by another independent test before the release: garbage collection ran once every replica lacked a record, and deleted that version's intact chunks. A read error of 5 s at a start deleted every version. A replica now keeps every chunk that it had when a retained record was first unreadable. Pausing all collection would fill the disk after a permanent loss. The test is `test_chunks_of_an_unreadable_record_are_kept`.
+
+A read error, here or at a peer, no longer makes a record lost: `test_record_is_not_lost_while_it_has_a_read_error`. The same test found that one lost record failed every command that reads the history. They now omit it: `test_audit_commands_omit_only_a_lost_record`.

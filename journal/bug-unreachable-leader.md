@@ -10,3 +10,5 @@
 
 The first attempt counted the calls of `check_peer`, and passed in the simulation. It failed on real processes, whose transport also checks
 the server of each outgoing call with that function.
+
+Another independent test found that a healthy leader resigned beside followers of 0.3.0, which send no probes. The bundled etcd's identity exchanges had hidden that. An answer now counts only from a peer with protocol version 3: `tests/coordinator/test_reachability.py`.

@@ -52,7 +52,7 @@ class PeerNetwork:
         history = self._histories[self.peers.index(address)]
         if endpoint is LIST_ANCESTORS:
             return history.list_ancestors(request.newest, request.max_count)
-        records = await history.read_local_chain(request.newest, request.max_count)
+        records = await history.serve_chain(request)
         return Chain(records=self._alter_reply(records))
 
 
@@ -341,6 +341,23 @@ def test_record_is_not_lost_while_a_peer_is_silent(tmp_path, silent_count):
         asyncio.run(read_unless_lost(History(stores[0], network, network.peers), 1))
 
     assert isinstance(error.value, MissingRecordError) == (silent_count == 1)
+
+
+@pytest.mark.parametrize("name", ["own", "peer"])
+def test_record_is_not_lost_while_it_has_a_read_error(tmp_path, name):
+    own, *peers = (create_store(tmp_path / n, RECORDS[:3]) for n in ("own", "peer", "other"))
+    (path,) = tmp_path.glob(f"{name}/versions/00000001-*")
+    for copy in tmp_path.glob("*/versions/00000001-*"):
+        copy.unlink()
+    path.mkdir()  # each read raises an OSError
+    network = PeerNetwork(*peers)
+    history = History(own, network, network.peers)
+
+    with pytest.raises(MissingRecordError, match="unavailable"):
+        asyncio.run(read_unless_lost(history, 1))
+
+    path.rmdir()
+    assert asyncio.run(read_unless_lost(history, 1)) is None
 
 
 def test_peer_supplies_a_record_while_the_disk_blocks(tmp_path, monkeypatch):

@@ -165,6 +165,14 @@ class History:
         records = await asyncio.to_thread(self._store.read_chain, newest, max_count)
         return records or ([cached_record] if cached_record else [])
 
+    async def serve_chain(self, request: ChainRequest) -> list[VersionRecord]:
+        """Raise for a read error, so that the peer does not conclude that the record is lost."""
+        records = await self.read_local_chain(request.newest, request.max_count)
+        if not records and self._store.has_read_error(request.newest):
+            detail = f"the record of version {request.newest.number} has a read error"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)
+        return records
+
     def list_ancestors(self, newest: VersionId, max_count: int) -> AncestorList:
         """Return the digests that directly precede `newest`, as far as they are linked to it."""
         if self.get_digest(newest.number) != newest.digest:
@@ -230,7 +238,7 @@ class History:
         if not records and local_records is None:
             records = await self.read_local_chain(newest, max_count)
         if not records:
-            raise self._record_missing(newest.number, silent_count)
+            raise self._record_missing(newest, silent_count)
         for record in records:
             self._missing_records.pop(record.header.number, None)
         return records
@@ -248,9 +256,11 @@ class History:
                 self._disk_slow_until = get_monotonic_time() + SLOW_DISK_SECONDS
         return None
 
-    def _record_missing(self, number: int, silent_count: int) -> RequestError:
+    def _record_missing(self, version: VersionId, silent_count: int) -> RequestError:
         """Return the error for a record that this disk and each answering peer lack."""
+        number = version.number
         is_lost = not silent_count or self._missing_records.get(number, False)
+        is_lost &= not self._store.has_read_error(version)
         detail = f"no {'' if is_lost else 'reachable '}replica has the record of version {number}"
         if not is_lost and 2 * silent_count > len(self._peers):
             return RequestError(ErrorCode.UNAVAILABLE, detail)

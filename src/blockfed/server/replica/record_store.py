@@ -30,6 +30,7 @@ class RecordStore:
     def __init__(self, data_directory: Path, *, is_read_only: bool = False) -> None:
         self._committed_directory = data_directory / "versions"
         self._candidate_directory = data_directory / "candidates"
+        self._unreadable_digests: set[Digest] = set()
         for directory in (
             () if is_read_only else (self._committed_directory, self._candidate_directory)
         ):
@@ -48,11 +49,21 @@ class RecordStore:
 
     def read_record(self, version: VersionId) -> VersionRecord | None:
         """Return the record if it is intact."""
-        return (  # in the order in which a concurrent commit or compression moves the file
-            _read_record(self._candidate_directory, version)
-            or _read_record(self._committed_directory, version)
-            or _read_record(self._committed_directory, version, COMPRESSED_SUFFIX)
+        errors: list[OSError] = []
+        record = (  # in the order in which a concurrent commit or compression moves the file
+            _read_record(self._candidate_directory, version, "", errors)
+            or _read_record(self._committed_directory, version, "", errors)
+            or _read_record(self._committed_directory, version, COMPRESSED_SUFFIX, errors)
         )
+        if record is None and errors:
+            self._unreadable_digests.add(version.digest)
+        elif record is None:
+            self._unreadable_digests.discard(version.digest)
+        return record
+
+    def has_read_error(self, version: VersionId) -> bool:
+        """Return whether the last failed read had an I/O error, which may be temporary."""
+        return version.digest in self._unreadable_digests
 
     def read_chain(self, newest: VersionId, max_count: int) -> list[VersionRecord]:
         """Return `newest` and its ancestors, up to a missing one or to `MAX_CHAIN_BYTES`."""
@@ -109,7 +120,9 @@ class RecordStore:
                     os.unlink(_get_path(self._candidate_directory, version))
 
 
-def _read_record(directory: Path, version: VersionId, suffix: str = "") -> VersionRecord | None:
+def _read_record(
+    directory: Path, version: VersionId, suffix: str = "", read_errors: list[OSError] | None = None
+) -> VersionRecord | None:
     path = _get_path(directory, version) + suffix
     try:
         with (gzip.open if suffix else open)(path, "rt", encoding="utf-8") as file:
@@ -119,8 +132,11 @@ def _read_record(directory: Path, version: VersionId, suffix: str = "") -> Versi
             return record
     except FileNotFoundError:
         return None
-    except (OSError, ValueError, EOFError, zlib.error):
+    except (ValueError, EOFError, zlib.error, gzip.BadGzipFile):
         pass
+    except OSError as error:
+        if read_errors is not None:
+            read_errors.append(error)
     logger.error("version record %s is corrupt or unreadable", path)
     return None
 

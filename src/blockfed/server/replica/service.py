@@ -303,8 +303,7 @@ class Replica:
         return None
 
     async def _read_chain(self, _: Peer, request: ChainRequest) -> Chain:
-        records = await self.history.read_local_chain(request.newest, request.max_count)
-        return Chain(records=tuple(records))
+        return Chain(records=tuple(await self.history.serve_chain(request)))
 
     async def _list_ancestors(self, _: Peer, request: ChainRequest) -> AncestorList:
         return self.history.list_ancestors(request.newest, request.max_count)
