@@ -346,12 +346,12 @@ def test_record_is_not_lost_while_a_peer_is_silent(tmp_path, silent_count):
 @pytest.mark.parametrize("name", ["own", "peer"])
 def test_record_is_not_lost_while_it_has_a_read_error(tmp_path, name):
     own, *peers = (create_store(tmp_path / n, RECORDS[:3]) for n in ("own", "peer", "other"))
+    network = PeerNetwork(*peers)
+    history = History(own, network, network.peers)
     (path,) = tmp_path.glob(f"{name}/versions/00000001-*")
     for copy in tmp_path.glob("*/versions/00000001-*"):
         copy.unlink()
     path.mkdir()  # each read raises an OSError
-    network = PeerNetwork(*peers)
-    history = History(own, network, network.peers)
 
     with pytest.raises(MissingRecordError, match="unavailable"):
         asyncio.run(read_unless_lost(history, 1))

@@ -115,12 +115,13 @@ def verify_history(operator: OperatorSession, timeout: float | None = None) -> V
         lost_numbers.remove(version.number)
         if version.number in status.retained_versions:
             retained_digests[version.number] = record.chunk_digests
-        if len(versions) == MAX_ITEMS_PER_CHECK:
+        if version.number % MAX_ITEMS_PER_CHECK == 0 or len(versions) == MAX_ITEMS_PER_CHECK:
             for check in checks:
                 check.verify_items(StoredItems(versions=tuple(versions)))
             versions.clear()
     for check in checks:
-        check.verify_items(StoredItems(versions=tuple(versions)))
+        if versions:  # the record of version 0 is lost
+            check.verify_items(StoredItems(versions=tuple(versions)))
         check.corrupt_numbers += sorted(lost_numbers)
     digests = tuple(sorted(frozenset[Digest]().union(*retained_digests.values())))
     for start in range(0, len(digests), MAX_ITEMS_PER_CHECK):
