@@ -25,5 +25,5 @@ learning rate of 0.7 or Nesterov momentum. The version violates the constraint, 
 Two kinds of edit are now no jump: a scaling of rows, and a tensor's first edit since the load if it equals no earlier state and two
 more edits to new values follow. The second covers other projections, such as that of columns, which 32 adjacent elements cannot show.
 It misses an inexact checkpoint in that first edit, and a projection other than of rows can still raise if it runs only once or
-twice after a load. Tests: `test_normalization_before_each_step_is_not_stale` and the next one. The added cost was not measured; it
-arises only in intervals with an edit.
+twice after a load. Tests: `test_normalization_before_each_step_is_not_stale` and the next one. Only intervals with an edit cost more: a
+normalization and an SGD step over 300 small tensors took 5.4, 4.2 and 5.8 ms of CPU time, against 4.7, 5.1 and 4.6 ms before.

@@ -387,7 +387,14 @@ def create_large_block():
     return site, lambda: site.train(optimizer, 1, compute_loss)
 
 
-@pytest.mark.parametrize(("dim", "step_count"), [(1, 1), (1, 5), (0, 5)])
+SINGLE_PROJECTION = pytest.mark.xfail(
+    raises=StaleWeightsError, strict=True, reason="a sampled run has one element of each column"
+)
+
+
+@pytest.mark.parametrize(
+    ("dim", "step_count"), [(1, 1), (1, 5), (0, 5), pytest.param(0, 1, marks=SINGLE_PROJECTION)]
+)
 @pytest.mark.parametrize("server_learning_rate", [0.7, 1.3])
 def test_normalization_before_each_step_is_not_stale(dim, step_count, server_learning_rate):
     site, run_step = create_large_block()
@@ -403,15 +410,18 @@ def test_normalization_before_each_step_is_not_stale(dim, step_count, server_lea
         version = {name: x.lerp(state[name], server_learning_rate) for name, x in version.items()}
 
 
-@pytest.mark.parametrize("is_repeated", [False, True])
-def test_checkpoint_of_a_tensor_with_repeated_edits_raises(is_repeated):
+FIRST_EDIT = pytest.mark.xfail(strict=True, reason="it is taken for a projection onto a constraint")
+
+
+@pytest.mark.parametrize("restore_steps", [range(6), [2], pytest.param([0], marks=FIRST_EDIT)])
+def test_checkpoint_of_a_tensor_with_repeated_edits_raises(restore_steps):
     site, run_step = create_large_block()
     weight = site.model[23].weight
     checkpoint = site.load_version(0.02)["23.weight"] + 1e-3 * torch.randn_like(weight)
     run_step()
     site.load_version(0.02)
     for index in range(6):
-        weight.data.copy_(checkpoint if is_repeated or index == 2 else 0.999 * weight.data)
+        weight.data.copy_(checkpoint if index in restore_steps else 0.999 * weight.data)
         run_step()
 
     with pytest.raises(StaleWeightsError, match=r"23\.weight"):
