@@ -244,6 +244,22 @@ def test_unreachable_worker_blocks_the_retirement_until_it_is_revoked(tmp_path):
         operator.retire_authority(TIMEOUT_SECONDS)
 
 
+def test_worker_that_the_leader_does_not_know_blocks_the_retirement(tmp_path):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        operator, nodes_directory = cluster.operator, cluster.federation_directory / "nodes"
+        # As after a restore, the leader has no record of this worker.
+        run_command(cluster, "node", "add-worker", "127.0.0.2")
+        assert list_outdated_names(operator) == []
+        operator.rotate_authority(TIMEOUT_SECONDS)
+        run_command(cluster, "node", "add-worker", "127.0.0.3")  # it has a current certificate
+        wait_until(lambda: list_outdated_names(operator) in ([], ["worker-1"]), TIMEOUT_SECONDS)
+        with pytest.raises(BlockfedError, match="'worker-1' would be locked out"):
+            operator.retire_authority(TIMEOUT_SECONDS)
+
+        run_command(cluster, "node", "revoke", nodes_directory / "worker-1")
+        operator.retire_authority(TIMEOUT_SECONDS)
+
+
 def test_renewal_during_an_outage_reaches_the_audit_log(tmp_path, monkeypatch):
     with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
         directory, (replica,) = cluster.federation_directory, cluster.replicas

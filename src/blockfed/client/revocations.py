@@ -28,7 +28,8 @@ def store_revocations(directory: Path, revocations: RevocationList) -> None:
 
 
 def record_revocations(directory: Path, credential_ids: Iterable[str]) -> None:
-    """Add `credential_ids` to the replicas' directories, from which new machines would start."""
+    """Add `credential_ids` to `directory` and its replicas' copies, which new machines use."""
     revocations = RevocationList(revoked_credentials=tuple(credential_ids))
+    store_revocations(directory, revocations)  # `nodes/` may hold no replica's directory
     for path in (directory / NODES_DIRECTORY_NAME).glob(f"*/{REPLICA_FILE_NAME}"):
         store_revocations(path.parent, revocations)

@@ -1,6 +1,7 @@
 """Replaces the certificate authority, and tells the sites the replicas' addresses."""
 
 from dataclasses import dataclass
+from pathlib import Path
 
 from cryptography import x509
 
@@ -10,6 +11,7 @@ from blockfed.client.connection import (
     NODES_DIRECTORY_NAME,
     Connection,
 )
+from blockfed.client.revocations import read_revocations
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
 from blockfed.operator.invitation import is_invitation_expired
@@ -25,7 +27,7 @@ from blockfed.protocol.announcements import (
 )
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
-from blockfed.protocol.rpc import Address, Empty
+from blockfed.protocol.rpc import Address, Empty, Role
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
     CertificateAuthority,
@@ -35,7 +37,13 @@ from blockfed.security.authority import (
 from blockfed.security.trust import read_generation, read_trusted_pems
 from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import read_record
-from blockfed.transport.tls import CA_FILE_NAME, Credentials, read_certificates
+from blockfed.transport.tls import (
+    CA_FILE_NAME,
+    CREDENTIAL_FILE_NAME,
+    Credentials,
+    parse_subject,
+    read_certificates,
+)
 
 LOST_WORKER_REMEDY = "it does not answer; wait for it, or run `blockfed node revoke`"
 
@@ -53,7 +61,10 @@ def get_authority_status(operator: OperatorSession, timeout: float | None) -> Au
     certificate, *previous = read_certificates(authority.directory / CA_FILE_NAME)
     status, mask_nodes = operator.get_status(timeout), _list_mask_nodes(operator)
     workers = (worker.address for worker in status.workers)
-    nodes = dict.fromkeys(status.lost_workers, LOST_WORKER_REMEDY)
+    # The leader does not know a worker that has been down since a restore, or for over a week.
+    absent_names = _list_outdated_workers(operator.directory, authority.generation)
+    absent_names -= {worker.address.node for worker in status.workers}
+    nodes = dict.fromkeys(sorted(absent_names.union(status.lost_workers)), LOST_WORKER_REMEDY)
     reported = _fetch_mask_certificates(operator, timeout) if mask_nodes else {}
     for address in (*operator.connection.replicas, *workers, *mask_nodes):
         try:
@@ -162,6 +173,17 @@ def _announce_authorities(
 def _list_admitted_sites(operator: OperatorSession, timeout: float | None) -> list[SiteRecord]:
     sites = operator.get_registry(timeout).sites
     return [s for s in sites if s.state is not SiteState.REVOKED and not is_invitation_expired(s)]
+
+
+def _list_outdated_workers(directory: Path, generation: int) -> set[str]:
+    """Return the unrevoked workers whose certificate in `nodes/` precedes `generation`."""
+    paths = list(directory.glob(f"{NODES_DIRECTORY_NAME}/*/{CREDENTIAL_FILE_NAME}"))
+    revoked_ids = set(read_revocations(directory).revoked_credentials).union(
+        *(read_revocations(path.parent).revoked_credentials for path in paths)
+    )
+    outdated_paths = (path for path in paths if read_generation(path.parent) < generation)
+    peers = (parse_subject(read_certificates(path)[0].subject) for path in outdated_paths)
+    return {p.name for p in peers if p.role is Role.WORKER and p.credential_id not in revoked_ids}
 
 
 def _list_mask_nodes(operator: OperatorSession) -> tuple[Address, ...]:
