@@ -22,4 +22,7 @@ asks for its keys, which is one replica at a time, and 5 s after its predecessor
 reused without an authority for etcd, so the rotation silently kept the old one. `authority rotate` now appends that authority, and waits until each replica
 lists its certificate. The signing key stays, because a replica may already sign with it if a restore has lost the announcement.
 
+**A return to 0.3.0.** The same test found that a replica reissued by 0.3.0 after a rotation could not join, because that release signs with etcd's initial authority.
+`docs/upgrading.md` now has the operator copy the current one over it. One run with real processes confirmed the reissue, and a later upgrade of that replica; the suite has no test of it.
+
 **Tests.** `tests/operations/test_retired_keys.py`.
