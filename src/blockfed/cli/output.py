@@ -71,7 +71,7 @@ def format_csv_cell(value: object) -> object:
     """Prefix text with an apostrophe if a spreadsheet could read it as another type."""
     if not isinstance(value, str):
         return value
-    value = escape_text(value)
+    value = "\t".join(map(escape_text, value.split("\t")))  # a tab controls no terminal
     is_number_like = not (value[:1].isalpha() or value.startswith("{"))
     is_date_like = value[:3].lower() in _MONTHS and any(map(str.isdigit, value))
     return f"'{value}" if is_number_like or is_date_like or value.lower() in _BOOLEANS else value
