@@ -59,8 +59,24 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observat
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("has_worker_list", [False, True], ids=["of 0.3.0", "of 0.3.1"])
-def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(has_worker_list):
+@pytest.mark.parametrize(
+    ("has_worker_list", "stopped_count"),
+    [
+        (False, 3),
+        (True, 1),
+        pytest.param(
+            False,
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, reason="a snapshot of release 0.3.0 lists no workers"
+            ),
+        ),
+    ],
+    ids=["of 0.3.0", "of 0.3.1", "of 0.3.0, one late worker"],
+)
+def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(
+    has_worker_list, stopped_count
+):
     async def scenario(simulation):
         cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
         await simulation.wait_for_progress()
@@ -70,8 +86,7 @@ def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(has_w
         state_store.state = state.replace(feature_level=level)
         snapshot = await connect_operator(simulation).call(GET_SNAPSHOT, Empty())
         restored = _build_values(snapshot, SimpleNamespace(sites={}, state=state_store.state))
-        # With the list, one absent worker suffices.
-        stopped_workers = cluster.workers[:1] if has_worker_list else cluster.workers
+        stopped_workers = cluster.workers[:stopped_count]
         for worker in stopped_workers:
             worker.crash()
         await crash_replicas(cluster)
