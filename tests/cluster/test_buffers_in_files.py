@@ -1,6 +1,7 @@
 """Derived and frozen buffers at a site that uses neither PyTorch loop."""
 
 import json
+import uuid
 
 import ml_dtypes
 import numpy as np
@@ -15,8 +16,11 @@ from tests.support import write_init_inputs
 CONFIG = """
 name = "buffers"
 rounds = { min_contributors = 1 }
-model = { buffers = ["*_u", "*_v"], frozen_statistics = ["norm.*"] }
-blocks = [{ name = "all", tensors = ["*"] }]
+model = { buffers = ["*_u", "*_v"], frozen_statistics = ["norm.*", "wide.*", "encoder.*"] }
+blocks = [
+    { name = "all", tensors = ["weight*", "norm.*", "wide.*"] },
+    { name = "encoder", tensors = ["encoder.*"], modalities = ["pathology"] },
+]
 """
 # The vectors are no estimates for this weight, and have the larger product with its transpose.
 SPECTRAL_TENSORS = {
@@ -27,12 +31,23 @@ SPECTRAL_TENSORS = {
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory):
+def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("buffers")
     statistics = {f"norm.running_{x}": np.full(4, 0.1, np.float32) for x in ("mean", "var")}
+    variances = np.random.default_rng(0).uniform(0.01, 4, 20_000).astype(np.float32)
+    for prefix in ("wide", "encoder"):
+        statistics |= {
+            f"{prefix}.{x}": variances for x in ("weight", "running_mean", "running_var")
+        }
     paths = write_init_inputs(directory, CONFIG, SPECTRAL_TENSORS | statistics)
-    with LocalCluster(*paths, directory, 1, 1) as cluster, Client(cluster.enroll_site("a")) as site:
-        yield site
+    with LocalCluster(*paths, directory, 1, 1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.enroll_site(uuid.uuid4().hex, [])) as client:
+        yield client
 
 
 def assert_vectors_give_the_norm(tensors, output_axis=0):
@@ -61,3 +76,52 @@ def test_changed_frozen_statistics_are_refused_but_rounded_ones_are_not(client):
     with pytest.raises(ConfigurationError, match=r"freezes the statistics 'norm\.running_var'"):
         client.submit_update(base, base.tensors, {"all": 1}, timeout=TIMEOUT)
     client.submit_update(base, rounded, {"all": 1}, timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize(
+    ("decay", "trained_dtype", "saved_dtype"),
+    [
+        (0.9, np.float32, np.float32),
+        (0.9, ml_dtypes.bfloat16, np.float32),
+        (0.9999, np.float32, np.float16),
+        (0.999, np.float32, np.float32),
+        (0.9999, np.float32, np.float32),
+    ],
+)
+def test_moving_average_of_frozen_statistics_is_accepted(client, decay, trained_dtype, saved_dtype):
+    base = client.fetch_version(timeout=TIMEOUT)
+    average = variances = base.tensors["wide.running_var"].astype(trained_dtype).astype(np.float32)
+    for _ in range(5000):
+        average = decay * average + (1 - decay) * variances
+    average = average.astype(saved_dtype)
+    assert not np.array_equal(average, variances.astype(saved_dtype))
+
+    tensors = base.tensors | {"wide.running_var": average}
+    client.submit_update(base, tensors, {"all": 1}, timeout=TIMEOUT)
+
+
+def test_frozen_statistics_are_checked_only_for_the_modalities_of_the_site(cluster, client):
+    def submit_update(client):
+        base = client.fetch_version(timeout=TIMEOUT)
+        tensors = base.tensors | {"encoder.running_var": base.tensors["encoder.running_var"] + 1}
+        client.submit_update(base, tensors, {"all": 1}, timeout=TIMEOUT)
+
+    submit_update(client)
+    with (
+        Client(cluster.enroll_site("pathology", ["pathology"])) as pathology_client,
+        pytest.raises(ConfigurationError, match=r"freezes the statistics 'encoder\.running_var'"),
+    ):
+        submit_update(pathology_client)
+
+
+def test_quantizer_that_has_never_run_keeps_its_grid():
+    arrays = {
+        "fake_quant_enabled": np.ones(1, np.uint8),
+        "scale": np.ones(1, np.float32),
+        "zero_point": np.zeros(1, np.int32),
+        "activation_post_process.min_val": np.empty(0, np.float32),
+        "activation_post_process.max_val": np.empty(0, np.float32),
+    }
+    result = recompute_arrays(arrays, {"blockfed.quantizers": json.dumps({"": [0, 255]})})
+
+    assert (result["scale"].tolist(), result["zero_point"].tolist()) == ([1], [0])

@@ -117,7 +117,7 @@ def _compute_quantization_grid(
         np.asarray(arrays.get(f"{prefix}activation_post_process.{key}", 0), np.float32)
         for key in ("min_val", "max_val")
     )
-    if not (minimum < maximum).all():
+    if not (minimum.size and (minimum < maximum).all()):  # the observer has never run
         return {}
     minimum, maximum = np.minimum(minimum, 0), np.maximum(maximum, 0)
     scale = np.maximum((maximum - minimum) / (max_integer - min_integer), np.finfo(np.float32).eps)

@@ -66,7 +66,8 @@ class UpdateBuilder:
             layout, base, self._tensors, sent_blocks or counts, self._lookup_tables
         )
         self._policy_file.check_lookup_tables(changed_tables)
-        validate_frozen_statistics(find_changed_variances(layout, base, self._tensors))
+        changed_variances = find_changed_variances(layout, base, self._tensors, profile.modalities)
+        validate_frozen_statistics(changed_variances)
         arguments = layout, base, self._tensors, counts, self._buffer_only_blocks
         mask = masking and UpdateMask(self._directory, masking, base.number, profile.schema_digest)
         encoder = MaskingEncoder(mask, *arguments) if mask else DeltaEncoder(*arguments, precision)
