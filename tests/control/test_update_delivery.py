@@ -2,9 +2,12 @@
 
 import asyncio
 import copy
+import errno
 import fcntl
+import os
 import threading
 import uuid
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,6 +25,7 @@ from blockfed.protocol.evaluation import REPORT_EVALUATION
 from blockfed.protocol.sites import GET_PROFILE, SUBMIT_UPDATE
 from blockfed.site import outbox
 from blockfed.site.policy import DEFAULT_POLICY
+from blockfed.storage.chunk_file import ChunkFile
 from blockfed.transport.client import HttpNetwork
 from tests.control.harness import TIMEOUT_SECONDS as TIMEOUT
 from tests.control.harness import create_cluster
@@ -141,6 +145,66 @@ def test_one_wrong_read_does_not_delete_an_update(cluster, site, link, monkeypat
         (submission,) = client.pending_submissions
         commit_update(cluster, submission)
     assert not checksums
+
+
+def inject_read_errors(monkeypatch, path, max_error_count=float("inf")):
+    read_chunk, errors = outbox.chunk_io.read_chunk, []
+    descriptor = os.open(path, os.O_RDONLY)  # so that no other file gets the inode number
+    unreadable_file = ChunkFile(descriptor)
+
+    def read_or_fail(file, *arguments):
+        is_unreadable = os.path.sameopenfile(file.descriptor, unreadable_file.descriptor)
+        if is_unreadable and len(errors) < max_error_count:
+            errors.append(OSError(errno.EIO, "bad sector"))
+            raise errors[-1]
+        return read_chunk(file, *arguments)
+
+    monkeypatch.setattr(outbox.chunk_io, "read_chunk", read_or_fail)
+    return errors
+
+
+def test_unreadable_chunks_do_not_block_the_next_update(cluster, site, link, monkeypatch, caplog):
+    leave_unsent_update(site, link)
+    cluster.close_round()
+    (path,) = (site / "outbox").glob("*.chunks")
+    inject_read_errors(monkeypatch, path)
+    with Client(site) as client:
+        wait_until(lambda: "bad sector" in caplog.text)
+        assert not client.pending_submissions
+        commit_update(cluster, start_update(client))
+    assert f"{path.stem} is unreadable" in caplog.text
+
+
+def test_client_closes_despite_unreadable_chunks(site, link, monkeypatch):
+    leave_unsent_update(site, link)
+    errors = inject_read_errors(monkeypatch, *(site / "outbox").glob("*.chunks"))
+    Client(site).close()
+    assert errors
+
+
+def test_one_read_error_does_not_delete_an_update(cluster, site, link, monkeypatch):
+    leave_unsent_update(site, link)
+    errors = inject_read_errors(monkeypatch, *(site / "outbox").glob("*.chunks"), 1)
+    with Client(site) as client:
+        commit_update(cluster, client.pending_submissions[0])
+    assert errors
+
+
+def test_unreadable_record_is_skipped(cluster, site, link, monkeypatch, caplog):
+    leave_unsent_update(site, link)
+    cluster.close_round()
+    (record_path,), read_bytes = (site / "outbox").glob("*.json"), Path.read_bytes
+
+    def read_or_fail(path):
+        if path == record_path:
+            raise OSError(errno.EIO, "bad sector")
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_or_fail)
+    with Client(site) as client:
+        commit_update(cluster, start_update(client))
+    assert f"cannot read {record_path}: bad sector" in caplog.text
+    assert record_path.exists()
 
 
 def test_corrupt_record_is_not_sent(site, link, caplog):

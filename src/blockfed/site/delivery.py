@@ -202,7 +202,9 @@ class UpdateDelivery:
                 await asyncio.to_thread(record_refused_update, self._directory, update_id)
             if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
-            self._outbox.remove_entry(update.entry)
+            self._outbox.remove_entry(
+                update.entry, is_corrupt=isinstance(error, CorruptOutboxError)
+            )
             raise
         await wait_until_stored()
         await asyncio.to_thread(self._outbox.remove_entry, update.entry)

@@ -63,7 +63,7 @@ logger = logging.getLogger(__name__)
 
 
 class CorruptOutboxError(BlockfedError):
-    """An update's file changed on disk, so it can no longer be sent."""
+    """An update's file changed on disk or has a bad sector, so it can no longer be sent."""
 
 
 class _CorruptRecordError(ConfigurationError):
@@ -116,8 +116,14 @@ class OutboxEntry:
         content = np.empty(
             self.record.sizes.get(chunk.index, chunk.max_upload_bytes), np.uint8
         ).data
-        if chunk_io.read_chunk(self.file, chunk, content) != self.record.checksums[chunk.index]:
-            detail = f"chunk {chunk.index} of update {self.declaration.update_id} is corrupt"
+        try:
+            checksum, state = chunk_io.read_chunk(self.file, chunk, content), "corrupt"
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            checksum, state = None, f"unreadable ({error.strerror})"
+        if checksum != self.record.checksums[chunk.index]:
+            detail = f"chunk {chunk.index} of update {self.declaration.update_id} is {state}"
             raise CorruptOutboxError(f"{detail} in the outbox; submit the update again")
         encoding = self.record.encodings.get(chunk.index)
         encoding = encoding or chunk.infer_legacy_encoding(self.declaration.encoding, len(content))
@@ -273,9 +279,11 @@ class Outbox:
                     path.unlink()
         return sorted(entries, key=lambda entry: entry.declaration.base.number)
 
-    def remove_entry(self, entry: OutboxEntry) -> None:
-        """Delete `entry`, whose chunks can no longer be read."""
+    def remove_entry(self, entry: OutboxEntry, *, is_corrupt: bool = False) -> None:
+        """Delete `entry`, whose chunks can no longer be read. A corrupt file is not reused."""
         _delete_entry(self._get_path(entry))
+        if is_corrupt:
+            (self._directory / SPARE_FILE_NAME).unlink(missing_ok=True)
         unlock_file(entry.file)
 
     def _store_draft(self, entry: OutboxEntry, temporary_path: Path) -> None:
@@ -313,9 +321,12 @@ def _open_entry(path: Path) -> OutboxEntry:
 
 
 def _read_record(path: Path) -> OutboxRecord:
-    content = path.read_bytes()
     try:
-        record = OutboxRecord.decode(content)
+        record = OutboxRecord.decode(content := path.read_bytes())
+    except FileNotFoundError:  # another process has ended the update
+        raise
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
     except ValidationError as error:
         raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
     if record.digest not in (None, _compute_record_digest(content)):
