@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import gc
 import subprocess
 import sys
@@ -51,6 +52,29 @@ elif sys.argv[2] == "no_threads":  # as Python 3.12.0 to 3.12.2 do at the exit
 else:
     threading.Thread(target=lambda: (threading.main_thread().join(), submit_update())).start()
 """
+RESUMED_UPDATE_PROGRAM = """
+import sys
+from blockfed import Client
+
+client = Client(sys.argv[1], exit_timeout=0.5)
+client.fetch_version(timeout=90)
+print(len(client.pending_submissions))
+"""
+LATE_REPORT_PROGRAM = """
+import fcntl, sys, threading
+from blockfed import Client
+
+def report_evaluation():
+    threading.main_thread().join()
+    threading.Timer(1, file.close).start()
+    client.report_evaluation(version, {"auc": 1}, 100, timeout=90)
+    print("reported")
+
+client = Client(sys.argv[1], exit_timeout=0)
+version = client.fetch_version(timeout=90)
+fcntl.flock(file := open(client.directory / "egress.jsonl", "ab"), fcntl.LOCK_EX)
+threading.Thread(target=report_evaluation).start()
+"""
 
 
 @pytest.fixture
@@ -74,6 +98,22 @@ def test_descriptors_stay_open_during_exit_hooks(tmp_path):
 @pytest.mark.parametrize("caller", ["main", "later", "destructor", "no_threads"])
 def test_client_works_while_the_interpreter_exits(federation, caller):
     assert run_program(UPDATE_PROGRAM, federation.enroll_site(["xray"]), caller) == "accepted"
+
+
+def test_exit_timeout_expires_while_another_process_holds_the_log(federation):
+    site_directory = federation.enroll_site(["xray"])
+    client = Client(site_directory)
+    base = client.fetch_version(timeout=TIMEOUT)
+    client.start_update(base, add_noise(base, 0), {"fusion": 1}, timeout=TIMEOUT)
+    client.close(persist=False)
+    with (site_directory / "egress.jsonl").open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert run_program(RESUMED_UPDATE_PROGRAM, site_directory) == "1"
+    assert len(list(site_directory.glob("outbox/*.json"))) == 1
+
+
+def test_exit_timeout_does_not_limit_the_lock_wait_of_a_running_thread(federation):
+    assert run_program(LATE_REPORT_PROGRAM, federation.enroll_site(["xray"])) == "reported"
 
 
 @pytest.mark.usefixtures("disabled_collector")

@@ -40,6 +40,7 @@ class Session:
         self._is_closed = False
         self._scheduling_lock = threading.RLock()  # no call is scheduled after the stop request
         self._process_id = os.getpid()
+        self._thread_pool = ThreadPool()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
             target=lambda: asyncio.run(self._serve_calls(started)), name="blockfed", daemon=True
@@ -140,7 +141,7 @@ class Session:
             del limit  # it refers to this task, which keeps an error's traceback
 
     async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
-        asyncio.get_running_loop().set_default_executor(ThreadPool())
+        asyncio.get_running_loop().set_default_executor(self._thread_pool)
         async with self._network:
             tasks = [asyncio.create_task(job.run()) for job in (self._renewer, self._follower)]
             watcher = watch_directory(

@@ -28,6 +28,7 @@ from blockfed.site.exit_hook import exit_handlers
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
 
+LOCK_CANCELLATION_INTERVAL_SECONDS = 0.2
 TRANSFER_THREAD_COUNT = 4
 # Transfers use threads from this model size and mean chunk size on. Below them, the GIL dominates.
 MIN_THREADED_BYTES = 32 << 20
@@ -107,6 +108,9 @@ class Client(VersionReader):
             if self._is_closed:
                 return lambda: None
             future = asyncio.run_coroutine_threadsafe(self._site.persist_updates(), self._loop)
+            if self._exit_timeout is not None:
+                arguments = self._exit_timeout, self._cancel_lock_waits
+                self._loop.call_soon_threadsafe(self._loop.call_later, *arguments)
 
         def wait_until_persisted() -> None:
             try:
@@ -307,6 +311,11 @@ class Client(VersionReader):
         version_id = version if isinstance(version, VersionId) else version.id
         request = build_evaluation_request(version_id, metrics, example_count)
         self.run_coroutine(self._site.report_evaluation(request), timeout)
+
+    def _cancel_lock_waits(self) -> None:
+        """The interpreter joins the pool's threads. This repeats, because updates are retried."""
+        self._thread_pool.cancel_lock_waits_at_exit()
+        self._loop.call_later(LOCK_CANCELLATION_INTERVAL_SECONDS, self._cancel_lock_waits)
 
     def _start_threads(self, layout: Layout) -> None:
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):

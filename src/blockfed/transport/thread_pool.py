@@ -15,6 +15,7 @@ Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 DEFAULT_THREAD_COUNT = 32
+THREAD_NAME = "blockfed-job"
 IDLE_TIMEOUT_SECONDS = 0.05  # the interpreter's exit waits this long for an idle thread
 
 
@@ -22,16 +23,16 @@ class _Job(Future[Any]):
     def __init__(self, function: Callable[[], object]) -> None:
         super().__init__()
         self._function = function
-        self._cancellation = threading.Event()
+        self.cancellation = threading.Event()
 
     def cancel(self) -> bool:
-        self._cancellation.set()
+        self.cancellation.set()
         return super().cancel()
 
     def run(self) -> None:
         try:
             if self.set_running_or_notify_cancel():
-                with cancel_lock_waits(self._cancellation):
+                with cancel_lock_waits(self.cancellation):
                     self.set_result(vars(self).pop("_function")())
         except BaseException as error:
             self.set_exception(error)
@@ -50,6 +51,7 @@ class ThreadPool(ThreadPoolExecutor):
         self._changed = threading.Condition()
         self._jobs: deque[_Job] = deque()
         self._running_threads: set[threading.Thread] = set()
+        self._cancellations: dict[threading.Thread, threading.Event] = {}  # of the running jobs
         self._idle_count = 0
         self._is_shut_down = False
 
@@ -64,7 +66,7 @@ class ThreadPool(ThreadPoolExecutor):
         with self._changed:
             has_room = len(self._running_threads) < self._max_thread_count
             if has_room and len(self._jobs) >= self._idle_count:
-                thread = threading.Thread(target=self._run_jobs, name="blockfed-job", daemon=False)
+                thread = threading.Thread(target=self._run_jobs, name=THREAD_NAME, daemon=False)
                 with contextlib.suppress(RuntimeError):  # at the exit of Python 3.12.0 to 3.12.2
                     thread.start()
                     self._running_threads.add(thread)
@@ -82,16 +84,26 @@ class ThreadPool(ThreadPoolExecutor):
         for thread in threads if wait else ():
             thread.join()
 
+    def cancel_lock_waits_at_exit(self) -> None:
+        """At the interpreter's exit, end the running jobs' lock waits if only jobs delay it."""
+        threads = set(threading.enumerate()) - {threading.main_thread()}
+        if all(thread.daemon or thread.name == THREAD_NAME for thread in threads):
+            with self._changed:
+                for cancellation in self._cancellations.values():
+                    cancellation.set()
+
     def _run_jobs(self) -> None:
         while jobs := self._take_job():
             jobs.pop().run()  # no variable keeps the job's result while the thread is idle
 
     def _take_job(self) -> list[_Job]:
         with self._changed:
+            self._cancellations.pop(threading.current_thread(), None)
             self._idle_count += 1
             self._changed.wait_for(lambda: self._jobs or self._is_shut_down, IDLE_TIMEOUT_SECONDS)
             self._idle_count -= 1
             if self._jobs:
+                self._cancellations[threading.current_thread()] = self._jobs[0].cancellation
                 return [self._jobs.popleft()]
             self._running_threads.discard(threading.current_thread())
             return []
