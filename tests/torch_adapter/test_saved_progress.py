@@ -400,3 +400,43 @@ def test_sigterm_in_a_validation_keeps_no_temporary_edit(
     model = run_job(site_directory)
 
     assert (model.common[:2].tolist(), model.rare.any()) == ([1, 0], False)
+
+
+def terminate_after_merge(site_directory, is_continuous, is_permanent):
+    """`common` is the adapter of `rare`. Both have a value in the elements that are sampled."""
+
+    def train_and_merge(finish_step):
+        model.common.grad = -torch.ones_like(model.common)
+        torch.optim.SGD([model.common], lr=1).step()
+        finish_step()
+        model.rare.data += model.common.data
+        if is_permanent:
+            model.common.data.zero_()
+        else:
+            model.common.data += 1 / 64  # as the copy from master weights does
+        terminate_and_wait()
+
+    model = StepModel()
+    model.rare.requires_grad_(False)
+    if is_continuous:
+        with join_continuously(model, site_directory, COUNTS) as site:
+            train_and_merge(site.finish_step)
+    for _ in join_federation(model, site_directory):
+        train_and_merge(lambda: None)
+
+
+@pytest.mark.parametrize("is_continuous", [False, True])
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_sigterm_keeps_only_a_permanent_merge(
+    federation,
+    start_process,  # noqa: F811
+    is_continuous,
+    is_permanent,
+):
+    site_directory = federation.enroll_site()
+    process = start_process(terminate_after_merge, site_directory, is_continuous, is_permanent)
+    assert wait_for_exit_code(process) == EXIT_STATUS
+
+    model = run_job(site_directory)
+
+    assert (model.rare[0], model.common[0]) == ((1, 0) if is_permanent else (0, 1 + 1 / 64))

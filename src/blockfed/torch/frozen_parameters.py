@@ -1,17 +1,24 @@
 """Finds frozen parameters that the program has changed since its last step.
 
 SIGTERM may interrupt a validation, for which an adapter is merged into its frozen base. The program
-would have undone that before its next step. See journal/bug-sigterm-in-validation.md.
+would have undone that before its next step. A permanent merge differs in that it also resets the
+adapter. See journal/bug-sigterm-in-validation.md.
 """
+
+from collections.abc import Mapping
 
 from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
-from blockfed.torch.arrays import convert_to_tensor
+from blockfed.torch.arrays import convert_to_tensor, get_local_values
 from blockfed.torch.binding import ModelBinding
+from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.snapshot import select_tensors
-from blockfed.torch.tensor_jumps import RunSampler
+from blockfed.torch.tensor_jumps import RUN_LENGTH, RunSampler
+
+# Of a trained tensor's norm. Master weights reach the module only after their step was sampled.
+MIN_RESET_RATIO = 0.1
 
 
 class FrozenParameterLog:
@@ -22,6 +29,10 @@ class FrozenParameterLog:
         frozen = {name: value for name, value in parameters.items() if not value.requires_grad}
         # If all are frozen, the program trains a copy or writes its steps by hand.
         self._sampler = sampler = RunSampler(frozen if len(frozen) < len(parameters) else {})
+        trained = {k: v for k, v in binding.tensors.items() if sampler.names and v.requires_grad}
+        self._trained_sampler = RunSampler(trained)
+        self._small_tensors = {k: v for k, v in trained.items() if v.numel() < RUN_LENGTH}
+        self._trained_samples: list[Tensor] = []
         self._step_sample: Tensor | None = None
         self._version_sample: Tensor | None = None
         if sampler.names:
@@ -36,6 +47,7 @@ class FrozenParameterLog:
     def record_step(self) -> None:
         if self._sampler.names:
             self._step_sample = self._sampler.read_sample()
+            self._trained_samples = self._read_trained_samples()
 
     def list_edited_names(self) -> list[str]:
         """Return those that equaled the version at the last step, and no longer do."""
@@ -44,3 +56,20 @@ class FrozenParameterLog:
         last, current = (x.float().cpu() for x in (self._step_sample, self._sampler.read_sample()))
         are_edited = (last == self._version_sample).all(1) & (current != last).any(1)
         return [self._sampler.names[index] for index in are_edited.nonzero()[:, 0].tolist()]
+
+    def has_trained_reset(self, tensors: Mapping[str, Tensor]) -> bool:
+        """Return whether the program has reset one of the trained `tensors` since the last step."""
+        self._trained_sampler.select_tensors(tensors)  # it may have replaced a parameter
+        self._small_tensors = {name: tensors[name] for name in self._small_tensors}
+        for samples in zip(self._trained_samples, self._read_trained_samples(), strict=True):
+            last, current = (x.float().cpu() for x in samples)
+            if ((current - last).norm(dim=-1) > MIN_RESET_RATIO * last.norm(dim=-1)).any():
+                return True
+        return False
+
+    def _read_trained_samples(self) -> list[Tensor]:
+        tensors = map(get_trained_tensor, self._small_tensors.values())
+        samples = [get_local_values(tensor).flatten().clone() for tensor in tensors]
+        if self._trained_sampler.names:
+            samples.append(self._trained_sampler.read_sample())
+        return samples

@@ -233,7 +233,10 @@ class SiteSession:
 
     def undo_frozen_edits(self, read_reference: ReferenceReader) -> None:
         """Call it after an interruption between steps. `read_reference` gives the last load."""
-        if names := self._frozen_log.list_edited_names() if self._frozen_log else []:
+        if not (self._frozen_log and (names := self._frozen_log.list_edited_names())):
+            return
+        self.bind_module()
+        if not self._frozen_log.has_trained_reset(self.binding.tensors):  # else a permanent merge
             message = "the frozen parameters %s changed after the last step, so they are reset"
             logger.warning(message, format_names(names))
             sources = {name: read_reference(name) for name in names}
