@@ -19,6 +19,10 @@ a tracked write. `submit` and a limit restore the rest, but never onto a changed
 | Equality with the saved values instead of distances | A checkpoint from one step earlier would be added to the progress. Before the step, an untouched tensor has distance 0, so the distance test is kept. |
 | Only the optimizer's parameters | An averaged teacher changes after the step, and would lose its progress. Parameters without `requires_grad` go with the first step. |
 
+A later test showed that pruning before the first step passed the distance test, because the pruned elements dominate both distances: 1 of 3 steps
+counted. Now an element that still equals the version always gets its progress, and only the others are compared. A repeated edit of the trained elements, such as
+a normalization, still passes for a checkpoint. Overwriting it with the progress would lose a newer checkpoint, or hand-written steps before the first observed one.
+
 A trained copy still cannot get the progress: by value it is indistinguishable from a personalized model, which must not.
 
 **Tests.** `tests/torch_adapter/test_held_progress.py`, and `test_limit_after_skipped_steps_keeps_the_held_progress`. An older test expected

@@ -13,3 +13,8 @@ a zero bias. A `p0` of any other shape is refused before the load.
 
 **Regression.** A later independent test, by a model, found that this refused `prodigy-plus-schedule-free`, which slices `p0`
 without a `slice_p` key. The stride is now read from its `get_sliced_tensor`. Its `p0` is in bfloat16, so each shift is rounded.
+
+**Second regression.** The same test found that moving `p0` tripled the step size in a held round (0.021 to 0.066). The round's first gradient is taken at the version, and
+was multiplied by the distance that includes the held progress. For that one step, `DistanceCorrection` removes the progress from the distance.
+
+Its test is `test_held_rounds_do_not_raise_the_step_size_of_prodigy`.

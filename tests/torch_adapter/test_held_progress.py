@@ -5,6 +5,7 @@ import copy
 
 import pytest
 import torch
+from prodigyopt import Prodigy
 from torch import distributed, nn
 
 from blockfed import Client, Operator
@@ -270,3 +271,60 @@ def test_every_rank_gets_the_progress_under_fsdp2_and_with_master_weights(federa
     torch.multiprocessing.spawn(run_rank, arguments, nprocs=2)
 
     assert federation.fetch_values("common", 3) == [2, 2, 0]
+
+
+def train_edited_rounds(federation, edit_values):
+    """`rare` starts at 1. Return its first elements after the steps of two held rounds."""
+    for _ in range(2):
+        with Client(federation.enroll_site()) as client:
+            base = client.fetch_version(timeout=TIMEOUT)
+            base.tensors["rare"][:] = 1
+            client.submit_update(base, base.tensors, {"rare": 1}, timeout=TIMEOUT)
+    federation.commit_updates(2)
+    model = StepModel()
+    loop = join_federation(model, federation.enroll_site(), round_count=2, timeout=TIMEOUT)
+    for index, training_round in enumerate(loop):
+        edit_values(model.rare.data)
+        train_step(model, index)
+        values = model.rare[:4].tolist()
+        training_round.submit(COUNTS)
+        federation.commit_updates()
+    return values
+
+
+DENSE_EDIT = pytest.mark.xfail(strict=True, reason="by value, it is the program's own checkpoint")
+
+
+@pytest.mark.parametrize(
+    ("edit_values", "expected_values"),
+    [
+        pytest.param(lambda x: x[3:40].zero_(), [2, 2, 1, 0], id="pruning"),
+        pytest.param(lambda x: x[3:40].clamp_(max=0.5), [2, 2, 1, 0.5], id="clipping"),
+        pytest.param(
+            lambda x: x[:40].mul_(2 / x[39]),
+            [3, 3, 2, 2],
+            id="normalization",
+            marks=DENSE_EDIT,
+        ),
+    ],
+)
+def test_progress_outlasts_an_edit_before_the_first_step(federation, edit_values, expected_values):
+    assert train_edited_rounds(federation, edit_values) == expected_values
+
+
+def test_held_rounds_do_not_raise_the_step_size_of_prodigy(federation):
+    model, step_sizes = StepModel(), []
+    optimizer, generator = Prodigy([model.rare]), torch.Generator().manual_seed(0)
+    targets = torch.randn(model.rare.shape, generator=generator)
+    loop = join_federation(model, federation.enroll_site(), round_count=3, timeout=TIMEOUT)
+    for training_round in loop:
+        for _ in range(15):
+            optimizer.zero_grad()
+            (model.rare - targets).square().mean().backward()
+            optimizer.step()
+        step_sizes.append(optimizer.param_groups[0]["d"])
+        assert optimizer.state[model.rare]["p0"].abs().max() < 1e-5
+        training_round.submit(COUNTS)
+        federation.commit_updates()
+
+    assert step_sizes[-1] < 1.2 * step_sizes[0]

@@ -17,6 +17,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import Arrays
+from blockfed.torch.distance_estimate import DistanceCorrection
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
@@ -47,6 +48,7 @@ class RestoreSchedule:
         self._restore = WeakMethod(restore)  # its object owns this one
         self._step_counts: WeakKeyDictionary[Optimizer, Counter[object]] = WeakKeyDictionary()
         self._write_counts: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
+        self._correction = DistanceCorrection()
         observe_step_starts(self)
         observe_steps(self)
 
@@ -60,9 +62,11 @@ class RestoreSchedule:
         if (step_counts[paths] <= CHECKED_STEP_COUNT or is_written) and (
             restore := self._restore()
         ):
-            restore(paths)
+            with self._correction.record_restore(optimizer):
+                restore(paths)
 
     def record_step(self, optimizer: Optimizer) -> None:
+        self._correction.undo_correction(optimizer)
         if optimizer in self._step_counts:
             self._write_counts[optimizer] = self._count_writes(optimizer)
 
@@ -124,20 +128,19 @@ class DeferredProgress:
     def restore_before_step(self, paths: Collection[str]) -> set[str]:
         """Also restore what no optimizer trains, such as a teacher that follows an average."""
         self.claim_progress()
-        live, due_names = self._find_live_tensors(), []
+        live, due_names, repeated_names = self._find_live_tensors(), [], set()
         names = [
             name for name in live if self._paths[name] in paths or not live[name].requires_grad
         ]
         for new_names, undone_names in self._group_names(names, live).values():
             due_names += undone_names
-            base_distance = _measure_distance(new_names, live, self._base)
-            if not base_distance or base_distance <= _measure_distance(
-                new_names, live, self._values
-            ):
-                due_names += new_names
-            else:  # the program has restored this progress from its own checkpoint
+            if self._has_repeated_progress(new_names, live):
                 self._restored_names.update(new_names)
-        return self._write_tensors(due_names, live)
+                repeated_names.update(new_names)
+                due_names += [x for x in new_names if self._has_unrestored_elements(x, live[x])]
+            else:
+                due_names += new_names
+        return self._write_tensors(due_names, live, repeated_names)
 
     def restore_remainder(self, blocks: Collection[str] | None = None) -> set[str]:
         """Restore what no observed step has, but never onto a changed tensor.
@@ -203,16 +206,45 @@ class DeferredProgress:
         arrays = map(convert_to_array, (self._base[name], live))
         return classify_change(*arrays).kind > ChangeKind.NONE
 
-    def _write_tensors(self, names: Collection[str], live: Mapping[str, Tensor]) -> set[str]:
+    def _has_repeated_progress(self, names: Collection[str], live: Mapping[str, Tensor]) -> bool:
+        """Return whether the elements that changed since the load are nearer to their progress.
+
+        The program has then restored its own checkpoint, or repeated an edit such as pruning.
+        """
+        base_distance = progress_distance = 0.0
+        for name in names:
+            current = live[name].detach().cpu()
+            base, value = (x[name].to(current.dtype) for x in (self._base, self._values))
+            if (is_changed := current != base).any():
+                base_distance += float((current.float() - base).square().sum())
+                progress_distance += float(((current.float() - value) * is_changed).square().sum())
+        return progress_distance < base_distance
+
+    def _has_unrestored_elements(self, name: str, live: Tensor) -> bool:
+        base, value = (tensors[name].to(live) for tensors in (self._base, self._values))
+        return bool(((live == base) & (live != value)).any())
+
+    def _compute_result(self, name: str, live: Tensor, is_repeated: bool) -> Tensor:
+        """An element that already has its progress does not get it again."""
+        current, value = live.detach(), self._values[name]
+        base = self._base[name].to(current)
+        if torch.equal(current, base):
+            return value
+        if is_repeated:
+            return torch.where(current == base, value.to(current), current).cpu()
+        result = add_change(value, current, base, 1)
+        return torch.where(current == value.to(current), current, result).cpu()
+
+    def _write_tensors(
+        self,
+        names: Collection[str],
+        live: Mapping[str, Tensor],
+        repeated_names: Collection[str] = (),
+    ) -> set[str]:
         if not names:
             return set()
         # All are computed first, because tied names share their memory.
-        results = {
-            name: self._values[name]
-            if torch.equal(live[name], self._base[name].to(live[name]))
-            else add_change(self._values[name], live[name], self._base[name], 1).cpu()
-            for name in names
-        }
+        results = {x: self._compute_result(x, live[x], x in repeated_names) for x in names}
         self._restored_names.update(names)
         copy_tensors(results, live, self._session.binding.model)
         self._session.revert_check.record_progress({self._blocks[name] for name in names})
