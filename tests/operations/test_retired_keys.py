@@ -8,12 +8,12 @@ from contextlib import closing
 import pytest
 
 from blockfed import Client
-from blockfed.client.attestation import read_attestation
 from blockfed.errors import BlockfedError
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.security.authority import CertificateAuthority
 from blockfed.security.trust import read_trusted_pems
 from blockfed.server.deployment.nodes import ReplicaConfig
+from blockfed.site.attestation import read_attestation
 from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import read_record
 from tests.operations.harness import run_as, run_command, start_cluster, submit_delta

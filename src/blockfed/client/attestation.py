@@ -1,19 +1,18 @@
-"""The attestation on a site's or a worker's disk, with which it exposes outdated replicas."""
+"""Reads the attestation on a site's or a worker's disk, each of which has its own format."""
 
 import logging
 from collections.abc import Callable
 from pathlib import Path
 
 from blockfed.protocol.witnesses import Attestation
-from blockfed.storage.records import write_record
 
 FILE_NAME = "attestation.json"
 
 logger = logging.getLogger(__name__)
 
 
-def read_attestation(
-    directory: Path, decode: Callable[[bytes], Attestation] = Attestation.decode
+def read_attestation_file(
+    directory: Path, decode: Callable[[bytes], Attestation]
 ) -> Attestation | None:
     """Return None for a missing, unreadable or corrupt file. The next attestation replaces it."""
     path = directory / FILE_NAME
@@ -25,8 +24,3 @@ def read_attestation(
     except (OSError, ValueError) as error:
         logger.warning("%s is ignored: it is unreadable or corrupt: %s", path, error)
         return None
-
-
-def store_attestation(directory: Path, attestation: Attestation | None) -> None:
-    if attestation:
-        write_record(directory / FILE_NAME, attestation)

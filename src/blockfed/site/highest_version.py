@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from blockfed.client.attestation import store_attestation
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.witnesses import Attestation
+from blockfed.site.attestation import store_attestation
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 

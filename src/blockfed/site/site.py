@@ -8,7 +8,6 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from blockfed.client.attestation import read_attestation
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
@@ -27,6 +26,7 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     select_refusal,
 )
+from blockfed.site.attestation import read_attestation
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.delivery import PendingUpdate, UpdateDelivery

@@ -5,7 +5,7 @@ import logging
 from pathlib import Path
 from typing import NoReturn
 
-from blockfed.client.attestation import FILE_NAME, read_attestation
+from blockfed.client.attestation import FILE_NAME, read_attestation_file
 from blockfed.concurrency import Signal
 from blockfed.model.record import Digest, Record, compute_digest
 from blockfed.protocol.witnesses import Attestation
@@ -27,7 +27,7 @@ class _StoredAttestation(Record):
 
 
 def read_worker_attestation(directory: Path) -> Attestation | None:
-    return read_attestation(directory, _decode_attestation)
+    return read_attestation_file(directory, _decode_attestation)
 
 
 def _decode_attestation(content: bytes) -> Attestation:
