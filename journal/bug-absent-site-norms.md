@@ -5,9 +5,14 @@ rounds, a 1,000-fold fault was counted, or all 20 honest updates were refused.
 
 **Cause.** Each ledger carried every sample of an enrolled site.
 
-**Fix.** A commit drops the samples whose base is over 24 rounds old, or 2 S. The site's last counted base dates them.
+**Fix.** A commit drops the samples whose base is over 24 rounds, or 2 S, older than the block's third newest.
+The site's last counted base dates them.
 `sample_bases` has the exceptions, such as a site that still trains other blocks; below feature level 3, that site's
-samples stay. With too few samples left, updates are judged later in the round, as in a new federation.
+samples stay.
+
+**What failed.** The first fix measured the age from the current round. An independent review, by a model, showed that 26
+idle rounds then removed every sample, and a 1,000-fold fault was committed. **Still open:** with only one or two active
+sites, the absent sites' samples stay.
 
 **Test.** `tests/coordinator/test_sample_expiry.py`, and `tests/deterministic/test_accepted_updates.py`:
 `test_norms_of_absent_sites_leave_the_ledger`.

@@ -6,7 +6,10 @@ buffer-only updates. With K = 2 and an absent third site, an honest large site v
 **Cause.** Whether an update had been judged was inferred from the previous ledger's sample count, although samples also
 leave during a round. Two samples gave a median only at the deadline.
 
-**Fix.** The guard records which quantities lost their median in the round, and reviews those. A site that is one of a
-block's only two earlier reporters is judged on arrival.
+**Fix.** The guard records which quantities lost their median in the round, and reviews those.
+
+**Still open:** the void in every round. Judging one of a block's only two earlier reporters on arrival removed it, but
+that verdict was final. An independent review, by a model, showed that a site then counted with 400 of its 30,000
+examples although two equally large sites reported later. A wrong weight is worse than a void, so that was undone.
 
 **Test.** `tests/coordinator/test_guard.py`.

@@ -15,7 +15,6 @@ from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_MASKING_PARAMETERS
 from blockfed.security.envelopes import build_envelope, read_signing_key
-from blockfed.server.coordinator.sample_expiry import MIN_SAMPLE_LIFETIME_ROUNDS
 from blockfed.site import masking
 from blockfed.testing import LocalCluster
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise, write_inputs
@@ -70,6 +69,13 @@ def start_federation(directory):
 @pytest.fixture(scope="module")
 def masked(tmp_path_factory):
     with start_federation(tmp_path_factory.mktemp("masked")) as federation:
+        yield federation
+
+
+@pytest.fixture
+def unshared_federation(tmp_path):
+    """For a test whose norms would change the guard's limit for later tests."""
+    with start_federation(tmp_path) as federation:
         yield federation
 
 
@@ -203,7 +209,8 @@ def test_ledger_has_the_weights_that_the_sites_applied(masked):
     assert weights == pytest.approx([2000 / 2**0.5, 2000, limit])
 
 
-def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(masked):
+def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(unshared_federation):
+    masked = unshared_federation
     base = masked.fetch_version()
     for index in range(1, SITE_COUNT):
         masked.submit_update(index, 10, add_noise(base, index, scale=1e-5))
@@ -213,11 +220,6 @@ def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(masked):
     with pytest.raises(UpdateRefusedError, match="invalid_example_count"):
         masked.submit_update(0, 4000, add_noise(base, 0, scale=1e-5))
 
-    assert masked.close_round() == [None, None]
-    for _ in range(MIN_SAMPLE_LIFETIME_ROUNDS + 1):
-        masked.close_round()
-    for index in range(3):  # the small norms have expired
-        masked.submit_update(index)
     assert masked.close_round() == [None, None]
 
 

@@ -321,6 +321,30 @@ def test_accepted_update_is_reviewed_after_its_site_has_lost_the_modality():
     assert guard.review_updates(updates, settings, 2, is_closing=True).sites == {"a"}
 
 
+@pytest.mark.parametrize(
+    ("first_fields", "second_fields"),
+    [
+        (
+            [{"count": 30_000}, {"count": 100}],
+            [{"count": n} for n in (30_000, 100, 30_000, 30_000)],
+        ),
+        ([{"norm": 1e-3}] * 2, [{"norm": 1}] * 4),
+    ],
+    ids=["count", "norm"],
+)
+def test_one_of_two_earlier_reporters_is_judged_by_the_median_of_the_round(
+    first_fields, second_fields
+):
+    sites, ledger = create_sites("abcd"), None
+    for round_fields in (first_fields, second_fields):
+        updates = {s: create_update(s, **f) for s, f in zip(sites, round_fields, strict=False)}
+        ordered_updates = [updates[site] for site in "acdb" if site in updates]
+        verdicts, ledger = run_round(ordered_updates, sites, ledger, min_contributors=2)
+
+    assert verdicts == {}
+
+
+@pytest.mark.xfail(strict=True, reason="the limit is applied at the deadline, and voids the round")
 def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enrolled():
     sites, updates = create_sites("abc"), [create_update("a", 30_000), create_update("b", 100)]
     limits, ledger = run_round(updates, sites, min_contributors=2)

@@ -211,8 +211,7 @@ class Guard:
             is_final = is_closing or site in self.round_resetting_sites
             limited_counts, refusal = {}, None
             for block, count in update.example_counts.items():
-                is_block_final = is_final or (not is_review and self._is_in_pair(site, block))
-                key = (block, is_block_final, block in update.norms)
+                key = (block, is_final, block in update.norms)
                 if key in references and _is_within_limits(
                     update, block, references[key].min_limits
                 ):
@@ -272,11 +271,6 @@ class Guard:
 
     def _is_new(self, site: str, block: str) -> bool:
         return site not in self._parent_samples[Quantity.EXAMPLE_COUNT][block]
-
-    def _is_in_pair(self, site: str, block: str) -> bool:
-        """Return whether only `site` and one other have reported, so that no third is awaited."""
-        counts = self._parent_samples[Quantity.EXAMPLE_COUNT][block]
-        return len(counts) == MIN_SAMPLE_COUNT - 1 and site in counts
 
     def _build_reference(
         self, settings: Settings, block: str, is_final: bool, has_delta: bool

@@ -1,7 +1,9 @@
 """Removes the guard's samples of sites that have long stopped training a block. Pure."""
 
+import math
 from collections.abc import Collection, Mapping
 
+from blockfed.aggregation.norm_guard import MIN_SAMPLE_COUNT
 from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.guard import Samples
 
@@ -17,9 +19,11 @@ def expire_samples(
 ) -> Ledger:
     """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
 
+    A sample's age is relative to the block's newest samples, so idle rounds do not add to it.
     A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
     """
-    oldest_base = parent_number - max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
+    lifetime = max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
+    default_base = parent_number - lifetime - 1  # of a sample without a recorded base
     counts = ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {})
     expired_sites: dict[str, set[str]] = {}
     sample_bases: dict[str, dict[str, int]] = {}
@@ -27,11 +31,13 @@ def expire_samples(
         reporters, old_bases = reporting_sites.get(block, ()), parent.sample_bases.get(block, {})
         sampled_sites = {*counts.get(block, ()), *ledger.latest_norms.get(block, ())}
         bases = {
-            site: old_bases.get(site, parent.last_counted_bases.get(site, oldest_base - 1))
+            site: old_bases.get(site, parent.last_counted_bases.get(site, default_base))
             for site in sampled_sites.difference(reporters)
         }
         refused_sites = sampled_sites.intersection(reporters).difference(ledger.updates_by_site)
         bases |= dict.fromkeys(refused_sites, parent_number)
+        all_bases = dict.fromkeys(reporters, parent_number) | bases
+        oldest_base = _compute_reference_base(ledger, block, all_bases) - lifetime
         expired_sites[block] = {site for site, base in bases.items() if base < oldest_base}
         if other_bases := {
             site: base
@@ -52,3 +58,18 @@ def expire_samples(
         latest_samples={q: remove_expired(s) for q, s in ledger.latest_samples.items()},
         sample_bases=sample_bases,
     )
+
+
+def _compute_reference_base(ledger: Ledger, block: str, bases: Mapping[str, int]) -> float:
+    """Return the newest base from which on every median of `block` has enough samples, or -inf."""
+    reference_bases = []
+    for samples in (
+        ledger.latest_norms,
+        ledger.latest_samples.get(Quantity.BUFFER_NORM, {}),
+        ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {}),
+    ):
+        values = samples.get(block, {})
+        sample_bases = [base for site, base in bases.items() if values.get(site, 0) > 0]
+        if len(sample_bases) >= MIN_SAMPLE_COUNT:
+            reference_bases.append(sorted(sample_bases)[-MIN_SAMPLE_COUNT])
+    return min(reference_bases, default=-math.inf)
