@@ -7,6 +7,7 @@ from blockfed.testing.history.events import (
     OPERATOR,
     Accept,
     Fault,
+    LatestRead,
     Outcome,
     Persist,
     Registration,
@@ -125,3 +126,32 @@ def test_registration_justifies_only_the_refusal_of_an_update_that_is_not_accept
     update = Submit(**fields, base_version=0, example_counts={"encoder.text": 10})
 
     assert check_round([10] * 3, events=[update, *map(events.get, kinds)]) == promises
+
+
+@pytest.mark.parametrize(
+    ("held_round_counts", "promises"),
+    [
+        pytest.param([[100, 10, 10]] * 2, set(), id="dominant"),
+        pytest.param([[10], [100, 10, 10]], set(), id="first_hold_for_another_reason"),
+        pytest.param([[100, 10, 10]], {"P7"}, id="one_hold"),
+        pytest.param([[10, 100, 10]] * 2, {"P7"}, id="another_site_dominates"),
+        pytest.param([[100]] * 2, {"P7"}, id="too_few_contributors"),
+        pytest.param([[100, 10]] * 2, {"P7"}, id="too_few_other_contributors"),
+    ],
+)
+def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts, promises):
+    server = ModelServer()
+    server.commit_version([server.submit_update(index, ["trunk"]) for index in range(3)])
+    for counts in held_round_counts:
+        fields = {"sequence": len(server.events), "base_version": server.latest}
+        updates = [
+            server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
+            for i, n in enumerate(counts)
+        ]
+        server.commit_version(updates, lambda *_: [])
+    server.refuse_update(server.submit_update(0, ["trunk"]), "invalid_envelope")
+    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert {violation.promise for violation in violations} == promises

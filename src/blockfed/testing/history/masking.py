@@ -55,6 +55,22 @@ def may_withhold_sum(history: History, number: int, block: str, updates: Sequenc
     return any(_may_be_lost(history, number, update) for update in updates)
 
 
+def may_dominate_block(history: History, number: int, block: str, key: UpdateKey) -> bool:
+    """Return whether `key` can dominate `block` in version `number`, beside K other members."""
+    weights = {
+        member: list_weights(history, number, block, update)
+        for member, update in history.updates.items()
+        if block in update.example_counts
+        and member in history.outcomes
+        and history.outcomes[member].version_number == number
+    }
+    max_weight = max(weights.pop(key, [0]))
+    # In an incomplete history, a member may have no outcome.
+    if history.is_complete and len(weights) < history.rules.get_min_contributors(block):
+        return False
+    return max_weight > MAX_WEIGHT_SHARE * (max_weight + sum(map(min, weights.values())))
+
+
 def _may_be_lost(history: History, number: int, update: Submit) -> bool:
     """Return whether faults can have destroyed the sums of `update`, and prevented a resend."""
     key = UpdateKey(update.actor, update.sequence)

@@ -7,6 +7,7 @@ from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.contributions import Contributions
 from blockfed.testing.history.events import Accept, Fetch, Outcome, Registration, Rollback, Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
+from blockfed.testing.history.masking import may_dominate_block
 
 
 def check_outcomes(history: History, contributions: Contributions) -> Iterator[Violation]:
@@ -20,7 +21,7 @@ def check_outcomes(history: History, contributions: Contributions) -> Iterator[V
             yield from _compare_with_values(key, update, history.outcomes[key], contributions)
         elif history.is_complete:
             yield Violation("P7", f"{key} has no final outcome")
-    yield from _check_refusal_reasons(history)
+    yield from _check_refusal_reasons(history, contributions)
 
 
 def _compare_with_values(
@@ -47,7 +48,7 @@ def _compare_with_values(
             yield Violation("P7", f"{key} was {outcome.describe()}, but the values show {values}")
 
 
-def _check_refusal_reasons(history: History) -> Iterator[Violation]:
+def _check_refusal_reasons(history: History, contributions: Contributions) -> Iterator[Violation]:
     # A site's next read of the latest version bounds the round that refused its update.
     next_latest_numbers: dict[str, int] = {}
     for event in reversed(history.events):
@@ -56,13 +57,21 @@ def _check_refusal_reasons(history: History) -> Iterator[Violation]:
         elif isinstance(event, Outcome) and event.refusal_reason is not None:
             key = UpdateKey(event.actor, event.sequence)
             bound = next_latest_numbers.get(event.actor)
-            if key in history.updates and not _is_justified(history, key, event, bound):
+            if key in history.updates and not _is_justified(
+                history, contributions, key, event, bound
+            ):
                 promise = "P4" if event.refusal_reason is RefusalReason.STALE_BASE_VERSION else "P7"
                 base = history.updates[key].base_version
                 yield Violation(promise, f"{key} (base {base}) was wrongly {event.describe()}")
 
 
-def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int | None) -> bool:
+def _is_justified(
+    history: History,
+    contributions: Contributions,
+    key: UpdateKey,
+    outcome: Outcome,
+    bound: int | None,
+) -> bool:
     update = history.updates[key]
     match outcome.refusal_reason:
         case RefusalReason.STALE_BASE_VERSION:
@@ -87,12 +96,14 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
                 for other_key, other in history.updates.items()
             )
         case RefusalReason.INVALID_ENVELOPE if history.is_masked and update.defect is None:
-            return _may_refuse_envelope(history, key, outcome)
+            return _may_refuse_envelope(history, contributions, key, outcome)
     return outcome.refusal_reason is update.defect
 
 
-def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> bool:
-    """Only before its acceptance: after a change of the scales, or a hold of one of its blocks."""
+def _may_refuse_envelope(
+    history: History, contributions: Contributions, key: UpdateKey, outcome: Outcome
+) -> bool:
+    """Only before its acceptance: after a change of the scales, or if it keeps holding a block."""
     update = history.updates[key]
     for event in itertools.takewhile(lambda event: event is not outcome, history.events):
         is_own = isinstance(event, Accept | Outcome) and (event.actor, event.sequence) == key
@@ -104,8 +115,18 @@ def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> 
         for event in history.get_events(Registration)
     )
     return overlaps_registration or any(
-        other_key.site == key.site
-        and (other.version_number or -1) >= update.base_version
-        and not other.held_blocks.isdisjoint(update.example_counts)
+        _is_second_hold(contributions, number, block)
+        and may_dominate_block(history, number, block, other_key)
         for other_key, other in history.outcomes.items()
+        if other_key.site == key.site
+        and (number := other.version_number or -1) >= update.base_version
+        for block in other.held_blocks.intersection(update.example_counts)
+    )
+
+
+def _is_second_hold(contributions: Contributions, number: int, block: str) -> bool:
+    """Return whether the version before `number` can have held `block` too."""
+    return number > 1 and (
+        block not in contributions.advanced_blocks.get(number - 1, ())
+        or (number - 1, block) in contributions.held_parameters
     )
