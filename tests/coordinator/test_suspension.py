@@ -149,3 +149,44 @@ def test_worker_whose_budgets_are_below_one_update_serves_only_if_all_are():
         assert len(pool.list_eligible_workers()) == len(workers)
 
     asyncio.run(raise_update_bytes())
+
+
+@pytest.mark.parametrize(
+    ("staged_bytes", "is_draining", "uptime_seconds", "expected_count"),
+    [
+        pytest.param(1, False, 7, 2, id="crash_loop"),
+        pytest.param(0, False, 7, 10, id="no_staged_chunks"),
+        pytest.param(1, True, 7, 10, id="drains"),
+        pytest.param(1, False, 3600, 10, id="rare_crashes"),
+    ],
+)
+def test_worker_in_a_crash_loop_is_suspended(
+    staged_bytes, is_draining, uptime_seconds, expected_count
+):
+    async def restart_worker():
+        pool, workers = create_pool(timeout=6)
+        pool._on_report = lambda worker, report: None
+        report = WorkerReport.model_construct(
+            is_draining=False,
+            active_upload_ids=(),
+            served_bytes=0,
+            staged_memory_bytes=staged_bytes,
+            staged_disk_bytes=0,
+        )
+        for member in pool.members.values():
+            member.report = report
+        info, eligible_count = workers[0], 0
+        for index in range(10):
+            await asyncio.sleep(uptime_seconds)
+            member = pool.members[info.worker_id]
+            pool._handle_report(member, report.replace(is_draining=is_draining))
+            pool._remove_member(member, None)
+            info = info.replace(worker_id=f"restart-{index}")
+            pool.register_workers([info])
+            pool._handle_report(pool.members[info.worker_id], report)
+            eligible_count += info in pool.list_eligible_workers()
+        await asyncio.sleep(30)
+        assert info in pool.list_eligible_workers()
+        return eligible_count
+
+    assert run_in_virtual_time(restart_worker()) == expected_count

@@ -21,6 +21,8 @@ MIN_MACHINE_SUSPENSION_SECONDS = 20  # longer than the timeout that each new att
 MAX_SUSPENSION_SECONDS = 600
 MIN_REPORTING_SITES = 2
 MIN_STRAGGLER_SUSPENSION_SECONDS = 150  # longer than the rest of a round's transfers
+CRASH_LOOP_RESTART_COUNT = 3
+MIN_CRASH_LOOP_SUSPENSION_SECONDS = 30
 LATENCY_SMOOTHING = 0.1
 
 logger = logging.getLogger(__name__)
@@ -45,6 +47,14 @@ class _LinkFailure(NamedTuple):
     failed_at: float
     suspended_id: str
     is_machine_suspended: bool
+
+
+class _ProcessStart(NamedTuple):
+    """The first registration of the latest process at an address."""
+
+    worker_id: str
+    registered_at: float
+    restart_count: int  # consecutive restarts without a drain
 
 
 class WorkerPool:
@@ -73,6 +83,7 @@ class WorkerPool:
         self._generation_changed = Signal()
         self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
         self._link_failures: dict[frozenset[str], _LinkFailure] = {}  # by pair of machines
+        self._process_starts: dict[Address, _ProcessStart] = {}
         self._stragglers = StragglerDetector()
 
     async def run(self) -> NoReturn:
@@ -85,6 +96,7 @@ class WorkerPool:
             if info.worker_id not in self.members:
                 self.members[info.worker_id] = member = Member(info)
                 self._new_members.put_nowait(member)
+                self._record_process_start(member)
 
     def request_reconcile(self) -> None:
         self._generation += 1
@@ -221,6 +233,28 @@ class WorkerPool:
             members = [m for m in self.members.values() if m.info.machine == member.info.machine]
             self._suspend_members(members, cause, max(min_seconds, MIN_MACHINE_SUSPENSION_SECONDS))
 
+    def _record_process_start(self, member: Member) -> None:
+        """Suspend a process in a crash loop until it has run longer than the previous one.
+
+        Each move of its share, at a crash and at a return, deletes that share's staged chunks.
+        """
+        info, now = member.info, get_monotonic_time()
+        previous = self._process_starts.get(info.address)
+        if previous and previous.worker_id == info.worker_id:
+            return
+        restart_count, interval = 0, now - previous.registered_at if previous else 0
+        if previous and interval < 2 * MAX_SUSPENSION_SECONDS:
+            restart_count = previous.restart_count + 1
+        self._process_starts[info.address] = _ProcessStart(info.worker_id, now, restart_count)
+        if restart_count >= CRASH_LOOP_RESTART_COUNT and self._has_staged_chunks():
+            cause = f"it has restarted {restart_count} times without a drain"
+            min_seconds = max(2 * interval, MIN_CRASH_LOOP_SUSPENSION_SECONDS)
+            self._suspend_members([member], cause, min_seconds)
+
+    def _has_staged_chunks(self) -> bool:
+        reports = (member.report for member in self.members.values() if member.report)
+        return any(report.staged_memory_bytes or report.staged_disk_bytes for report in reports)
+
     async def _monitor_member(self, member: Member) -> None:
         answered_at = get_monotonic_time()
         while True:
@@ -253,6 +287,8 @@ class WorkerPool:
         if report.active_upload_ids or report.served_bytes:
             member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
+        if report.is_draining:
+            self._process_starts.pop(member.info.address, None)
         self._on_report(member.info, report)
         if mirror_id := report.unreachable_mirror_id:
             cause = f"{member.info.address} cannot reach the mirror of its persisted chunks"
