@@ -116,6 +116,8 @@ class _Stream:
 
 
 class _FrameReader:
+    transferred_bytes = 0  # a frame arrives whole
+
     def __init__(self, stream, loop, timeout):
         self._receive = lambda: stream.receive(loop, timeout)
         self._frame = None

@@ -5,6 +5,9 @@ import asyncio
 import pytest
 
 from blockfed.protocol import workers
+from blockfed.protocol.sites import SubmitRequest, UpdateState
+from blockfed.server.coordinator.api.updates import _advance_upload
+from blockfed.server.coordinator.uploads import PendingUpload
 from tests.deterministic import cluster
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_masked_rounds import SITES, get_hold_reasons
@@ -84,6 +87,44 @@ def test_site_that_alone_cannot_reach_a_worker_is_counted(is_masked):
         await set_paused(simulation, False)
 
     run_scenario(scenario, is_masked=is_masked)
+
+
+def test_stall_check_returns_the_routing_that_avoids_an_unreachable_worker():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        context = get_context(simulation)
+        await simulation.wait_until(lambda: context.uploads.by_upload_id, "a site has a grant")
+        grant = next(iter(context.uploads.by_upload_id.values())).grant
+        upload = PendingUpload(grant.site, grant.declaration, active_at=0, grant=grant)
+        stall_check = SubmitRequest(declaration=grant.declaration)
+        retry = stall_check.replace(wait_while=(UpdateState.WAITING,))
+        report = retry.replace(unreachable_workers=context.routing.addresses[:1])
+
+        routings = [
+            _advance_upload(context, upload, request).plan.routing
+            for request in (report, stall_check, retry, stall_check)
+        ]
+
+        assert routings[0] == routings[1] != context.routing
+        assert routings[2] == routings[3] == context.routing
+
+    run_until_checked(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_leader_that_reaches_one_of_four_workers_does_not_void_the_round():
+    void_counts = []
+
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        void_count = simulation.auditor.void_count
+        block_links(simulation, simulation.cluster.find_leader(), simulation.cluster.workers[:3])
+        await asyncio.sleep(40)
+        void_counts.append(simulation.auditor.void_count - void_count)
+
+    run_until_checked(scenario, worker_count=4)
+
+    assert void_counts == [0]
 
 
 async def assert_sites_persist(simulation):

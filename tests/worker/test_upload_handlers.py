@@ -1,5 +1,6 @@
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -48,3 +49,46 @@ def test_unknown_chunk_is_a_permanent_error_only_if_the_worker_knows_every_block
     blocks, error_code
 ):
     assert stage_chunk(blocks, 1000, 1 << 20) == (error_code, False)
+
+
+@pytest.mark.parametrize(
+    ("received_bytes", "failure", "failure_count", "is_active"),
+    [
+        pytest.param(64 << 10, None, 0, True, id="slow"),
+        pytest.param(100, None, 0, False, id="below_minimum"),
+        pytest.param(64 << 10, ErrorCode.UNREACHABLE, 4, True, id="aborted_streams"),
+        pytest.param(64 << 10, ErrorCode.UNREACHABLE, 16, False, id="repeatedly_aborted"),
+        pytest.param(64 << 10, ErrorCode.STORAGE_FULL, 1, False, id="refused"),
+    ],
+)
+def test_partly_received_chunk_is_progress(received_bytes, failure, failure_count, is_active):
+    layout = create_federation(BASE_PROBE)[0].layout
+    chunk = layout.blocks["trunk"].chunks[0]
+    state = mock.Mock(is_upload_obsolete=lambda _: False, shard=mock.Mock(chunks=[chunk.index]))
+    declaration = SimpleNamespace(example_counts={"trunk": 1}, buffer_only_blocks=(), encoding=None)
+    grant = SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
+    handlers = UploadHandlers(layout, state, Staging(0, 0, None))
+    read_header = mock.AsyncMock(return_value=FrameHeader(chunk.index, chunk.size, None))
+    frames = mock.Mock(transferred_bytes=0, read_header=read_header)
+
+    async def receive_part():
+        frames.read_payload = mock.AsyncMock(
+            return_value=memoryview(bytes(chunk.size)),
+            side_effect=RequestError(failure, "") if failure is ErrorCode.UNREACHABLE else None,
+        )
+        for _ in range(failure_count):
+            with pytest.raises(RequestError, match=failure):
+                await handlers.stage_chunks(None, grant, frames)
+        frames.read_payload = asyncio.Event().wait
+        task = asyncio.create_task(handlers.stage_chunks(None, grant, frames))
+        await asyncio.sleep(0)
+        frames.transferred_bytes += received_bytes
+
+        handlers.record_partial_progress()
+        assert bool(handlers.active_upload_ids) is is_active
+        handlers.active_upload_ids.clear()
+        handlers.record_partial_progress()
+        assert not handlers.active_upload_ids
+        task.cancel()
+
+    asyncio.run(receive_part())

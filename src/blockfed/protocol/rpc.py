@@ -101,6 +101,10 @@ class FrameHeader(NamedTuple):
 
 
 class FrameReader(Protocol):
+    @property
+    def transferred_bytes(self) -> int:
+        """A counter with an arbitrary origin, which also grows during `read_payload`."""
+
     async def read_header(self) -> FrameHeader | None:
         """Return the next frame's header, or None after the last frame."""
 

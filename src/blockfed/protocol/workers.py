@@ -55,7 +55,7 @@ class Reconcile(Command):
 
 class WorkerReport(Record):
     is_draining: bool
-    active_upload_ids: tuple[SequenceId, ...]  # those that staged a chunk since the last report
+    active_upload_ids: tuple[SequenceId, ...]  # those with progress since the last report
     grants: tuple[Grant, ...]
     ingest_bytes_per_second: float  # since the last report
     cpu_utilization: float = 0  # likewise; 1 is one core

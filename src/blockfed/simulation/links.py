@@ -137,6 +137,10 @@ class _PacedReader:
         self._reader = reader
         self._direction = direction
 
+    @property
+    def transferred_bytes(self) -> int:
+        return self._reader.transferred_bytes
+
     async def read_header(self) -> FrameHeader | None:
         return await self._reader.read_header()
 

@@ -100,6 +100,10 @@ class BodyFrameReader:
         self._is_download = is_download
         self._unread_payload_size = 0
 
+    @property
+    def transferred_bytes(self) -> int:
+        return self._body.stream.transferred_bytes
+
     async def read_header(self) -> FrameHeader | None:
         if self._unread_payload_size:
             await self.read_payload()

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeVar
 
 from blockfed.model.config import ClusterConfig
+from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
 from blockfed.protocol.workers import FoldMember, StagedSummary
 
@@ -84,10 +85,11 @@ class PendingUpload:
     declaration: Declaration
     active_at: float  # the last request or staged chunk
     bytes_per_second: float | None = None
+    avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
     # Set by admission.
     grant: Grant | None = None
     granted_at: float = 0
-    progressed_at: float = 0  # the last staged chunk
+    progressed_at: float = 0  # the last staged or partly received chunk
     is_slow: bool = False
     is_resumed: bool = False
     # Set when the site reports completion, and cleared if a worker lacks chunks.

@@ -181,6 +181,7 @@ class Worker:
         served_bytes, self._served_bytes = self._served_bytes, 0
         self._reported_cpu_seconds = cpu_seconds
         self._uploads.ingested_bytes, self._reported_at = 0, now
+        self._uploads.record_partial_progress()
         active_upload_ids, self._uploads.active_upload_ids = self._uploads.active_upload_ids, set()
         uploads = self.staging.uploads.values() if with_grants else ()
         handlers = self._persistence_handlers

@@ -70,6 +70,7 @@ class StagedUpload:
         self.spilling_indexes: set[int] = set()
         self.spill_file: ChunkFile | None = None
         self.stream_count = 0
+        self.discarded_chunk_count = 0  # since the last staged chunk
         self.group_id: SequenceId | None = None
         self._spill_file_lock = threading.Lock()
 

@@ -10,6 +10,9 @@ from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
 from blockfed.server.worker.state import WorkerState
 
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
+# A partly received chunk is progress, unless its stream trickles or its upload stages nothing.
+MIN_PROGRESS_BYTES = 32 << 10
+MAX_DISCARDED_CHUNKS = 2 * MAX_STREAMS_PER_UPLOAD
 
 
 class UploadHandlers:
@@ -17,6 +20,8 @@ class UploadHandlers:
         # The worker resets these two with each report.
         self.active_upload_ids: set[SequenceId] = set()
         self.ingested_bytes = 0
+        # By stream: its upload, and its `transferred_bytes` at the last progress.
+        self._partial_chunks: dict[FrameReader, tuple[StagedUpload, int]] = {}
         self._layout = layout
         self._state = state
         self._staging = staging
@@ -31,10 +36,22 @@ class UploadHandlers:
             for _ in range(len(self._layout.chunks) + 1):
                 if not (header := await frames.read_header()):
                     return Empty()
+                self._partial_chunks[frames] = upload, frames.transferred_bytes
                 await self.stage_chunk(upload, header, frames)
+                del self._partial_chunks[frames]
         finally:
+            if self._partial_chunks.pop(frames, None):
+                upload.discarded_chunk_count += 1
             upload.stream_count -= 1
         raise RequestError(ErrorCode.TOO_LARGE, "the request has more chunks than the model")
+
+    def record_partial_progress(self) -> None:
+        """Add the uploads whose chunks are still arriving to `active_upload_ids`."""
+        for frames, (upload, previous_bytes) in self._partial_chunks.items():
+            has_advanced = frames.transferred_bytes - previous_bytes >= MIN_PROGRESS_BYTES
+            if has_advanced and upload.discarded_chunk_count < MAX_DISCARDED_CHUNKS:
+                self.active_upload_ids.add(upload.grant.upload_id)
+                self._partial_chunks[frames] = upload, frames.transferred_bytes
 
     async def list_staged_chunks(self, peer: Peer, grant: Grant) -> ChunkIndexes:
         return ChunkIndexes(chunk_indexes=tuple(self.open_upload(peer, grant).chunks))
@@ -64,12 +81,14 @@ class UploadHandlers:
         check_ownership()
         payload = Payload(encoding, chunk.value_count, await frames.read_payload())
         is_new = chunk.index not in upload.chunks
+        upload.discarded_chunk_count = MAX_DISCARDED_CHUNKS  # stays so if refused or repeated
         await self._staging.add_chunk(
             upload, chunk, payload, check_ownership, is_foreign=is_foreign()
         )
         if is_new:  # a refused chunk is no progress, or its retries would keep the grant for ever
             self.active_upload_ids.add(upload_id)
             self.ingested_bytes += header.size
+            upload.discarded_chunk_count = 0
 
     def validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
         if header.index >= len(self._layout.chunks):

@@ -136,9 +136,12 @@ def _advance_upload(
         context.driver_signal.notify()
     if upload.completion:
         return UpdateStatus(state=UpdateState.COMPLETE)
+    # A stall check sets neither field. A different routing would make it abort the upload.
+    if request.wait_while or request.unreachable_workers:
+        upload.avoided_workers = request.unreachable_workers
     plan = UploadPlan(
         grant=upload.grant,
-        routing=_avoid_workers(context, context.routing, request.unreachable_workers),
+        routing=_avoid_workers(context, context.routing, upload.avoided_workers),
         is_resumed=upload.is_resumed,
         feature_level=context.state_store.state.feature_level,
     )
