@@ -10,6 +10,7 @@ import secrets
 import shutil
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -48,17 +49,17 @@ def defer_garbage_collection():
 def simulate_environment(scheduler, is_native):
     """Yield a temporary directory for the disks.
 
-    With `is_native`, sites use the C code for their files, which a full disk does not affect.
+    With `is_native`, sites use the C code for their files.
     """
-    list_directory, write_at = os.listdir, os.pwrite
+    list_directory = os.listdir
 
     def get_unix_time():
         loop = scheduler.running_loop
         return START_UNIX_TIME + scheduler.now + (loop.node.clock_skew_seconds if loop else 0)
 
-    def write_if_space(*arguments):
+    def write_if_space(write, *arguments):
         scheduler.running_loop.node.disk.check_space()
-        return write_at(*arguments)
+        return write(*arguments)
 
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=MEMORY_DIRECTORY))
@@ -68,7 +69,7 @@ def simulate_environment(scheduler, is_native):
             (secrets, "token_bytes", random.randbytes),
             (tempfile, "_name_sequence", map(str, itertools.count())),
             (os, "listdir", lambda path: sorted(list_directory(path))),
-            (os, "pwrite", write_if_space),
+            (os, "pwrite", partial(write_if_space, os.pwrite)),
             (chunk_io, "IS_NATIVE", chunk_io.IS_NATIVE and is_native),
             (os, "fsync", lambda descriptor: scheduler.running_loop.node.sync_file(descriptor)),
             (os, "fdatasync", lambda descriptor: os.fsync(descriptor)),
@@ -76,6 +77,9 @@ def simulate_environment(scheduler, is_native):
             (logger, "handlers", [_TraceHandler(scheduler, directory)]),
             (logger, "propagate", False),
         ]
+        if chunk_io.IS_NATIVE:
+            write_chunk = partial(write_if_space, chunk_io._chunk_io.write_chunk)
+            replacements.append((chunk_io._chunk_io, "write_chunk", write_chunk))
         for owner, name, value in replacements:
             stack.enter_context(mock.patch.object(owner, name, value, create=name == "fdatasync"))
         stack.callback(logger.setLevel, logger.level)
