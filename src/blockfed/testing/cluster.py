@@ -67,7 +67,7 @@ class LocalNode(NodeProcess):
 
 
 class LocalCluster:
-    """Starts a new federation in `directory`. Each worker counts as its own machine.
+    """Starts a new federation in `directory`. Each `workers_per_machine` workers share a machine.
 
     Every connection passes through a relay process, unless `partitionable` is false.
     """
@@ -85,6 +85,7 @@ class LocalCluster:
         server_cores: Sequence[int] | None = None,
         partitionable: bool = True,
         planned_site_count: int = DEFAULT_PLANNED_SITE_COUNT,
+        workers_per_machine: int = 1,
     ) -> None:
         self.directory = Path(directory).absolute()
         self.federation_directory = self.directory / "federation"
@@ -97,6 +98,7 @@ class LocalCluster:
         self._staging_budgets = staging_memory_bytes, staging_disk_bytes
         self._server_cores = server_cores
         self._planned_site_count = planned_site_count
+        self._workers_per_machine = workers_per_machine
         self._is_partitionable = partitionable
         self._relay: Relay | None = None
         self._blocked_links: set[tuple[str, str]] = set()
@@ -183,8 +185,9 @@ class LocalCluster:
         directory = write_worker_directory(
             self.federation_directory, self._federation, replicas, address
         )
+        first_index = len(self.workers) - len(self.workers) % self._workers_per_machine
         config = read_record(directory / nodes.WORKER_FILE_NAME, nodes.WorkerConfig).replace(
-            machine=address.node,
+            machine=f"worker-{first_index}",
             listen_port=self._add_route(address.node, address.port),
             staging_memory_bytes=self._staging_budgets[0],
             staging_disk_bytes=self._staging_budgets[1],

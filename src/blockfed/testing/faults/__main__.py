@@ -11,7 +11,12 @@ import typer
 from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
 from blockfed.operator.operator import Operator
-from blockfed.testing.faults.catalog import EXTENDED_FAULT_TYPES, FAULT_TYPES, MASKED_FAULT_TYPES
+from blockfed.testing.faults.catalog import (
+    COMBINED_FAULT_TYPES,
+    EXTENDED_FAULT_TYPES,
+    FAULT_TYPES,
+    MASKED_FAULT_TYPES,
+)
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.runner import draw_schedule, run_faults
@@ -20,7 +25,7 @@ from blockfed.testing.history.events import Fault, LatestRead
 from blockfed.testing.record import read_events
 
 INT8_ENCODINGS = EncodingConfig(upload=Encoding.INT8, download="int8")
-FAULT_NAMES = [*FAULT_TYPES, *EXTENDED_FAULT_TYPES, *MASKED_FAULT_TYPES]
+FAULT_NAMES = [*FAULT_TYPES, *EXTENDED_FAULT_TYPES, *COMBINED_FAULT_TYPES, *MASKED_FAULT_TYPES]
 Mixed = Annotated[
     bool, typer.Option(help="Add continuous sites, connection limits and a reader by number.")
 ]
@@ -41,16 +46,22 @@ def run_locally(
     extended: Annotated[
         bool, typer.Option(help="Add exits, evaluations, buffer-only updates, and their faults.")
     ] = False,
+    combined: Annotated[
+        bool, typer.Option(help="Add overlapping updates, extensions and machines of two workers.")
+    ] = False,
     secure_aggregation: Annotated[
         bool, typer.Option(help="Mask the updates of 14 rare sites, and add faults of mask nodes.")
     ] = False,
     only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_NAMES))] = None,
 ) -> None:
     """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
-    masked_names = list(MASKED_FAULT_TYPES) if secure_aggregation else []
+    further_names = list(MASKED_FAULT_TYPES) if secure_aggregation else []
+    further_names += COMBINED_FAULT_TYPES if combined else ()
     if secure_aggregation and (int8 or mixed):
         raise typer.BadParameter("--secure-aggregation excludes --int8 and --mixed")
-    if unknown_names := set(only or ()).difference(FAULT_TYPES, EXTENDED_FAULT_TYPES, masked_names):
+    if unknown_names := set(only or ()).difference(
+        FAULT_TYPES, EXTENDED_FAULT_TYPES, further_names
+    ):
         raise typer.BadParameter(f"unknown fault types {sorted(unknown_names)}")
     if directory.exists():
         raise typer.BadParameter(f"{directory} already exists")
@@ -60,8 +71,9 @@ def run_locally(
     probe = Probe(replica_count=replicas, chunk_bytes=chunk_bytes, encodings=encodings)
     plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds, is_extended=extended)
     plan = plan.add_mixed_sites() if mixed else plan
+    plan = plan.combine_features() if combined else plan
     plan = plan.enable_masking() if secure_aggregation else plan
-    names = only or [*FAULT_TYPES, *(EXTENDED_FAULT_TYPES if extended else ()), *masked_names]
+    names = only or [*FAULT_TYPES, *(EXTENDED_FAULT_TYPES if extended else ()), *further_names]
     run_faults(directory, plan, draw_schedule(seed, faults, names))
     check_record(directory)
 

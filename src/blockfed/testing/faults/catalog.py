@@ -89,6 +89,17 @@ EXTENDED_FAULT_TYPES = {
         operations.expose_old_disk, targets.select_replicas, is_tolerated=False
     ),
 }
+# The further faults of a combined run.
+COMBINED_FAULT_TYPES = {
+    "extend_and_kill_leader": FaultType(operations.extend_model, targets.select_leader),
+    "extend_and_kill_machine": FaultType(operations.extend_model, targets.select_machines),
+    "kill_machine": FaultType(injectors.kill_nodes, targets.select_machines),
+    "pause_machine": FaultType(injectors.pause_nodes, targets.select_machines),
+    "partition_machine": FaultType(injectors.partition_nodes, targets.select_machines),
+    "cut_machine_link": FaultType(
+        injectors.cut_machine_link, partial(targets.select_machines, machine_count=2)
+    ),
+}
 # The further faults under secure aggregation. The first three also keep three rare sites down.
 MASKED_FAULT_TYPES = {
     f"{verb}_each_role": FaultType(

@@ -27,6 +27,7 @@ from blockfed.testing.history.events import (
     Steps,
     Submit,
 )
+from blockfed.testing.history.probe import UNHELD_BLOCK
 from blockfed.testing.record import Recorder, RecordReader
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -57,6 +58,7 @@ class Experiment:
         self.recorder = Recorder(run_directory.record_directory, OPERATOR)
         self.random = random.Random(self.plan.seed)
         self.required_version_count = 0  # to be committed while the current fault lasts
+        self.extension_count = 0
         self._reader = RecordReader(run_directory.record_directory, "site-*")
         self._step_reader = RecordReader(run_directory.record_directory, "continuous-*")
         self._observer_reader = RecordReader(run_directory.record_directory, OBSERVER)
@@ -80,6 +82,28 @@ class Experiment:
             return sum(t > started_at for t in self._newest_submit_times.values()) >= version_count
 
         wait_until(has_progressed, f"{version_count} versions with new updates")
+
+    def wait_for_continuous_bases(self, initial_number: int) -> None:
+        """Wait until each continuous site has committed training on a later version than this."""
+        absent_names, number = set(self.plan.probe.continuous_site_names), initial_number
+
+        def are_committed() -> bool:
+            nonlocal number
+            latest_number = self.get_status().latest.number
+            while number < latest_number:
+                number += 1
+                ledger = self.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).ledger
+                absent_names.difference_update(
+                    update.site
+                    for update in ledger.updates
+                    if update.base_version > initial_number and update.norms.get(UNHELD_BLOCK)
+                )
+            return not absent_names
+
+        interval = self.plan.round_seconds
+        if absent_names and not poll_until(are_committed, RECOVERY_TIMEOUT_SECONDS, interval):
+            detail = f"new bases of {sorted(absent_names)} within {RECOVERY_TIMEOUT_SECONDS} s"
+            raise TimeoutError(f"expected {detail}")
 
     def wait_for_continuous_steps(self, *, is_fault_active: bool = False) -> None:
         """Wait until a version holds, of each continuous site, a step that it took from now on.

@@ -106,13 +106,19 @@ def partition_each(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
 
 
 @contextmanager
-def cut_links(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
-    """Separate the first of `nodes` from the rest. Every other node reaches both sides."""
+def cut_links(experiment: Experiment, nodes: Nodes, side_size: int = 1) -> Iterator[None]:
+    """Separate the first `side_size` of `nodes` from the rest. Other nodes reach both sides."""
     experiment.wait_for_step()
-    if len(nodes) > 1:
-        experiment.cluster.partition(nodes[:1], others=nodes[1:])
+    if len(nodes) > side_size:
+        experiment.cluster.partition(nodes[:side_size], others=nodes[side_size:])
     yield
     experiment.cluster.heal()
+
+
+def cut_machine_link(
+    experiment: Experiment, nodes: Nodes
+) -> contextlib.AbstractContextManager[None]:
+    return cut_links(experiment, nodes, experiment.plan.workers_per_machine)
 
 
 @contextmanager

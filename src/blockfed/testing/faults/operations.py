@@ -4,6 +4,7 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 from blockfed.protocol.control import CHANGE_SETTINGS, SET_PAUSED, PauseRequest, SettingsChange
@@ -13,7 +14,7 @@ from blockfed.site.client import Client, Submission
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.injectors import kill_nodes, pause_nodes
 from blockfed.testing.faults.targets import Nodes
-from blockfed.testing.history.events import OPERATOR, Registration, Threshold
+from blockfed.testing.history.events import OPERATOR, Extension, Registration, Threshold
 
 PAUSED_ROUND_COUNT = 3  # in this time the sites that had not submitted yet do so, and exit
 OLD_DISK_SECONDS = 40  # longer than a restarted replica waits for absent ones
@@ -130,6 +131,28 @@ def set_threshold(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
         )
     with kill_nodes(experiment, nodes):
         yield
+
+
+@contextmanager
+def extend_model(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Kill `nodes` during the next extension, if one is left."""
+    blocks = experiment.plan.probe.appended_blocks[experiment.extension_count :][:1]
+    experiment.extension_count += len(blocks)
+    paths = experiment.run_directory.get_model_paths(experiment.extension_count)
+
+    def append_block() -> None:
+        started_at = time.monotonic()
+        number = experiment.cluster.operator.extend_model(*paths, RECOVERY_TIMEOUT_SECONDS)
+        event = Extension(actor=OPERATOR, number=number, blocks=frozenset(blocks))
+        experiment.recorder.append(event, started_at)
+
+    experiment.wait_for_step()
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(append_block) for _ in blocks]
+        with kill_nodes(experiment, nodes):
+            for future in futures:
+                future.result()
+            yield
 
 
 @contextmanager

@@ -28,6 +28,9 @@ class Plan(Record):
     call_timeout_seconds: float = 180  # a site reports a call that takes longer as a hang
     connection_limits: dict[str, int] = {}  # by site
     has_reader: bool = False
+    has_overlapping_updates: bool = False  # a site may start an update while another is pending
+    worker_count: int = 4
+    workers_per_machine: int = 1
 
     @property
     def actor_names(self) -> list[str]:
@@ -39,6 +42,13 @@ class Plan(Record):
         """Return this plan with continuous sites, connection limits and a reader by number."""
         probe = self.probe.replace(continuous_site_count=CONTINUOUS_SITE_COUNT)
         return self.replace(probe=probe, connection_limits=CONNECTION_LIMITS, has_reader=True)
+
+    def combine_features(self) -> Self:
+        """Return this plan with overlapping updates, extensions and machines of two workers."""
+        probe = self.probe.replace(appended_blocks=("encoder.image", "encoder.rare"))
+        return self.replace(
+            probe=probe, has_overlapping_updates=True, worker_count=6, workers_per_machine=2
+        )
 
     def enable_masking(self) -> Self:
         """Return this plan with secure aggregation, and 14 sites that have the rare modality."""
@@ -55,8 +65,7 @@ class Plan(Record):
 class RunDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
-        self.config_path = self.path / "federation.toml"
-        self.model_path = self.path / "model.safetensors"
+        self.config_path, self.model_path = self.get_model_paths(0)
         self.record_directory = self.path / "record"
         self.sites_directory = self.path / "sites"
         self.exit_path = self.path / "exit"  # while it exists, each site exits once it is accepted
@@ -65,14 +74,21 @@ class RunDirectory:
         """Write `plan`, the model and the configuration, with further keys from `sections`."""
         create_directory(self.record_directory)
         write_record(self.path / "plan.json", plan)
-        save_file(plan.probe.create_initial_tensors(), self.model_path)
         defaults: dict[str, Mapping[str, object]] = {
             "rounds": {"duration_seconds": plan.round_seconds},
             "cluster": {"batch_size": 3, "batch_delay_seconds": min(plan.round_seconds / 10, 2)},
             "retention": {"recent_versions": plan.retained_version_count},
         }
         tables = {name: {**values, **sections.get(name, {})} for name, values in defaults.items()}
-        self.config_path.write_text(plan.probe.format_config(**tables))
+        for extension_count in range(len(plan.probe.appended_blocks) + 1):
+            config_path, model_path = self.get_model_paths(extension_count)
+            config_path.write_text(plan.probe.format_config(extension_count, **tables))
+            save_file(plan.probe.create_initial_tensors(extension_count), model_path)
+
+    def get_model_paths(self, extension_count: int) -> tuple[Path, Path]:
+        """Return the configuration and the model with the first `extension_count` extensions."""
+        prefix = f"extension-{extension_count}-" if extension_count else ""
+        return self.path / f"{prefix}federation.toml", self.path / f"{prefix}model.safetensors"
 
     def read_plan(self) -> Plan:
         return read_record(self.path / "plan.json", Plan)

@@ -23,6 +23,7 @@ from blockfed.storage.records import write_record
 from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.catalog import (
+    COMBINED_FAULT_TYPES,
     EXTENDED_FAULT_TYPES,
     FAULT_TYPES,
     MASKED_FAULT_TYPES,
@@ -44,7 +45,13 @@ MODES: tuple[Mode, ...] = ("brief", "sustained", "sustained", "nested")
 OUTAGE_SECONDS = 8  # longer than the leader and worker timeouts
 SUSTAINED_VERSION_COUNT = 3
 UNENROLLED_SITE = "unenrolled"
-ALL_FAULT_TYPES = FAULT_TYPES | EXTENDED_FAULT_TYPES | MASKED_FAULT_TYPES | NESTED_FAULT_TYPES
+ALL_FAULT_TYPES = (
+    FAULT_TYPES
+    | EXTENDED_FAULT_TYPES
+    | COMBINED_FAULT_TYPES
+    | MASKED_FAULT_TYPES
+    | NESTED_FAULT_TYPES
+)
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +71,13 @@ def run_faults(
     run_directory.write_plan(plan, **sections)
     paths = run_directory.config_path, run_directory.model_path, run_directory.path
     memory_bytes = 2 * probe.chunk_bytes if probe.is_masked else None  # so that scans see uploads
-    with LocalCluster(*paths, probe.replica_count, staging_memory_bytes=memory_bytes) as cluster:
+    with LocalCluster(
+        *paths,
+        probe.replica_count,
+        plan.worker_count,
+        staging_memory_bytes=memory_bytes,
+        workers_per_machine=plan.workers_per_machine,
+    ) as cluster:
         run_directory.enroll_sites(cluster.operator)
         with Load(run_directory, plan.actor_names) as load:
             experiment = Experiment(run_directory, cluster, load)
@@ -92,7 +105,9 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
     with _inject_fault(experiment, name, mode):
         if is_progress_required:
             experiment.wait_for_progress(SUSTAINED_VERSION_COUNT)
+            number = experiment.get_acknowledged_number()
             experiment.wait_for_continuous_steps(is_fault_active=True)
+            experiment.wait_for_continuous_bases(number)
         elif mode == "nested":
             time.sleep(experiment.random.uniform(0, OUTAGE_SECONDS / 2))
             with _inject_fault(experiment, experiment.random.choice([*NESTED_FAULT_TYPES]), mode):

@@ -7,6 +7,7 @@ import os
 import time
 from functools import partial
 from logging.handlers import BufferingHandler
+from pathlib import Path
 from typing import Self
 
 import numpy as np
@@ -34,6 +35,7 @@ from blockfed.testing.history.probe import UNHELD_TENSOR
 from blockfed.testing.record import Recorder, read_events
 
 KEPT_VERSION_INTERVAL = 8  # a kept version is compared again this many versions later
+MAX_PENDING_COUNT = 2
 
 
 class RecordingSite:
@@ -113,7 +115,7 @@ class RecordingSite:
         descriptor = base.file.descriptor
         stored = np.frombuffer(os.pread(descriptor, os.fstat(descriptor).st_size, 0), np.uint8)
         np.savez(content, allow_pickle=False, header=header, content=stored, **base.tensors)
-        write_file_durably(self._directory / "base.npz", content.getvalue())
+        write_file_durably(self._get_base_path(self._update_count), content.getvalue())
         update = Submit(
             actor=self.name,
             sequence=self._update_count,
@@ -131,6 +133,21 @@ class RecordingSite:
     ) -> Submission | None:
         """Return the submission once it is accepted, or None if it is refused."""
         started_at = time.monotonic()
+        if not (submission := self.start_update(update, base, on_progress)):
+            return None
+        try:
+            submission.wait_until_accepted(self._timeout - (time.monotonic() - started_at))
+        except UpdateRefusedError as error:
+            self._record_refusal(update, error, started_at)
+            return None
+        self.recorder.append(Accept(actor=self.name, sequence=update.sequence), started_at)
+        return submission
+
+    def start_update(
+        self, update: Submit, base: Version, on_progress: ProgressCallback | None = None
+    ) -> Submission | None:
+        """Return the submission once it is in the outbox, or None if it is refused."""
+        started_at = time.monotonic()
         tensors = self.plan.probe.create_trained_tensors(base.tensors, update)
         try:
             submission = self.client.start_update(
@@ -141,12 +158,10 @@ class RecordingSite:
                 timeout=self._timeout,
                 on_progress=on_progress,
             )
-            self.recorder.append(Store(actor=self.name, sequence=update.sequence), started_at)
-            submission.wait_until_accepted(self._timeout - (time.monotonic() - started_at))
         except UpdateRefusedError as error:
             self._record_refusal(update, error, started_at)
             return None
-        self.recorder.append(Accept(actor=self.name, sequence=update.sequence), started_at)
+        self.recorder.append(Store(actor=self.name, sequence=update.sequence), started_at)
         return submission
 
     def wait_for_outcome(self, update: Submit, submission: Submission | None) -> None:
@@ -194,11 +209,13 @@ class RecordingSite:
             self.recorder.append(event.replace(is_acknowledged=True))
 
     def resume_update(self, update: Submit) -> None:
-        """Learn the last update's outcome in a new client: from the outbox, else by a retry."""
+        """Learn an update's outcome in a new client: from the outbox, else by a retry."""
         self.recorder.append(Resume(actor=self.name, sequence=update.sequence))
         self.reopen_client()
-        pending = self.client.pending_submissions
-        submission = pending[0] if pending else self.submit_update(update, self._load_base())
+        pending = [
+            s for s in self.client.pending_submissions if s.base_version == update.base_version
+        ]
+        submission = pending[0] if pending else self.submit_update(update, self._load_base(update))
         self.wait_for_outcome(update, submission)
 
     def _check_kept_version(self) -> None:
@@ -216,8 +233,11 @@ class RecordingSite:
         event = Outcome(actor=self.name, sequence=update.sequence, refusal_reason=error.reason)
         self.recorder.append(event, started_at)
 
-    def _load_base(self) -> Version:
-        arrays = dict(np.load(self._directory / "base.npz"))
+    def _get_base_path(self, sequence: int) -> Path:
+        return self._directory / f"base-{sequence % MAX_PENDING_COUNT}.npz"
+
+    def _load_base(self, update: Submit) -> Version:
+        arrays = dict(np.load(self._get_base_path(update.sequence)))
         number, digest, block_revisions = json.loads(str(arrays.pop("header")))
         file = ChunkFile.create_anonymous(self._directory)
         os.write(file.descriptor, arrays.pop("content"))

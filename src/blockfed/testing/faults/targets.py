@@ -58,6 +58,17 @@ def select_owner_and_backup(experiment: Experiment) -> Nodes:
     return select_workers(experiment)[:2]
 
 
+def select_machines(experiment: Experiment, machine_count: int = 1) -> Nodes:
+    """Return every worker of `machine_count` of the initial machines, one machine after another."""
+    plan, workers = experiment.plan, experiment.cluster.workers
+    starts = range(0, plan.worker_count, plan.workers_per_machine)
+    return [
+        node
+        for start in experiment.random.sample(starts, machine_count)
+        for node in workers[start : start + plan.workers_per_machine]
+    ]
+
+
 def select_leader_and_worker(experiment: Experiment) -> Nodes:
     return [*select_leader(experiment), *select_worker(experiment)]
 

@@ -17,7 +17,7 @@ from blockfed.client.version_cache import Version
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.faults.proxy import limit_connections
-from blockfed.testing.faults.site import RecordingSite
+from blockfed.testing.faults.site import MAX_PENDING_COUNT, RecordingSite
 from blockfed.testing.history.events import (
     OBSERVER,
     READER,
@@ -47,6 +47,7 @@ BEHAVIOR_WEIGHTS = {
 }
 # With "exit" the site persists its update, and returns only when a resent one would be stale.
 EXTENDED_BEHAVIOR_WEIGHTS = BEHAVIOR_WEIGHTS | {"exit": 20, "buffer_only": 25, "evaluate": 25}
+OVERLAP_WEIGHT = 30
 READS_PER_ROUND = 8
 METRICS = ("auc", "dice")
 DEFECTS = (
@@ -69,10 +70,14 @@ class Trainer:
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
         updates = [event for event in self._site.earlier_events if isinstance(event, Submit)]
         final_sequences = {e.sequence for e in self._site.earlier_events if isinstance(e, Outcome)}
-        is_pending = bool(self._site.client.pending_submissions)
-        if updates and (is_pending or updates[-1].sequence not in final_sequences):
-            self._site.resume_update(updates[-1])
+        pending_bases = {s.base_version for s in self._site.client.pending_submissions}
+        for update in updates[-MAX_PENDING_COUNT:]:
+            is_pending = update is updates[-1] and update.base_version in pending_bases
+            if is_pending or update.sequence not in final_sequences:
+                self._site.resume_update(update)
         weights = EXTENDED_BEHAVIOR_WEIGHTS if self._plan.is_extended else BEHAVIOR_WEIGHTS
+        if self._plan.has_overlapping_updates:
+            weights = weights | {"overlap": OVERLAP_WEIGHT}
         while not is_stop_requested():
             [behavior] = self._random.choices([*weights], [*weights.values()])
             self._run_update(behavior)
@@ -92,6 +97,9 @@ class Trainer:
             for metric in self._random.choices(METRICS, k=2):
                 site.report_evaluation(base, metric)
 
+        if behavior == "overlap":
+            self._run_overlapping_updates(base)
+            return
         update = self._create_update(base, behavior)
         submission = site.submit_update(update, base, self._build_callback(behavior))
         if submission and behavior == "offline":
@@ -112,8 +120,30 @@ class Trainer:
             update = update if behavior == "retry" else self._create_update(base, "normal")
             site.wait_for_outcome(update, site.submit_update(update, base))
 
+    def _run_overlapping_updates(self, base: Version) -> None:
+        """Start an update on the next version while the one on `base` has no outcome."""
+        site = self._site
+        next_base = site.fetch_version(after=base.number)
+        self._last_base_number = next_base.number
+        first = self._create_update(base, "normal")
+        send = self._random.choice([site.start_update, site.submit_update])
+        submissions = [(first, send(first, base, self._build_callback("slow_upload")))]
+        second = self._create_update(next_base, "normal")
+        submissions.append((second, site.start_update(second, next_base)))
+        is_offline = self._random.random() < 0.3
+        if is_offline:
+            site.client.close(persist=self._random.random() < 0.5)
+            self._sleep_rounds(self._random.uniform(0, 1))
+            site.reopen_client()
+        for update, submission in submissions:
+            if submission and is_offline:
+                site.resume_update(update)
+            else:
+                site.wait_for_outcome(update, submission)
+
     def _create_update(self, base: Version, behavior: str) -> Submit:
         blocks = self._plan.probe.get_permitted_blocks(self._site.name)
+        blocks = [block for block in blocks if f"{block}.weight" in base.tensors]
         if self._random.random() < 0.25:
             blocks = self._random.sample(blocks, self._random.randint(1, len(blocks)))
         # The bounds keep the smallest weight far above float32 rounding.

@@ -39,7 +39,9 @@ def check_history(probe: Probe, events: Sequence[Event]) -> list[Violation]:
     Every version from 0 on needs one `Fetch` with patterns. A `LatestRead` with `is_final` adds
     the checks that need a finished run: no version is lost, and every update has an outcome.
     """
-    history = History(probe, events, is_masked=probe.is_masked)
+    history = History(
+        probe, events, is_masked=probe.is_masked, appended_blocks=probe.appended_blocks
+    )
     violations = check_promises(history, decode_contributions(probe, history))
     return [*violations, *check_steps(probe, history), *_check_coverage(history)]
 

@@ -73,7 +73,14 @@ class Rules(Protocol):
 
 
 class History:
-    def __init__(self, rules: Rules, events: Sequence[Event], *, is_masked: bool = False) -> None:
+    def __init__(
+        self,
+        rules: Rules,
+        events: Sequence[Event],
+        *,
+        is_masked: bool = False,
+        appended_blocks: Sequence[str] = (),
+    ) -> None:
         self.rules = rules
         self.is_masked = is_masked
         self.events = events
@@ -108,6 +115,7 @@ class History:
                 if known is None or (known.patterns is None and observation.patterns):
                     self.versions[fetch.number][name] = observation
         self.extensions = {event.number: event.blocks for event in self.get_events(Extension)}
+        self._absent_blocks = set(appended_blocks).difference(*self.extensions.values())
         self.rollbacks = self._find_rollbacks()
         self._thresholds = self.get_events(Threshold)
 
@@ -125,6 +133,7 @@ class History:
     def get_block_names(self, number: int) -> list[str]:
         """Return the blocks that version `number` must have."""
         later_names = {name for n, names in self.extensions.items() if n > number for name in names}
+        later_names |= self._absent_blocks
         return [name for name in self.rules.block_names if name not in later_names]
 
     def is_stale(self, base_number: int, latest_number: int) -> bool:

@@ -71,6 +71,7 @@ class Probe(Record):
     rare_min_contributors: int | None = None  # None: all, so one absent site holds the block
     is_masked: bool = False
     max_staleness: int = 3
+    appended_blocks: tuple[str, ...] = ()  # version 0 lacks them, and each extension adds one
     # Every upload encoding represents the updates exactly. `download` is the run's least exact one.
     encodings: EncodingConfig = EncodingConfig()
 
@@ -116,7 +117,7 @@ class Probe(Record):
             return self.rare_min_contributors or self.rare_site_count
         return self.min_contributors
 
-    def format_config(self, **sections: Mapping[str, object]) -> str:
+    def format_config(self, extension_count: int = 0, /, **sections: Mapping[str, object]) -> str:
         """Return `federation.toml`, with further keys by section, such as `rounds={...}`."""
         rounds = {"min_contributors": self.min_contributors, "max_staleness": self.max_staleness}
         tables: dict[str, dict[str, object]] = {
@@ -132,11 +133,19 @@ class Probe(Record):
         for name, values in sections.items():
             tables.setdefault(name, {}).update(values)
         step_modalities = STEP_MODALITIES if self.continuous_site_count else {}
+        modalities = BLOCK_MODALITIES | step_modalities
+        # The private block names these, so that sites have them before the extensions.
+        modalities[PRIVATE_BLOCK] = tuple(m for b in self.appended_blocks for m in modalities[b])
+        names = [name for name in modalities if name not in self.appended_blocks]
         blocks = [
-            BlockConfig(name=name, tensors=(f"{name}.*",), modalities=modalities)
-            for name, modalities in (BLOCK_MODALITIES | step_modalities).items()
+            BlockConfig(
+                name=name,
+                tensors=(f"{name}.*",),
+                modalities=modalities[name],
+                private=name == PRIVATE_BLOCK,
+            )
+            for name in (*names, *self.appended_blocks[:extension_count])
         ]
-        blocks.append(BlockConfig(name=PRIVATE_BLOCK, tensors=("head.local.*",), private=True))
         entries = [(f"[{name}]", values) for name, values in tables.items()]
         entries += [("[[blocks]]", block.model_dump(exclude_defaults=True)) for block in blocks]
         lines = ['name = "probe"']
@@ -144,12 +153,13 @@ class Probe(Record):
             lines += [header, *(f"{key} = {json.dumps(value)}" for key, value in values.items())]
         return "\n".join(lines) + "\n"
 
-    def create_initial_tensors(self) -> Tensors:
+    def create_initial_tensors(self, extension_count: int = 0) -> Tensors:
         generator = np.random.default_rng(0)
         tensors = {f"{PRIVATE_BLOCK}.weight": np.zeros(64, np.float32)}
         for block in BLOCK_MODALITIES:
             patterns = generator.integers(-8, 9, (self.chunk_count + 1, self.pattern_size)) / 8
-            tensors |= self._expand_patterns(block, patterns)
+            if block not in self.appended_blocks[extension_count:]:
+                tensors |= self._expand_patterns(block, patterns)
         if self.continuous_site_count:
             for name in (STEP_TENSOR, UNHELD_TENSOR):
                 tensors[name] = np.zeros((self.continuous_site_count, MAX_STEP_COUNT), "f4")
