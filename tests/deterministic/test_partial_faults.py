@@ -1,6 +1,7 @@
 """A broken link, a blocked disk or a replaced machine does not stop the rounds."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -22,6 +23,16 @@ from tests.deterministic.test_persistence import (
 from tests.deterministic.test_regressions import block_links, run_scenario
 
 RECOVERY_TIMEOUT_SECONDS = 40
+
+
+class ReadOnlyStore:
+    """An election with this store observes the leader, but never takes over."""
+
+    def __init__(self, store):
+        self.get = store.get
+
+    async def transact(self, _transaction):
+        return SimpleNamespace(succeeded=False)
 
 
 async def measure_progress_seconds(simulation):
@@ -111,20 +122,75 @@ def test_stall_check_returns_the_routing_that_avoids_an_unreachable_worker():
     run_until_checked(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_leader_that_reaches_one_of_four_workers_does_not_void_the_round():
-    void_counts = []
-
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize("cut_replica_count", [1, 2])
+def test_leader_that_reaches_one_of_four_workers_does_not_void_the_round(
+    cut_replica_count, is_masked
+):
     async def scenario(simulation):
-        await accept_all_sites(simulation)
-        void_count = simulation.auditor.void_count
-        block_links(simulation, simulation.cluster.find_leader(), simulation.cluster.workers[:3])
-        await asyncio.sleep(40)
-        void_counts.append(simulation.auditor.void_count - void_count)
+        number, nodes = await accept_all_sites(simulation), simulation.cluster
+        void_count, leader = simulation.auditor.void_count, nodes.find_leader()
+        await exit_sites(simulation)
+        for node in sorted(nodes.replicas, key=lambda node: node is not leader)[:cut_replica_count]:
+            block_links(simulation, node, nodes.workers[:3])
+
+        await asyncio.sleep(100)
+
+        assert await list_counted_sites(simulation, number) == SITES
+        assert simulation.auditor.void_count == void_count
+
+    run_until_checked(scenario, worker_count=4, is_masked=is_masked)
+
+
+def test_leader_that_reaches_no_copy_of_a_persisted_chunk_is_replaced():
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster
+        await exit_sites(simulation)
+        leader, placement = nodes.find_leader(), get_context(simulation).state_store.placement
+        holders = (placement.workers[0], placement.select_mirror(0))
+        block_links(simulation, leader, [nodes.fabric.nodes[w.machine] for w in holders])
+        await asyncio.sleep(30)
+        assert nodes.find_leader() is leader  # it has found every accumulator
+
+        await void_round(simulation)
+        await asyncio.sleep(30)
+
+        assert await list_counted_sites(simulation, number) == SITES
 
     run_until_checked(scenario, worker_count=4)
 
-    assert void_counts == [0]
+
+def test_leader_keeps_its_term_if_no_replica_reaches_the_accumulators():
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster
+        context = get_context(simulation)
+        for node in nodes.replicas:
+            block_links(simulation, node, nodes.workers[:3])
+
+        await asyncio.sleep(40)
+
+        assert await list_counted_sites(simulation, number) == SITES
+        assert simulation.auditor.void_count > 0
+        assert get_context(simulation) is context
+
+    run_until_checked(scenario, worker_count=4)
+
+
+def test_round_is_voided_if_no_follower_that_reaches_the_accumulators_takes_over():
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster
+        leader = nodes.find_leader()
+        for node in nodes.replicas:
+            if node is not leader:
+                node.service.coordinator.election._store = ReadOnlyStore(node.service._store)
+        block_links(simulation, leader, nodes.workers[:3])
+
+        await asyncio.sleep(150)
+
+        assert await list_counted_sites(simulation, number) == SITES
+        assert simulation.auditor.void_count > 0
+
+    run_until_checked(scenario, worker_count=4)
 
 
 async def assert_sites_persist(simulation):

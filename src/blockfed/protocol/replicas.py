@@ -8,8 +8,9 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
-from blockfed.protocol.sites import Routing, SequenceId
+from blockfed.protocol.sites import ChunkIndexes, Routing, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.protocol.workers import LastBatchIds, WorkerInfo
 
 
 class VoteRequest(Record):
@@ -47,6 +48,16 @@ class AncestorList(Record):
     digests: str  # concatenated, oldest first; the last is that of the requested version's parent
 
 
+class WorkerProbe(Record):
+    """Asks for the accumulators of `heads`, or else the chunks of `persisted_id`, on any worker."""
+
+    stamp: SequenceId
+    workers: tuple[WorkerInfo, ...]  # the follower adds those that try to register with it
+    feature_level: int  # no leader admits a worker below it
+    heads: LastBatchIds
+    persisted_id: SequenceId | None
+
+
 class ReplicaStatus(Record):
     name: str
     stored_version: int | None  # the latest version whose chunks are all on its disk
@@ -81,4 +92,11 @@ _REPLICAS = {Role.REPLICA}
 VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=MAX_RECORD_BYTES)
 READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
 LIST_ANCESTORS = Call("/v1/replica/ancestors", _REPLICAS, ChainRequest, AncestorList)  # level 2
+PROBE_WORKERS = Call(  # from protocol version 3
+    "/v1/replica/probe-workers",
+    _REPLICAS,
+    WorkerProbe,
+    ChunkIndexes,
+    max_request_bytes=MAX_RECORD_BYTES,
+)
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

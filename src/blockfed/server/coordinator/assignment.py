@@ -85,9 +85,28 @@ async def assign_chunks(
 
 
 async def _locate_accumulators(context: LeaderContext) -> Holders | None:
-    """Return the holders of every accumulator of the round, or None if one has no holder."""
+    """Return the holders of every accumulator of the round, or None if one has no holder.
+
+    Ends the term instead if a follower reaches a holder of each.
+    """
+    open_round = context.state_store.round
+    indexes = [chunk.index for chunk in context.layout.get_trainable_chunks(open_round.heads)]
+    holders = await _list_holders(context) if indexes else {}
+    if len(holders) == len(indexes):
+        return holders
+    follower, _ = await asyncio.gather(
+        context.prober.find_follower(context.build_worker_probe(), indexes),
+        asyncio.sleep(VOID_DELAY_SECONDS),
+    )
+    if len(holders := await _list_holders(context)) == len(indexes):
+        return holders
+    if follower:
+        context.prober.resign_for_follower(follower, "every accumulator", open_round.number)
+    return None
+
+
+async def _list_holders(context: LeaderContext) -> Holders:
     heads = context.state_store.round.heads
-    needed_count = len(context.layout.get_trainable_chunks(heads))
     holders: dict[int, list[WorkerInfo]] = defaultdict(list)
 
     async def list_accumulators(worker: WorkerInfo) -> None:
@@ -102,17 +121,12 @@ async def _locate_accumulators(context: LeaderContext) -> Holders | None:
         for chunk_index in reply.chunk_indexes:
             holders[chunk_index].append(worker)
 
-    for delay in (0, VOID_DELAY_SECONDS) if needed_count else ():
-        await asyncio.sleep(delay)
-        holders.clear()
-        members = context.pool.list_responsive_members()
-        await asyncio.gather(*(list_accumulators(member.info) for member in members))
-        if len(holders) == needed_count:
-            failure_counts = {m.info.worker_id: m.link_failure_count for m in members}
-            for workers in holders.values():  # the first is the preferred source
-                workers.sort(key=lambda worker: failure_counts[worker.worker_id])
-            break
-    return holders if len(holders) == needed_count else None
+    members = context.pool.list_responsive_members()
+    await asyncio.gather(*(list_accumulators(member.info) for member in members))
+    failure_counts = {member.info.worker_id: member.link_failure_count for member in members}
+    for workers in holders.values():  # the first is the preferred source
+        workers.sort(key=lambda worker: failure_counts[worker.worker_id])
+    return holders
 
 
 def _list_sole_holders(placement: Placement, holders: Holders) -> set[str]:

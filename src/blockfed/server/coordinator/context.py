@@ -14,6 +14,7 @@ from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.operators import LostWorker
+from blockfed.protocol.replicas import WorkerProbe
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
@@ -29,6 +30,7 @@ from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.uploads import Group, UploadTable
 from blockfed.server.coordinator.votes import VoteMonitor
 from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.coordinator.worker_probes import WorkerProber
 from blockfed.server.coordinator.workers import WorkerPool
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
@@ -69,6 +71,7 @@ class LeaderContext:
         witnesses: WitnessTable,
         throttle: ReaderThrottle,
         observations: ObservationTable,
+        prober: WorkerProber,
     ) -> None:
         self.federation = federation
         self.replicas = replicas
@@ -81,6 +84,7 @@ class LeaderContext:
         self.persisted = persisted
         self.witnesses = witnesses
         self.observations = observations
+        self.prober = prober
         self._throttle = throttle
         self._sequence = itertools.count(1)
 
@@ -146,6 +150,22 @@ class LeaderContext:
 
     def issue_stamp(self) -> SequenceId:
         return SequenceId(self.leadership.epoch, next(self._sequence))
+
+    def build_worker_probe(self, persisted_id: SequenceId | None = None) -> WorkerProbe:
+        """Return the probe for a persisted update's chunks, or else for the accumulators."""
+        state, placement = self.state_store.state, self.state_store.placement
+        workers = {worker.worker_id: worker for worker in (placement.workers if placement else ())}
+        workers |= {worker_id: member.info for worker_id, member in self.pool.members.items()}
+        revoked_credentials = set(state.revoked_credentials)
+        return WorkerProbe(
+            stamp=self.issue_stamp(),
+            workers=tuple(
+                w for w in workers.values() if w.credential_id not in revoked_credentials
+            ),
+            feature_level=state.feature_level,
+            heads={} if persisted_id else self.state_store.round.heads,
+            persisted_id=persisted_id,
+        )
 
     def build_schedule(self) -> Schedule:
         state, now = self.state_store.state, get_monotonic_time()

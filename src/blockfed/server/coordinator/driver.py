@@ -33,7 +33,7 @@ from blockfed.server.coordinator.masked_round import (
 )
 from blockfed.server.coordinator.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.prepare import resume_uploads
-from blockfed.server.coordinator.replay import run_replays
+from blockfed.server.coordinator.replay import monitor_failed_replays, run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
 from blockfed.server.coordinator.uploads import PendingUpload, claim_uploads, select_batch
 from blockfed.server.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
@@ -64,6 +64,7 @@ class Driver:
                 self._run_steps(),
                 self._run_admission(),
                 run_replays(context),
+                monitor_failed_replays(context),
                 run_repairs(context),
                 *([monitor_mask_service(context, context.masks)] if context.masks else []),
                 run_compactions(context),

@@ -6,6 +6,7 @@ It is admitted, validated and folded like any other upload. Only the source of i
 import asyncio
 import contextlib
 import logging
+import random
 from collections import defaultdict
 from typing import NoReturn
 
@@ -15,6 +16,7 @@ from blockfed.protocol.persistence import RESTAGE, Restage
 from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.updates import advance_update
+from blockfed.server.coordinator.assignment import VOID_DELAY_SECONDS
 from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.inventory import Inventory, build_sources, locate_chunks
 from blockfed.server.coordinator.persisted import PersistedUpdate
@@ -25,6 +27,7 @@ from blockfed.transport.leader import Backoff
 SCAN_INTERVAL_SECONDS = 0.5
 MAX_RETRY_SECONDS = 8  # below the shortest extension of a voided round
 MAX_PARALLEL_REPLAYS = 64
+PROBE_INTERVAL_SECONDS = 1
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +55,33 @@ async def run_replays(context: LeaderContext) -> NoReturn:
     finally:
         for task in (*replays.values(), *(transfer.task for transfer in table.transfers.values())):
             task.cancel()
+
+
+async def monitor_failed_replays(context: LeaderContext) -> NoReturn:
+    """End the term if a follower finds a persisted update whose chunks this replica does not."""
+    table = context.persisted
+
+    def is_failing(update: PersistedUpdate) -> bool:
+        return update.persisted_id in table.failed_replay_ids and _is_replayable(context, update)
+
+    while True:
+        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        if not (updates := list(filter(is_failing, table.updates.values()))):
+            continue
+        update = random.choice(updates)
+        probe = context.build_worker_probe(update.persisted_id)
+        indexes = update.list_chunk_indexes(context.layout)
+        if not (follower := await context.prober.find_follower(probe, indexes)):
+            continue
+        await asyncio.sleep(VOID_DELAY_SECONDS)  # for workers that have just started
+        try:
+            await locate_chunks(context, update)
+        except RequestError:
+            # A holder may have ended since the first probe.
+            if await context.prober.find_follower(probe, indexes) and is_failing(update):
+                subject = f"the persisted update of site {update.site}"
+                round_number = context.state_store.round.number
+                context.prober.resign_for_follower(follower, subject, round_number)
 
 
 async def _is_obsolete(context: LeaderContext, update: PersistedUpdate) -> bool:

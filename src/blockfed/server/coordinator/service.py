@@ -15,7 +15,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
 from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.persistence import PERSIST_UPDATE
-from blockfed.protocol.replicas import VoteRequest
+from blockfed.protocol.replicas import PROBE_WORKERS, VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
@@ -38,6 +38,7 @@ from blockfed.server.coordinator.state_store import StateStore, encode_votes
 from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
 from blockfed.server.coordinator.votes import collect_votes
 from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.coordinator.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
@@ -69,6 +70,7 @@ class Coordinator:
         self.reachability = Reachability(
             name, replicas, network, federation.cluster.leader_timeout_seconds
         )
+        self._prober = WorkerProber(name, replicas, network, self.election)
         self._name = name
         self._federation = federation
         self._replicas = replicas
@@ -94,6 +96,7 @@ class Coordinator:
         if self._federation.secure_aggregation:  # for a leader that cannot reach the mask service
             masks = MaskClient(self._network, self._federation.mask_nodes)
             router.add_call(GET_MASK_LIMITS, lambda _peer, _request: masks.fetch_limits())
+        router.add_call(PROBE_WORKERS, self._prober.list_reachable_chunks)
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, GET_ROUND, api.rounds.get_round)
@@ -140,6 +143,8 @@ class Coordinator:
         async def handle_request(peer: Peer, request: Request) -> Reply:
             if isinstance(request, WitnessReport):  # whether or not this replica leads
                 self._witnesses.record_report(peer, request.attestation)
+            elif isinstance(request, workers.WorkerInfo):
+                self._prober.record_registration(peer, request)
             try:
                 context = await self._get_context()
                 _admit_release(context, peer)
@@ -227,6 +232,7 @@ class Coordinator:
             self._witnesses,
             self._throttle,
             observations,
+            self._prober,
         )
         self._has_term_started = True
         self._term_started.notify()
