@@ -54,6 +54,7 @@ class Plan(Record):
         """Return this plan with secure aggregation, and 14 sites that have the rare modality."""
         probe = self.probe.replace(
             is_masked=True,
+            appended_blocks=(),  # a masked federation cannot be extended
             site_count=14,
             rare_site_count=14,
             min_contributors=3,
