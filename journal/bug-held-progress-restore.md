@@ -20,10 +20,17 @@ a tracked write. `submit` and a limit restore the rest, but never onto a changed
 | Only the optimizer's parameters | An averaged teacher changes after the step, and would lose its progress. Parameters without `requires_grad` go with the first step. |
 
 A later test showed that pruning before the first step passed the distance test, because the pruned elements dominate both distances: 1 of 3 steps
-counted. Now an element that still equals the version always gets its progress, and only the others are compared. A repeated edit of the trained elements, such as
-a normalization, still passes for a checkpoint. Overwriting it with the progress would lose a newer checkpoint, or hand-written steps before the first observed one.
+counted. Now an element that still equals the version always gets its progress, and only the others are compared.
+
+A repeated edit of the trained elements, such as a normalization, still passed for a checkpoint, and their progress was dropped without a warning. The two need not
+be told apart: the progress contains both a repeated edit and an older checkpoint, so it now replaces them. Newly pruned elements, and those without progress, keep the program's value. A change of over
+twice the progress's norm is kept instead, because it may be a whole round of hand-written steps. Both cases log a warning. A digest of each round's starting
+values would identify an exact repetition, but not a normalization with dropout or on another device, and it needs a stored field.
 
 A trained copy still cannot get the progress: by value it is indistinguishable from a personalized model, which must not.
+
+With `LBFGS`, the results differ from those of 0.3.0, which added the progress after a step from the version. Now the closure already sees the
+progress, and three held rounds equal uninterrupted training bit for bit.
 
 **Tests.** `tests/torch_adapter/test_held_progress.py`, and `test_limit_after_skipped_steps_keeps_the_held_progress`. An older test expected
 hand-written steps without `step_count` to be added to the progress, which is this bug; it now expects the replacement.

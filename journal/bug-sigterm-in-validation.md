@@ -11,7 +11,18 @@ That rule alone deleted an adapter that was merged permanently and zeroed, as a 
 The trained parameters are now sampled too, and nothing is reset if one has changed by over 10% of its norm since the step. Equality would be too
 strict, because master weights reach the module after the step's sample. Sampling 400 tensors takes 0.17 ms of CPU time.
 
-**Still open.** A trained parameter for which the program has swapped in an average is sent as it is, unless the check for stale weights refuses it. Its
-values at the last step exist only in the program, a copy after every step is too slow, and dropping the block would lose the round.
+**Trained parameters.** A swapped-in average was still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
+program that will swap back already holds that copy. `StepSampleLog` samples each trained tensor and buffer after each step. After SIGTERM, it searches the heap for
+tensors with the same shape and sample, and restores them if every edited parameter has one.
 
-**Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit` and `test_sigterm_keeps_only_a_permanent_merge`.
+| Attempt | Result |
+|---|---|
+| Any tensor with the sample | An alias of another tensor with constant values matched, and a permanent merge was undone. Shared memory and constant samples are now excluded. |
+| Tensors with an untrained sample, from the container of the other copies | One parameter got another's values. Such tensors now stay as they are. |
+| Each tensor by itself | The check for stale weights holds a whole copy of a small vector, which made a permanent edit look temporary. |
+| Copy-on-write clones after each step | Not built: the writer gets a new address, which a CUDA graph or a flat buffer does not follow. |
+
+**Still open.** Without a copy in memory, no fix exists: `x += c` for a validation and `x += c` for good leave the same process state, apart from code that has
+not run yet. One test of each kind exists, and they differ only in `c`. Under FSDP2, the copies are on several ranks, which are not searched.
+
+**Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge` and `test_sigterm_undoes_the_swap_of_an_average`.

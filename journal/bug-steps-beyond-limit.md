@@ -10,7 +10,8 @@ steps at a limit of 4. After a pause, a continuous site took 10 to 17 further st
 Two leads of the same test were reproduced and fixed: a block without modalities never reached its limit if its count was given by name and the
 steps by modality, and a buffer that each step replaces was not restored.
 
-**Still open.** If an optimizer cannot skip the block, an edit still sends the excess steps. Separating the two needs a copy of the block after every step, and a clip or
-a permutation of the overtrained values has no meaning for those at the limit.
+If an optimizer could not skip the block, an edit still sent the excess steps. Adding the edit to the values at the limit is wrong for a clip or a permutation, and an
+error would stop programs that 0.3.0 documents. So `finish_step` now undoes each such step, on each rank by itself, and the edit never sees one. A block that the
+program itself changes in every step, and edits at the end, still counts whole, with a warning: its frozen tensors would all need the copy.
 
-**Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Two older ones expected a step beyond the limit to count after an edit; they now expect it to be left out.
+**Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.

@@ -292,24 +292,65 @@ def train_edited_rounds(federation, edit_values):
     return values
 
 
-DENSE_EDIT = pytest.mark.xfail(strict=True, reason="by value, it is the program's own checkpoint")
-
-
 @pytest.mark.parametrize(
     ("edit_values", "expected_values"),
     [
         pytest.param(lambda x: x[3:40].zero_(), [2, 2, 1, 0], id="pruning"),
         pytest.param(lambda x: x[3:40].clamp_(max=0.5), [2, 2, 1, 0.5], id="clipping"),
-        pytest.param(
-            lambda x: x[:40].mul_(2 / x[39]),
-            [3, 3, 2, 2],
-            id="normalization",
-            marks=DENSE_EDIT,
-        ),
+        pytest.param(lambda x: x[:40].mul_(2 / x[39]), [3, 3, 2, 2], id="normalization"),
     ],
 )
 def test_progress_outlasts_an_edit_before_the_first_step(federation, edit_values, expected_values):
     assert train_edited_rounds(federation, edit_values) == expected_values
+
+
+@pytest.mark.parametrize(
+    ("first_values", "expected_values", "message"),
+    [
+        pytest.param([0.75, 0.75], [1, 1, 1], "replaces that change", id="older checkpoint"),
+        pytest.param([5, 5], [5, 5, 1], "could not observe", id="longer unobserved training"),
+    ],
+)
+def test_change_that_overlaps_the_progress_is_reported(
+    federation, caplog, first_values, expected_values, message
+):
+    model = StepModel()
+    loop = join_federation(model, federation.enroll_site(), timeout=TIMEOUT)
+    with contextlib.closing(loop):
+        training_round = next(loop)
+        train_step(model, 0)
+        train_step(model, 1)
+        training_round.submit(COUNTS)
+        federation.commit_updates()
+        next(loop)
+        model.rare.data[:2] = torch.tensor(first_values)
+        train_step(model, 2)
+
+        assert model.rare[:3].tolist() == expected_values
+        assert message in caplog.text
+
+
+def test_lbfgs_continues_held_progress_like_uninterrupted_training(federation):
+    def build_training():
+        model, scales = StepModel(), torch.linspace(1, 30, 4096)
+        optimizer = torch.optim.LBFGS([model.rare], lr=0.5, max_iter=3)
+
+        def compute_loss():
+            optimizer.zero_grad()
+            (loss := (scales * (model.rare - 1).square()).mean()).backward()
+            return loss
+
+        return model, lambda: optimizer.step(compute_loss)
+
+    (model, take_step), (reference, take_reference_step) = build_training(), build_training()
+    loop = join_federation(model, federation.enroll_site(), round_count=3, timeout=TIMEOUT)
+    for training_round in loop:
+        for _ in range(2):
+            take_step()
+            take_reference_step()
+        assert torch.equal(model.rare, reference.rare)
+        training_round.submit(COUNTS)
+        federation.commit_updates()
 
 
 def test_held_rounds_do_not_raise_the_step_size_of_prodigy(federation):

@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 import torch
+from torch import distributed, nn
 
 from blockfed import BlockfedError
 from blockfed.model.config import BlockConfig, Settings
@@ -16,6 +17,8 @@ from tests.support import wait_until
 from tests.torch_adapter.models import MultimodalModel, train_model
 from tests.torch_adapter.optimizers import create_schedule_free
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, wait_for_merge
+from tests.torch_adapter.test_continuous_processes import join_process_group
+from tests.torch_adapter.test_held_progress import train_masters
 
 COUNTS = {"rare": 8}
 BATCH_SIZE = 4  # two steps are an epoch
@@ -218,7 +221,7 @@ def train_unskippable_step(model, index):
 
 @pytest.mark.parametrize(
     ("take_step", "step_count", "counted_step_count"),
-    [(train_step, 2, 2), (train_step, 3, 2), (train_unskippable_step, 3, 3)],
+    [(train_step, 2, 2), (train_step, 3, 2), (train_unskippable_step, 3, 2)],
 )
 def test_limit_keeps_an_edit_after_the_last_step(
     federation, set_limits, caplog, take_step, step_count, counted_step_count
@@ -237,7 +240,7 @@ def test_limit_keeps_an_edit_after_the_last_step(
         0.25
     ] * counted_step_count + [0]
     assert federation.fetch_values("rare", 3) == [1, 1, 0]
-    assert ("'common' was edited" in caplog.text) == (counted_step_count == 3)
+    assert "'common' was edited" not in caplog.text
 
 
 def test_limit_keeps_a_permutation_after_the_last_step(federation, set_limits):
@@ -409,7 +412,6 @@ def test_pause_does_not_count_as_missed_rounds(federation, set_limits, monkeypat
         assert model.common[:4].tolist() == [1, 1, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="an edit cannot be told from the steps beyond the limit")
 def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(federation, set_limits):
     set_limits(common=1, rare=1)
     model = StepModel()
@@ -423,6 +425,36 @@ def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(federatio
     federation.commit_updates()
 
     assert federation.fetch_values("common", 4) == [1, 1, 0, 7]
+
+
+def run_unskippable_rank(rank, directory, site_directories):
+    join_process_group(rank, directory)
+    mesh = distributed.init_device_mesh("cpu", (2,))
+    setups = [
+        (distributed.fsdp.fully_shard(StepModel(), mesh=mesh), train_unskippable_step),
+        (nn.parallel.DistributedDataParallel(StepModel()), train_masters),
+    ]
+    for (model, take_step), path in zip(setups, site_directories, strict=True):
+        for training_round in join_federation(model, path, timeout=TIMEOUT):
+            for index in (0, 1, 2, 4095):
+                take_step(model, index)
+                training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+            getattr(model, "module", model).common.data.clamp_(max=0.25)
+            assert training_round.submit(COUNTS) or rank
+            break
+    distributed.destroy_process_group()
+
+
+def test_edit_does_not_lift_the_limit_on_several_ranks(federation, set_limits, tmp_path):
+    set_limits(common=1, rare=1)
+    site_directories = federation.enroll_site(), federation.enroll_site()
+
+    torch.multiprocessing.spawn(run_unskippable_rank, (tmp_path, site_directories), nprocs=2)
+
+    federation.commit_updates(2)
+    values = federation.fetch_values("common", 4096)
+    assert values[:2] == [0.25, 0.25]
+    assert not any(values[2:])
 
 
 def test_block_with_a_count_by_name_is_limited_by_a_modalitys_examples(federation, set_limits):

@@ -380,7 +380,8 @@ def terminate_validation(site_directory, is_continuous, name):
         run_validation()
 
 
-TRAINED_EDIT = pytest.mark.xfail(strict=True, reason="only the program has the last step's values")
+MIDDLE = 2048  # an element that each step samples
+TRAINED_EDIT = pytest.mark.xfail(strict=True, reason="no copy of the last step's values exists")
 
 
 @pytest.mark.parametrize(
@@ -400,6 +401,54 @@ def test_sigterm_in_a_validation_keeps_no_temporary_edit(
     model = run_job(site_directory)
 
     assert (model.common[:2].tolist(), model.rare.any()) == ([1, 0], False)
+
+
+def terminate_with_average(site_directory, is_continuous, swap_kind, step_size):
+    def train_and_validate(finish_step):
+        for _ in range(2):
+            finish_step()  # the validation precedes the last step's call
+            model.zero_grad()
+            (-model.common[MIDDLE] - model.local[MIDDLE + 1] - model.rare[0]).backward()
+            torch.optim.SGD(model.parameters(), lr=step_size).step()
+        values = {name: value / 2 for name, value in model.state_dict().items()}
+        if swap_kind == "exchange":
+            for name in ("common", "local"):
+                parameter = getattr(model, name)
+                parameter.data, values[name] = values[name], parameter.data
+        else:
+            _backup = copy.deepcopy(model.state_dict()) if swap_kind == "backup" else None
+            model.load_state_dict(values | {"rare": model.rare})
+        terminate_and_wait()
+
+    model = StepModel()
+    _old_checkpoint = model.rare + (torch.arange(len(model.rare)) == 1)  # has the sample of `rare`
+    if is_continuous:
+        with join_continuously(model, site_directory, COUNTS) as site:
+            train_and_validate(site.finish_step)
+    for _ in join_federation(model, site_directory):
+        train_and_validate(lambda: None)
+
+
+@pytest.mark.parametrize("is_continuous", [False, True])
+@pytest.mark.parametrize(
+    ("swap_kind", "step_size", "value"), [("backup", 1, 2), ("exchange", 3, 6), ("permanent", 5, 5)]
+)
+def test_sigterm_undoes_the_swap_of_an_average(
+    federation,
+    start_process,  # noqa: F811
+    is_continuous,
+    swap_kind,
+    step_size,
+    value,
+):
+    site_directory = federation.enroll_site()
+    arguments = site_directory, is_continuous, swap_kind, step_size
+    assert wait_for_exit_code(start_process(terminate_with_average, *arguments)) == EXIT_STATUS
+
+    model = run_job(site_directory)
+
+    assert (model.common[MIDDLE], model.local[MIDDLE + 1]) == (value, value)
+    assert model.rare[:2].tolist() == [2 * step_size, 0]
 
 
 def terminate_after_merge(site_directory, is_continuous, is_permanent):

@@ -203,7 +203,7 @@ class ContinuousSite:
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
             session = SiteSession(self._ranks.module, client, selector, self._timeout)
             self._resources.enter_context(session.progress_store.track_job())
-            self._resources.callback(session.revert_check.close)
+            self._resources.callback(session.stop_sampling)
             frozen_paths.extend(find_frozen_layers(session.binding))
             parameter_blocks.update(find_parameter_blocks(session.binding))
             self._merger = Merger(session, self.example_counts)
@@ -270,7 +270,7 @@ class ContinuousSite:
         if self._holds_whole_version:
             self._merger.load_base(with_progress=True)
         elif termination.is_requested:
-            self._merger.undo_frozen_edits()
+            self._merger.undo_temporary_edits()
         self._merger.limiter.restore_blocks()
         self._submit_progress()
         self._save_and_close()

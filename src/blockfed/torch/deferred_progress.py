@@ -5,6 +5,7 @@ before the optimizer step that would write it anyway, so no autograd graph still
 master weights still equal it. See journal/bug-held-progress-restore.md.
 """
 
+import logging
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from weakref import WeakKeyDictionary, WeakMethod
@@ -13,7 +14,7 @@ import torch
 from torch import Tensor
 from torch.optim.optimizer import Optimizer
 
-from blockfed.model.schema import TensorKind
+from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import Arrays
@@ -29,6 +30,10 @@ from blockfed.torch.steps import list_parameters, observe_step_starts, observe_s
 from blockfed.torch.weight_copies import copy_tensors
 
 CHECKED_STEP_COUNT = 2  # of each optimizer; a trial step may be undone by an untracked write
+MAX_REPLACED_RATIO = 2  # of the norm of the program's change to that of the progress
+UNOBSERVED_TRAINING = "training that blockfed could not observe has replaced it"
+
+logger = logging.getLogger(__name__)
 
 
 class RestoreSchedule:
@@ -128,7 +133,8 @@ class DeferredProgress:
     def restore_before_step(self, paths: Collection[str]) -> set[str]:
         """Also restore what no optimizer trains, such as a teacher that follows an average."""
         self.claim_progress()
-        live, due_names, repeated_names = self._find_live_tensors(), [], set()
+        live, due_names = self._find_live_tensors(), []
+        results: dict[str, Tensor] = {}
         names = [
             name for name in live if self._paths[name] in paths or not live[name].requires_grad
         ]
@@ -136,11 +142,10 @@ class DeferredProgress:
             due_names += undone_names
             if self._has_repeated_progress(new_names, live):
                 self._restored_names.update(new_names)
-                repeated_names.update(new_names)
-                due_names += [x for x in new_names if self._has_unrestored_elements(x, live[x])]
+                results |= self._merge_repeated_progress(new_names, live)
             else:
                 due_names += new_names
-        return self._write_tensors(due_names, live, repeated_names)
+        return self._write_tensors(results | self._add_progress(due_names, live), live)
 
     def restore_remainder(self, blocks: Collection[str] | None = None) -> set[str]:
         """Restore what no observed step has, but never onto a changed tensor.
@@ -155,13 +160,13 @@ class DeferredProgress:
             if changed_names and not _measure_distance(changed_names, live, self._values):
                 self._restored_names.update(changed_names)  # from the program's own checkpoint
             elif changed_names:
-                log_drop([block], "training that blockfed could not observe has replaced it")
+                log_drop([block], UNOBSERVED_TRAINING)
                 if not any(self._blocks[name] == block for name in self._restored_names):
                     self._discard_blocks([block])
                     continue
                 self._values = {k: v for k, v in self._values.items() if k not in changed_names}
             due_names += undone_names + [name for name in new_names if name not in changed_names]
-        return self._write_tensors(due_names, live)
+        return self._write_tensors(self._add_progress(due_names, live), live)
 
     def record_restore(self) -> None:
         """Call it again once the written tensors have reached the shards."""
@@ -220,31 +225,54 @@ class DeferredProgress:
                 progress_distance += float(((current.float() - value) * is_changed).square().sum())
         return progress_distance < base_distance
 
-    def _has_unrestored_elements(self, name: str, live: Tensor) -> bool:
-        base, value = (tensors[name].to(live) for tensors in (self._base, self._values))
-        return bool(((live == base) & (live != value)).any())
+    def _merge_repeated_progress(
+        self, names: Collection[str], live: Mapping[str, Tensor]
+    ) -> dict[str, Tensor]:
+        """Return the tensors that change. The program's change and the progress overlap.
 
-    def _compute_result(self, name: str, live: Tensor, is_repeated: bool) -> Tensor:
+        The progress already has a repeated edit and an older checkpoint, so it replaces them,
+        except for pruned elements. A far larger change is unobserved training, and is kept.
+        """
+        values = {name: self._values[name].to(live[name].dtype) for name in names}
+        change, progress = (_measure_distance(names, x, self._base) for x in (live, values))
+        is_replaced = change <= MAX_REPLACED_RATIO**2 * progress
+        results, conflicting_names = {}, []
+        for name, value in values.items():
+            current, base = live[name].detach().cpu(), self._base[name].to(value.dtype)
+            is_conflict = (current != base) & (current != value) & (value != base) & (current != 0)
+            result = torch.where((current == base) | (is_conflict & is_replaced), value, current)
+            if not torch.equal(result, current):
+                results[name] = result
+            if is_conflict.any():
+                conflicting_names.append(name)
+        if conflicting_names and is_replaced:
+            logger.warning(
+                "the program changed %s before the round's first step, toward their uncounted "
+                "training, which replaces that change",
+                format_names(conflicting_names),
+            )
+        elif conflicting_names:
+            log_drop({self._blocks[name] for name in conflicting_names}, UNOBSERVED_TRAINING)
+        return results
+
+    def _add_progress(
+        self, names: Collection[str], live: Mapping[str, Tensor]
+    ) -> dict[str, Tensor]:
+        return {name: self._compute_result(name, live[name]) for name in names}
+
+    def _compute_result(self, name: str, live: Tensor) -> Tensor:
         """An element that already has its progress does not get it again."""
         current, value = live.detach(), self._values[name]
         base = self._base[name].to(current)
         if torch.equal(current, base):
             return value
-        if is_repeated:
-            return torch.where(current == base, value.to(current), current).cpu()
         result = add_change(value, current, base, 1)
         return torch.where(current == value.to(current), current, result).cpu()
 
-    def _write_tensors(
-        self,
-        names: Collection[str],
-        live: Mapping[str, Tensor],
-        repeated_names: Collection[str] = (),
-    ) -> set[str]:
-        if not names:
+    def _write_tensors(self, results: Mapping[str, Tensor], live: Mapping[str, Tensor]) -> set[str]:
+        """All `results` are computed first, because tied names share their memory."""
+        if not (names := results.keys()):
             return set()
-        # All are computed first, because tied names share their memory.
-        results = {x: self._compute_result(x, live[x], x in repeated_names) for x in names}
         self._restored_names.update(names)
         copy_tensors(results, live, self._session.binding.model)
         self._session.revert_check.record_progress({self._blocks[name] for name in names})

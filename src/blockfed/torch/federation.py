@@ -28,6 +28,7 @@ from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.deferred_progress import DeferredProgress
 from blockfed.torch.evaluation_state import advance_in_training_mode, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.excess_steps import ExcessStepReverter
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import (
@@ -35,7 +36,7 @@ from blockfed.torch.held_blocks import (
     add_trained_blocks,
     log_drop,
 )
-from blockfed.torch.limits import IterateCopies, TrainingLimiter
+from blockfed.torch.limits import TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.outbox_write import OutboxWrite
 from blockfed.torch.progress import SavedProgress
@@ -101,7 +102,7 @@ def _run_rounds(
         resources.callback(_close_when_final, client, timeout)
         selector = resources.enter_context(contextlib.closing(BlockSelector()))
         session = SiteSession(model, client, selector, timeout)
-        resources.callback(session.revert_check.close)
+        resources.callback(session.stop_sampling)
         resources.enter_context(session.progress_store.track_job())
         resources.enter_context(freeze_layers(model, find_frozen_layers(session.binding)))
         progress = RoundProgress(session)
@@ -158,13 +159,13 @@ class TrainingRound:
         self._example_counts: dict[str, int] = previous._example_counts if previous else {}
         self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
         self._limiter.max_epochs = self._info.status.max_local_epochs
-        self._iterates = IterateCopies(session.binding.model)
         session.prepare_load(base)
         self._resumption: Resumption = progress.resume_progress(base, self._info.status)
         self._limiter.start_round()
         self._resumption.restore_examples(self._limiter.examples)
         session.load_version(base)
         self._steps = StepTracker(session.binding.model)
+        self._reverter = ExcessStepReverter(session.binding.model, self._steps)
         self._progress = DeferredProgress(
             session, self._resumption, base.tensors, self._limiter.examples, self._steps
         )
@@ -190,9 +191,11 @@ class TrainingRound:
         `example_counts` is as in `submit`. `example_count` gives this step's examples: one number
         for every modality, or a mapping by modality or block.
         """
+        if not self._has_offered_training and self._reverter.revert_step():
+            self._record_revert()
         if due_blocks := self._count_step(example_counts, example_count):
             self._progress.restore_remainder(due_blocks)  # a scaler may have skipped every step
-            self._iterates.save_iterates(self._limit_blocks(due_blocks))
+            self._reverter.save_values(self._limit_blocks(due_blocks))
 
     @use_training_mode
     def submit(
@@ -219,7 +222,7 @@ class TrainingRound:
         step_count = validate_step_count(step_count) or 0
         session.client.record_training(started_at - self._training_started_at)
         self._training_started_at = started_at
-        self._iterates.restore_iterates(self._restore_limited_blocks())
+        self._reverter.restore_iterates(self._restore_limited_blocks())
         self._progress.restore_remainder()
         resumption, examples = self._resumption, self._limiter.examples
         update = session.prepare_update(
@@ -271,9 +274,12 @@ class TrainingRound:
         self._limiter.count_step(example_counts, step_counts)
         self._limiter.record_checksums()
         self._steps.stepped_paths.clear()
-        self._session.record_frozen_values()
+        self._session.record_step_end()
         self._example_counts = dict(example_counts)
         return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
+
+    def _record_revert(self) -> None:
+        self._session.revert_check.record_progress(set(self.limited_blocks))
 
     def _limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
         self._limiter.record_limit_checksums(due_blocks)
@@ -323,6 +329,7 @@ class TrainingRound:
     def _close_round(self) -> None:
         self._base = self._private_steps = self._submission = None
         self._steps.close()
+        self._reverter.close()
         self._progress.close()
         self._loop_progress.release_version()
         del self._resumption
@@ -332,6 +339,11 @@ class TrainingRound:
         """After `break`, an exception or SIGTERM. It does not raise over another error."""
         if sys.is_finalizing():
             return
+        if termination.is_requested and self._base is not None:
+            try:
+                self._session.undo_weight_swap()
+            except SAVE_ERRORS as error:
+                logger.error("the module was not compared with its last step: %s", error)
         self._session.save_after_interruption()
         if self._base is None:
             return

@@ -118,7 +118,7 @@ class Merger:
         self.limiter.count_step(example_counts, step_counts)
         self._session.revert_check.finish_step()
         self._session.record_private_step()
-        self._session.record_frozen_values()
+        self._session.record_step_end()
         self._step_count += not self.limiter.is_complete
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -243,7 +243,8 @@ class Merger:
             self._merged_arrays = {}
             session.selector.start_round(session.binding)
 
-    def undo_frozen_edits(self) -> None:
+    def undo_temporary_edits(self) -> None:
+        self._session.undo_weight_swap(self._snapshot.tensors.values())
         base = self._open_base()
         self._session.undo_frozen_edits(lambda name: convert_to_tensor(base[name]))
 

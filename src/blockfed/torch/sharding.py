@@ -14,7 +14,7 @@ from blockfed.site.client import Submission
 from blockfed.torch.deferred_progress import DeferredProgress, RestoreSchedule
 from blockfed.torch.evaluation_state import use_training_mode
 from blockfed.torch.examples import StepExamples
-from blockfed.torch.limits import IterateCopies
+from blockfed.torch.excess_steps import ExcessStepReverter
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
@@ -49,6 +49,7 @@ def run_sharded_rounds(
                 sharded_round = ShardedRound(ranks, owner_round, base_version, model)
                 with (
                     contextlib.closing(sharded_round._steps),
+                    contextlib.closing(sharded_round._reverter),
                     freeze_layers(model, paths),
                     mask_steps(model, blocks, sharded_round._get_masked_blocks),
                 ):
@@ -72,7 +73,7 @@ class ShardedRound:
         self._ranks, self._model = ranks, model
         self._round = owner_round  # None on the other ranks
         self._steps = StepTracker(model)
-        self._iterates = IterateCopies(model)
+        self._reverter = ExcessStepReverter(model, self._steps)
         self._has_submitted = False
         self._schedule: RestoreSchedule | None = None  # while the owner has progress to restore
         if owner_round:
@@ -93,13 +94,15 @@ class ShardedRound:
         self, example_counts: Mapping[str, int], *, example_count: StepExamples
     ) -> None:
         ranks = self._ranks
+        if not self._has_submitted and self._reverter.revert_step() and self._round:
+            self._round._record_revert()
         due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
         if due:
             ranks.gather_state()
             if self._schedule:
                 self._restore_progress(lambda progress: progress.restore_remainder(due))
             paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
-            self._iterates.save_iterates(paths)
+            self._reverter.save_values(paths)
             self.limited_blocks = self.limited_blocks.union(due)
 
     @use_training_mode
@@ -121,7 +124,7 @@ class ShardedRound:
         self._ranks.gather_state()
         if self.limited_blocks:  # first, because the check for stale weights reads the shards
             paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
-            self._iterates.restore_iterates(paths)
+            self._reverter.restore_iterates(paths)
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
         self._has_submitted, self._schedule = True, None
         return submission

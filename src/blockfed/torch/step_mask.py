@@ -61,7 +61,7 @@ def mask_steps(
         _masks.remove(list_masked_ids)
 
 
-def _can_skip_parameters(optimizer: Optimizer) -> bool:
+def can_skip_parameters(optimizer: Optimizer) -> bool:
     """Other code may need every gradient, and a captured step would skip in all its replays."""
     has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
     is_elementwise = is_builtin_optimizer(optimizer) and not isinstance(optimizer, LBFGS)
@@ -75,7 +75,7 @@ def _start_step(
         return None
     _removed_gradients.pop(optimizer, None)  # of a step that raised
     masked_ids = {key for list_masked_ids in tuple(_masks) for key in list_masked_ids()}
-    if not masked_ids or not _can_skip_parameters(optimizer):
+    if not masked_ids or not can_skip_parameters(optimizer):
         return None
 
     def remove_gradients(loss: object = None) -> object:

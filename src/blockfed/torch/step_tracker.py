@@ -7,6 +7,7 @@ from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.optimizers import find_master_parameters
+from blockfed.torch.step_mask import can_skip_parameters
 from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
 
 _PathsByIds = dict[tuple[int, ...], frozenset[str]]
@@ -18,6 +19,7 @@ class StepTracker:
     def __init__(self, model: nn.Module) -> None:
         self.step_count = 0
         self.stepped_paths: set[str] = set()  # the caller may clear it
+        self.skippable_paths: set[str] = set()  # a step mask has an effect on their optimizer
         self._model: nn.Module | None = model
         # DeepSpeed steps one optimizer with each of its parameter groups in turn.
         self._paths: WeakKeyDictionary[Optimizer, _PathsByIds] = WeakKeyDictionary()
@@ -43,6 +45,8 @@ class StepTracker:
                 trained_ids |= {id(value) for key in ids for value in masters.get(key, ())}
             known_paths[ids] = frozenset(paths[key] for key in trained_ids)
             self._paths[optimizer] = known_paths
+            if can_skip_parameters(optimizer):
+                self.skippable_paths.update(paths[key] for key in paths.keys() & ids)
         return known_paths[ids]
 
     def record_step_start(self, optimizer: Optimizer) -> None:
