@@ -10,4 +10,7 @@ raised `PolicyError` in every call.
 **Fix.** The file is merged under a lock. A lost extension moves to `lost_extensions`, and pins are compared by block
 and by tensor, so a private tensor cannot return in a shared block.
 
+A lost file also removed every pin. `profile-copy.json` now has the same content, and either file restores the other. A marker, as
+for the policy, would stop the site instead. `highest-version.json` cannot serve as one, because a site of 0.2.0 has it without a pin.
+
 **Test.** `tests/client/test_pinned_profile.py`.

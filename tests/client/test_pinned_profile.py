@@ -2,6 +2,7 @@
 
 import threading
 from dataclasses import replace
+from itertools import permutations
 
 import pytest
 
@@ -41,7 +42,7 @@ def test_slow_write_does_not_replace_a_newer_profile(tmp_path, monkeypatch):
     newer = threading.Thread(target=pin_profile, args=(tmp_path, build_profile("head")))
 
     def write_after_newer_client(*arguments):
-        if threading.current_thread() is not newer:
+        if newer.ident is None:
             newer.start()
             newer.join(0.5)
         write_record(*arguments)
@@ -58,6 +59,18 @@ def test_client_that_does_not_fetch_keeps_the_stored_settings(tmp_path):
     pin_profile(tmp_path, replace(build_profile("head"), frozen_blocks=("head",)))
 
     assert read_pinned_profile(tmp_path).frozen_blocks == ()
+
+
+@pytest.mark.parametrize("file_names", list(permutations(["profile.json", "profile-copy.json"])))
+def test_loss_of_one_file_at_a_time_removes_no_pin(tmp_path, file_names):
+    pin_profile(tmp_path, build_profile())
+    pin_profile(tmp_path, profile := build_profile("local", is_private=True))
+    for file_name in file_names:
+        (tmp_path / file_name).unlink(missing_ok=True)
+
+        with pytest.raises(PolicyError, match="local"):
+            pin_profile(tmp_path, build_profile("local"))
+        pin_profile(tmp_path, profile)
 
 
 def test_lost_file_is_pinned_again_with_a_warning(tmp_path, caplog):

@@ -354,6 +354,47 @@ def test_lost_key_and_ledger_need_an_explicit_import(cluster, directory):
     assert count_charged_steps(directory) == 8
 
 
+def withhold_budget(directory):
+    path = directory / "policy.toml"
+    path.write_text("allowed_telemetry = []\n" + path.read_text())
+
+
+@pytest.mark.parametrize("was_allowed", [False, True])
+def test_withheld_budget_is_encrypted_and_still_recovered(
+    cluster, directory, monkeypatch, was_allowed
+):
+    sent_requests, call = [], LeaderClient.call
+
+    def record_request(client, endpoint, request, *args, **kwargs):
+        sent_requests.append(request)
+        return call(client, endpoint, request, *args, **kwargs)
+
+    if was_allowed:
+        train_rounds(cluster, directory, 2, round_count=1)
+    withhold_budget(directory)
+    monkeypatch.setattr(LeaderClient, "call", record_request)
+    train_rounds(cluster, directory, 4, round_count=1)
+    charges = BudgetLedger(directory).read_file().charges
+
+    content = b"".join(x.encode() for x in sent_requests if isinstance(x, Charges)).decode()
+    for job_id, charge in charges.jobs.items():
+        assert job_id in content
+        assert not any(f":{value}" in content for value in charge.mechanism.model_dump().values())
+    reset_ledger(directory)
+    synchronize_ledger(directory)
+    assert BudgetLedger(directory).read_file().charges == charges
+
+
+def test_encrypted_charges_are_not_imported_with_another_key(cluster, directory):
+    withhold_budget(directory)
+    train_rounds(cluster, directory, 2, round_count=1)
+    (directory / KEY_FILE_NAME).unlink()
+    reset_ledger(directory)
+
+    with pytest.raises(PolicyError, match="cannot decrypt"):
+        show_budget(directory, import_charges=True)
+
+
 def test_largest_ledger_is_within_the_message_limits(directory):
     charge = Charge(mechanism=Mechanism(noise_multiplier=4 / 3, sample_rate=1 / 3), step_count=1)
     charges = Charges(jobs={f"{index:016x}": charge for index in range(MAX_JOB_COUNT)})

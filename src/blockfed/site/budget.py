@@ -13,7 +13,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.site.budget_accountant import BudgetCheck, PrivacyBudget, compute_epsilon, count_steps
-from blockfed.site.budget_key import BudgetKey, compute_checksum
+from blockfed.site.budget_key import BudgetKey, compute_checksum, is_encrypted
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import write_record
@@ -185,17 +185,29 @@ class BudgetLedger:
         await asyncio.to_thread(self._merge_charges, charges, is_trusted)
 
     def _sign_charges(self) -> Charges:
+        names = read_policy(self.directory).allowed_telemetry
         with hold_file_lock(self._lock_path):
-            return BudgetKey(self.directory).sign_charges(self.read_file().charges)
+            key = BudgetKey(self.directory)
+            charges = key.sign_charges(self.read_file().charges)
+        is_allowed = names is None or "privacy_budget" in names
+        return charges if is_allowed else key.encrypt_charges(charges)
 
     def _merge_charges(self, charges: Charges, is_trusted: bool) -> None:
         """An invalid tag raises: after the loss of a key, ignoring its charge would overspend."""
         with hold_file_lock(self._lock_path):
             record, key = self.read_file(), BudgetKey(self.directory)
             newer_jobs = {}
-            for job_id, charge in charges.jobs.items():
-                if charge.step_count <= record.charges.get_step_count(job_id):
+            for job_id, stored in charges.jobs.items():
+                if stored.step_count <= record.charges.get_step_count(job_id):
                     continue
+                charge = key.decrypt_charge(job_id, stored)
+                if is_encrypted(stored) and not key.is_authentic(job_id, charge):
+                    raise PolicyError(
+                        f"the servers report {charge.step_count} steps of job {job_id} that "
+                        f"{key.path} cannot decrypt; the ledger is unchanged. If this site had "
+                        f"another key, restore it or the newest {self._path.name}; otherwise the "
+                        "charge is false, so report it to the operator"
+                    )
                 if not (is_trusted or key.is_authentic(job_id, charge)):
                     raise PolicyError(
                         f"the servers report {charge.step_count} steps of job {job_id} that "

@@ -1,7 +1,8 @@
 """`profile.json`: the schema that a site first received, and the blocks appended to it since.
 
 The schema decides which tensors are private or constant, so a server must not be able to change it.
-A dry run reads the rest of the profile from the same file.
+A dry run reads the rest of the profile from the same file. A second file has a copy, so that the
+loss of one removes no pin.
 """
 
 import logging
@@ -19,6 +20,7 @@ from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
 PROFILE_FILE_NAME = "profile.json"
+COPY_FILE_NAME = "profile-copy.json"
 
 logger = logging.getLogger(__name__)
 
@@ -48,9 +50,8 @@ _COPIED_FIELDS = _StoredProfile.model_fields.keys() - {
 
 
 def read_pinned_profile(site_directory: Path) -> Profile | None:
-    if not (path := site_directory / PROFILE_FILE_NAME).exists():
+    if (stored := _read_stored_profile(site_directory)) is None:
         return None
-    stored = read_record(path, _StoredProfile)
     fields = {name: getattr(stored, name) for name in _COPIED_FIELDS}
     return Profile(Layout(stored.pinned_schema, stored.extensions), **fields)
 
@@ -66,25 +67,25 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
     received = _StoredProfile(
         pinned_schema=layout.initial_schema, extensions=layout.extensions, **fields
     )
-    if path.exists() and read_record(path, _StoredProfile) == received:
+    paths = site_directory / COPY_FILE_NAME, path  # in the order of their writes
+    if all(x.exists() for x in paths) and read_record(path, _StoredProfile) == received:
         return
     with hold_file_lock(path.with_suffix(".lock")):
         seen = read_highest_version(site_directory)
-        if not path.exists():
-            if seen:
-                logger.warning(
-                    "%s is missing, so the servers' schema is pinned without a comparison; check "
-                    "its private blocks with a dry run",
-                    path,
-                )
-            write_record(path, received)
-            return
-        stored = read_record(path, _StoredProfile)
+        stored = _read_stored_profile(site_directory)
+        if stored is None and seen:
+            logger.warning(
+                "%s and its copy are missing, so the servers' schema is pinned without a "
+                "comparison; check its private blocks with a dry run",
+                path,
+            )
+        stored = stored or received
         if changed_blocks := _find_changed_blocks(stored, layout.schema):
             raise SchemaChangeError(
                 f"the servers' schema changes the blocks {format_names(changed_blocks)}, which "
                 f"{path} pins; nothing was sent. A federation can only append blocks, so ask the "
-                "operator for the cause. To accept the new schema, delete that file"
+                "operator for the cause. To accept the new schema, delete that file and "
+                f"{COPY_FILE_NAME}"
             )
         extensions = layout.extensions
         # Another process may have pinned an extension that this one has not received yet.
@@ -97,8 +98,14 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
             extensions=extensions,
             lost_extensions=tuple(e for e in earlier_extensions if e not in extensions),
         )
-        if merged != stored:
-            write_record(path, merged)
+        for target in paths:
+            if merged != stored or not target.exists():
+                write_record(target, merged)
+
+
+def _read_stored_profile(site_directory: Path) -> _StoredProfile | None:
+    paths = site_directory / PROFILE_FILE_NAME, site_directory / COPY_FILE_NAME
+    return next((read_record(path, _StoredProfile) for path in paths if path.exists()), None)
 
 
 def _find_changed_blocks(stored: _StoredProfile, schema: Schema) -> set[str]:
