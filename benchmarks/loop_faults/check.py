@@ -6,13 +6,20 @@ Only the versions, the ledgers, the faults and the sites' actions are evidence. 
 import json
 import math
 import sys
+import tomllib
 from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
 from safetensors.numpy import load_file
 
-from benchmarks.loop_faults.site_jobs import BFLOAT16_SITES, MODALITIES, RARE_SITE_COUNT, SITE_COUNT
+from benchmarks.loop_faults.site_jobs import (
+    BFLOAT16_SITES,
+    MODALITIES,
+    RARE_SITE_COUNT,
+    SITE_COUNT,
+    build_example_counts,
+)
 
 MAX_STALENESS = 8
 
@@ -23,6 +30,8 @@ class Run:
         rows = json.loads((directory / "contributions.json").read_text())
         paths = sorted((directory / "versions").iterdir(), key=lambda path: int(path.stem))
         self.versions = list(map(load_file, paths))
+        config = tomllib.loads((directory / "federation.toml").read_text())
+        self.max_epochs = config.get("training", {}).get("max_local_epochs", math.inf)
         self.rollbacks = {x["number"] for x in self.faults if x["kind"] == "rollback"}
         self.extensions = {x["number"] for x in self.faults if x["kind"] == "extend"}
         self.shares = {(x["version"], x["block"], x["site"]): x["share"] for x in rows}
@@ -50,6 +59,7 @@ class BlockHistory:
         self.site, self.block = f"site-{index}", f"{modality}_encoder"
         self.steps = {x["step"]: x for x in events if x["type"] == "step"}
         self.updates = [x for x in events if x["type"] == "update"]
+        self.counted_versions = {}  # by step; set by `count_factors`
 
     def count_factors(self, violations):
         """Return how much of each step has counted."""
@@ -63,19 +73,21 @@ class BlockHistory:
                 if step in factors or not is_valid:
                     violations.append(f"{self.site} {self.block} {step=} {number=} {factor=}")
                 factors[step] += factor
+                self.counted_versions[step] = number
         return factors
 
     def explain_loss(self, step):
         event = self.steps[step]
         if self.block in event["limited"]:
-            return "beyond a limit"
-        if self.block in event["frozen"]:  # a site learns of an unfreezing with its next version
-            return "freeze"
+            return self.explain_limit(event)
+        if self.block in event["frozen"]:
+            return self.explain_freeze(event)
         offers = [x for x in self.updates if step in x["steps"].get(self.modality, ())]
         last = offers[-1] if offers else event  # the step's last known location
         later_updates = [x for x in self.updates if x["time"] > last["time"]]
         if not later_updates:
-            return "pending at the end"
+            is_held = offers and last["id"] in self.run.commits
+            return "held in the last update" if is_held else None
         following = later_updates[0]
         between = [x for x in self.events if last["time"] < x["time"] < following["time"]]
         if any(x["type"] == "SIGKILL" for x in between):
@@ -99,6 +111,36 @@ class BlockHistory:
         if is_pending and previous[-1]["id"] not in self.run.commits:
             return self.explain_refusal(previous[-1], following, times)
         return self.explain_hold(offers[-1], following) if offers else None
+
+    def explain_limit(self, event):
+        """The site's earlier steps must suffice for a limit that was set."""
+        earlier = [x for x in self.events if x["time"] < event["time"]]
+        steps = [x for x in earlier if x["type"] == "step" and self.block not in x["limited"]]
+        start = [x for x in earlier if x["type"] == "start"][-1]
+        if step_limit := start.get("step_limit"):
+            recent_steps = [x for x in steps if x["base"] >= event["base"] - MAX_STALENESS - 1]
+            updates = [x for x in earlier if x["type"] == "update"]
+            sent_steps = updates[-1]["steps"].get("report", ()) if updates else ()
+            if sum(x["step"] > max(sent_steps, default=-1) for x in recent_steps) >= 2 * step_limit:
+                return "beyond steps_per_round"
+        uncounted_count = sum(
+            self.counted_versions.get(x["step"], math.inf) > event["base"]
+            for x in steps
+            if self.run.count_rounds(x["base"], event["base"]) <= 2 * (MAX_STALENESS + 1)
+        )
+        limit = self.run.max_epochs * build_example_counts(self.index)[self.modality]
+        return "beyond max_local_epochs" if uncounted_count >= limit else None
+
+    def explain_freeze(self, event):
+        """A site learns of an unfreezing with its next version, so a freeze must span a fetch."""
+        times = [  # the fetch of the step's base follows each of these
+            x["time"]
+            for x in self.events
+            if x["time"] < event["time"]
+            if x["type"] == "start" or (x["type"] == "update" and x["base"] < event["base"])
+        ]
+        is_frozen = self.run.has_fault("freeze", self.site, max(times), event["time"])
+        return "freeze" if is_frozen and self.modality == "pathology" else None
 
     def explain_refusal(self, update, following, times):
         if self.run.has_fault("remove_modality", self.site, *times):

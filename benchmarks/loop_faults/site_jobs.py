@@ -28,6 +28,11 @@ MASTER_SITES, DDP_SITES, BFLOAT16_SITES = {1, 3}, {2, 3}, {1, 3, 4}
 MODALITIES = ("report", "pathology")
 
 
+def build_example_counts(index):
+    rare_counts = {"pathology": 60 + 10 * index} if index < RARE_SITE_COUNT else {}
+    return {"report": 100 + 20 * index, **rare_counts}
+
+
 class Model(nn.ModuleDict):
     def __init__(self, site_index):
         names = (*MODALITIES, "local")
@@ -48,9 +53,7 @@ class Site(logging.Handler):
         self.step_path.touch()
         self.random = random.Random()  # ranks must draw alike, and the client uses the global one
         self.step = 0  # the next one
-        self.counts = {"report": 100 + 20 * index}
-        if index < RARE_SITE_COUNT:
-            self.counts["pathology"] = 60 + 10 * index
+        self.counts = build_example_counts(index)
 
     def emit(self, record):
         self.record_event("log", message=record.getMessage()[:300])
@@ -80,7 +83,7 @@ class Site(logging.Handler):
 
         Client.start_update = record_update
 
-    def run_job(self, rank_count):
+    def run_job(self, rank_count, is_last):
         model = Model(self.index).to(
             torch.bfloat16 if self.index in BFLOAT16_SITES else torch.float32
         )
@@ -108,6 +111,12 @@ class Site(logging.Handler):
             self.record_event("step", base=loop.base_version, **blocks)
             self.step += 1
 
+        if is_last:  # offers all remaining progress, so that no step is left without an outcome
+            self.record_event("start", loop="rounds")
+            for loop in join_federation(model, self.directory, round_count=2):
+                train_step(loop)
+                loop.submit(self.counts)
+            return
         if self.random.random() < 0.6:
             self.run_continuous_loop(model, train_step)
             return
@@ -129,7 +138,7 @@ class Site(logging.Handler):
         options = {"steps_per_round": self.random.choice([None, None, 6])}
         if self.random.random() < 0.5:
             options["on_version"] = lambda _: None
-        self.record_event("start", loop="continuous")
+        self.record_event("start", loop="continuous", step_limit=options["steps_per_round"])
         with join_continuously(model, self.directory, self.counts, **options) as loop:
             for _ in range(self.random.choice([0, 3, 10, 30, 80, 150])):
                 train_step(loop)
@@ -140,7 +149,7 @@ class Site(logging.Handler):
                 self.record_event("exception", base=loop.base_version)
                 raise InterruptedError
 
-    def start_rank(self, rank, rank_count, seed):
+    def start_rank(self, rank, rank_count, seed, is_last=False):
         if process_id := os.fork():
             return process_id
         self.rank = rank
@@ -152,7 +161,7 @@ class Site(logging.Handler):
                 store = f"file://{self.run_directory}/store-{seed}"
                 distributed.init_process_group("gloo", store, rank=rank, world_size=rank_count)
             with contextlib.suppress(InterruptedError):
-                self.run_job(rank_count)
+                self.run_job(rank_count, is_last)
         except Exception as error:
             self.record_event("error", error=repr(error)[:400], trace=traceback.format_exc())
         sys.exit(0)
@@ -181,3 +190,5 @@ if __name__ == "__main__":
     site = Site(Path(sys.argv[1]), int(sys.argv[2]))
     while not (site.run_directory / "stop").exists():
         site.supervise_job()
+    site.step = site.step_path.stat().st_size
+    os.waitpid(site.start_rank(0, 1, 0, is_last=True), 0)

@@ -1,0 +1,1 @@
+"""Fetches, uploads and continuous jobs while the sites' disks stall and workers are killed."""
