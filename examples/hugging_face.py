@@ -1,8 +1,8 @@
 """Three hospitals fine-tune a pretrained text encoder with the Hugging Face Trainer.
 
 The embedding tables are constants, because their changes would reveal the words in the reports.
-The reports are generated, so the example turns off the threshold of 16,384 reports in a round,
-which three sites would not meet. Keep the default for real reports; see docs/privacy.md.
+The reports are generated, so the example turns off the thresholds of reports in a round,
+which three sites would not meet. Keep the defaults for real reports; see docs/privacy.md.
 
 Run: pip install transformers accelerate && python examples/hugging_face.py
 """

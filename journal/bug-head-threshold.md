@@ -1,4 +1,4 @@
-# A head reveals rare words at its default threshold (open)
+# A head reveals rare words at its default threshold
 
 Found by the project's own recovery benchmark, and listed by an independent review of the documents, by a model.
 
@@ -23,7 +23,12 @@ The pathology encoder still learns from its 14 sites. The two blocks that read b
 
 **Wrong guess.** That the first version stands for the others: at 4,096 it gave 1, and later ones gave 4.
 
-**What remains.** 8,192 should be the default of new federations, while existing ones keep 512 until their operator changes it. The default is
-not stored today, so that needs a stored value, and a decision for the demo, whose prognosis head would never train.
+**Fix.** `init` stores `min_mixed_examples`: 8,192, or `min_table_examples` if that is lower. A state without the key keeps 512. Release 0.3.0 knows the key, so no format changes.
+A stored number loses the link between the two keys, which left two traps. A federation that began with `min_table_examples = 0` and later
+restored it would have kept 0 for its heads, and `min_mixed_examples=default` would have meant 512. The leader now resolves both to a number, which the audit log and a restore then have.
+The demo sets 512, and says so; at the default its prognosis head would never train.
 
-**Test.** `test_default_threshold_of_a_head_is_one_that_conceals_words` in `tests/known_issues/test_disclosures.py` only compares the default with the measured count.
+**Rejected.** A new field for the default keeps the link in both directions, but servers of 0.3.0 refuse the directory. Lowering `min_mixed_examples` along with
+`min_table_examples` cannot tell a stored default from an operator's explicit 8,192, and would silently remove the latter.
+
+**Tests.** `tests/privacy/test_mixed_threshold.py`.

@@ -10,7 +10,7 @@ from blockfed.demo.federation import create_reference_federation
 from blockfed.demo.generator import FULL_SITE_COUNT, generate_site
 from blockfed.demo.on_cluster import train_on_cluster
 from blockfed.demo.schedule import RARE_MODALITY, Schedule
-from blockfed.model.config import RoundConfig
+from blockfed.model.config import DEFAULT_MIN_MIXED_EXAMPLES, RoundConfig
 from blockfed.model.ledger import HoldReason
 
 SLIDE_COUNT = 100
@@ -36,10 +36,14 @@ def run_federation(rounds, seed, round_count, *, resizes_sites=True):
     return curve
 
 
+DEFAULTS = RoundConfig(min_mixed_examples=DEFAULT_MIN_MIXED_EXAMPLES)  # the demo would lower it
 EXPERIMENTS = {
-    "defaults": partial(run_federation, RoundConfig()),
-    "reference-sites": partial(run_federation, RoundConfig(), resizes_sites=False),
-    "no-threshold": partial(run_federation, RoundConfig(min_table_examples=0)),
+    "defaults": partial(run_federation, DEFAULTS),
+    "reference-sites": partial(run_federation, DEFAULTS, resizes_sites=False),
+    "mixed-512": partial(run_federation, RoundConfig(min_mixed_examples=512)),
+    "no-threshold": partial(
+        run_federation, RoundConfig(min_table_examples=0, min_mixed_examples=0)
+    ),
 }
 
 if __name__ == "__main__":

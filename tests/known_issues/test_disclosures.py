@@ -7,7 +7,6 @@ from torch import nn
 
 from benchmarks.token_scores import count_recovered, score_inputs, score_rows
 from blockfed import Client
-from blockfed.model.thresholds import DEFAULT_MIN_MIXED_EXAMPLES
 from tests.privacy.test_token_recovery import (
     CANDIDATES,
     COMMON_TOKEN_COUNT,
@@ -92,8 +91,3 @@ def test_upload_size_does_not_depend_on_the_count_of_changed_rows(tmp_path):
                 sizes.append(path.stat().st_size)
 
     assert min(sizes) > 0.9 * max(sizes)
-
-
-def test_default_threshold_of_a_head_is_one_that_conceals_words():
-    """In benchmarks/token_recovery.py, 8,192 is the lowest count that reveals at most 2 of 36."""
-    assert DEFAULT_MIN_MIXED_EXAMPLES >= 8192

@@ -24,7 +24,7 @@ blocks = [
 # The reports of each site, the sites that train the first layer, and the held blocks.
 ROUNDS = [
     (16, 3, {"prompt", "encoder", "head", "fusion"}),
-    (256, 3, {"prompt", "encoder"}),
+    (4096, 3, {"prompt", "encoder"}),
     (8192, 1, {"encoder"}),
     (8192, 3, set()),
 ]

@@ -32,7 +32,7 @@ SHAPES = dict.fromkeys(LAYER_NAMES, (4, 4)) | {
     "slide.sex_embedding.weight": (2, 768),
 }
 FIRST_LAYER_MASK = f"{1 << sorted(SHAPES).index('text.0.weight'):x}"
-DEFAULTS = {"text": 16384, "head": 512, "trunk": 512}
+DEFAULTS = {"text": 16384, "head": 8192, "trunk": 8192}
 
 
 def compute_min_examples(config_text, shapes=SHAPES):
@@ -56,7 +56,7 @@ def find_held_blocks(updates, schema=None):
         "slides": SimpleNamespace(modalities=("pathology",)),
     }
     schema = schema or build_file_schema(SHAPES, CONFIG)
-    cohorts = find_smallest_cohorts(schema, Settings(), updates, sites)
+    cohorts = find_smallest_cohorts(schema, Settings(), updates, sites)  # mixed blocks need 512
     return {name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples}
 
 
@@ -64,8 +64,9 @@ def find_held_blocks(updates, schema=None):
     ("setting", "expected"),
     [
         ("", DEFAULTS),
-        ("min_examples = { head = 0, slide = 7 }", {"text": 16384, "trunk": 512, "slide": 7}),
+        ("min_examples = { head = 0, slide = 7 }", {"text": 16384, "trunk": 8192, "slide": 7}),
         ("rounds.min_table_examples = 0", {}),
+        ("rounds.min_table_examples = 4096", dict.fromkeys(DEFAULTS, 4096)),
         ("rounds.min_mixed_examples = 9", DEFAULTS | {"head": 9, "trunk": 9}),
         ("modalities.report.has_tokens = false", {}),
         ("modalities.pathology.has_tokens = true", DEFAULTS | {"head": 16384, "slide": 16384}),
@@ -82,7 +83,7 @@ def test_table_in_a_mixed_block_gives_the_other_modality_no_threshold():
 def test_blocks_above_a_private_encoder_have_a_threshold():
     config_text = CONFIG.replace('name = "text", ', 'name = "text", private = true, ')
 
-    assert compute_min_examples(config_text) == {"head": 512, "trunk": 512}
+    assert compute_min_examples(config_text) == {"head": 8192, "trunk": 8192}
 
 
 def test_table_in_a_block_without_modalities_covers_every_such_block():
@@ -198,7 +199,7 @@ def test_init_prints_the_rule(tmp_path):
 
     assert "Modalities with tokens: 'report'." in output
     assert "Found no token table in 'pathology'." in output
-    assert "512 examples, without the largest contributor's: 'head', 'trunk'." in output
+    assert "8,192 examples, without the largest contributor's: 'head', 'trunk'." in output
     assert "16,384 examples, without the largest contributor's: 'text'." in output
 
 

@@ -74,7 +74,8 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
     if as_json:
         print_json(settings)
         return
-    tables = {"rounds": settings.rounds, "retention": settings.retention} | {
+    rounds = settings.rounds.replace(min_mixed_examples=settings.rounds.get_min_mixed_examples())
+    tables = {"rounds": rounds, "retention": settings.retention} | {
         f"modalities.{name}": config for name, config in settings.modalities.items()
     }
     for prefix, table in tables.items():

@@ -15,6 +15,7 @@ from blockfed.demo.schedule import Schedule, TrainingJob, plan_jobs
 from blockfed.model.config import BlockConfig, RoundConfig
 
 DEMO_EXCHANGE_STEP_COUNT = 5  # a fifth of a round's steps
+DEMO_MIN_MIXED_EXAMPLES = 512  # 14 pathology sites cannot meet the default
 
 OptimizerFactory = Callable[[list[torch.Tensor]], torch.optim.Optimizer]
 
@@ -39,9 +40,11 @@ class Federation:
 
     @property
     def lowered_thresholds(self) -> dict[str, int]:
-        """A scaled-down federation has too few examples for the defaults, and no real text."""
-        keys = ("min_table_examples", "min_mixed_examples")
-        return dict.fromkeys(keys, 0) if len(self.sites) < FULL_SITE_COUNT else {}
+        """The sites have too few examples for these defaults, and no real text."""
+        if len(self.sites) < FULL_SITE_COUNT:
+            return {"min_table_examples": 0, "min_mixed_examples": 0}
+        is_set = self.rounds.min_mixed_examples is not None
+        return {} if is_set else {"min_mixed_examples": DEMO_MIN_MIXED_EXAMPLES}
 
     @cached_property
     def initial_tensors(self) -> Arrays:

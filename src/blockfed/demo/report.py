@@ -12,7 +12,6 @@ from blockfed.demo.display import (
     describe_pathology,
     describe_updates,
 )
-from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.plots import plot_curves
 
 PAGE = """<!doctype html>
@@ -103,11 +102,12 @@ def write_report(comparison: Comparison, output_directory: Path) -> Path:
 
 def _describe_thresholds(lowered_thresholds: dict[str, int]) -> str:
     if not lowered_thresholds:
-        return "The blocks that read reports had the default example thresholds."
+        return ""
     settings = " and ".join(f"rounds.{key} = {value}" for key, value in lowered_thresholds.items())
     return (
-        f"This run has fewer than {FULL_SITE_COUNT} sites, so it set {settings}. With real "
-        "reports, those settings would let members read words from versions."
+        f"This run's sites have too few reports for the defaults, so it set {settings}. With real "
+        "reports, that would let members read words from versions. At the defaults, the prognosis "
+        "head is never averaged."
     )
 
 

@@ -32,6 +32,8 @@ from blockfed.model.record import (
 MAX_STALENESS_LIMIT = 1000
 MAX_BLOCK_COUNT = 4096
 MAX_CHUNK_BYTES = 16 << 20
+DEFAULT_MIN_MIXED_EXAMPLES = 8192  # see journal/bug-head-threshold.md
+LEGACY_MIN_MIXED_EXAMPLES = 512  # of a federation from before 0.3.1 that stores no value
 
 
 def _validate_precision(encoding: Encoding) -> Encoding:
@@ -59,8 +61,17 @@ class RoundConfig(Record):
     max_norm_ratio: Annotated[float, Field(gt=1)] = 100
     max_count_ratio: Annotated[float, Field(gt=1)] = 200
     min_table_examples: Count = 16384  # for a block that reads only modalities with a token table
-    # For the other blocks that such a modality reaches. None: 512, or at most min_table_examples.
+    # For the other blocks that such a modality reaches. `init` stores the default.
     min_mixed_examples: Annotated[Count | None, OMIT_IF_NONE] = None
+
+    @property
+    def default_mixed_examples(self) -> int:
+        return min(DEFAULT_MIN_MIXED_EXAMPLES, self.min_table_examples)
+
+    def get_min_mixed_examples(self) -> int:
+        if self.min_mixed_examples is None:
+            return min(LEGACY_MIN_MIXED_EXAMPLES, self.min_table_examples)
+        return self.min_mixed_examples
 
 
 class TrainingConfig(Record):
@@ -244,7 +255,11 @@ class FederationConfig(Settings):
 
     @property
     def settings(self) -> Settings:
-        return Settings(**{name: getattr(self, name) for name in Settings.model_fields})
+        """The settings of a new federation."""
+        tables = {name: getattr(self, name) for name in Settings.model_fields}
+        if (rounds := self.rounds).min_mixed_examples is None:
+            tables["rounds"] = rounds.replace(min_mixed_examples=rounds.default_mixed_examples)
+        return Settings(**tables)
 
     @property
     def modality_names(self) -> list[str]:

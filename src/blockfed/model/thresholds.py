@@ -9,12 +9,12 @@ from typing import NamedTuple
 from blockfed.model.config import Settings
 from blockfed.model.schema import Schema, TensorKind
 
-DEFAULT_MIN_MIXED_EXAMPLES = 512
 REMEDIES = (
     "A step from fewer examples can reveal their words. To train the block, add sites, train on "
-    "more distinct examples in each round, freeze the text encoder and train a block above it, or "
-    "have the operator lower the threshold. In join_continuously, a step's examples count only "
-    "with finish_step(example_count=batch_size); see docs/privacy.md"
+    "more distinct examples in each round, or have the operator lower the threshold with "
+    "`blockfed config set min_examples.BLOCK=COUNT`, which is safe only if the sites use DP-SGD. "
+    "In join_continuously, a step's examples count only with "
+    "finish_step(example_count=batch_size); see docs/privacy.md"
 )
 
 # The modalities of a token table's block: usually one, and none if every site has the tokens.
@@ -41,9 +41,7 @@ def find_token_sources(schema: Schema, settings: Settings) -> set[TokenSource]:
 def compute_thresholds(schema: Schema, settings: Settings) -> dict[str, Threshold]:
     """Return the threshold of each shared, trainable block that has one."""
     all_sources, rounds = find_token_sources(schema, settings), settings.rounds
-    min_mixed_examples = rounds.min_mixed_examples
-    if min_mixed_examples is None:
-        min_mixed_examples = min(DEFAULT_MIN_MIXED_EXAMPLES, rounds.min_table_examples)
+    min_mixed_examples = rounds.get_min_mixed_examples()
     trainable_blocks = {
         t.block for t in schema.tensors.values() if t.kind is not TensorKind.CONSTANT
     }

@@ -55,7 +55,7 @@ TABLE_COMMENT = """\
 # The modality of a token table's block has tokens; without modalities, the whole model has. A block
 # is held in a round with too few of that modality's examples, not counting the largest site's:
 #   rounds.min_table_examples = 16384  if the block reads only that modality
-#   rounds.min_mixed_examples = 512    if it names further modalities, or none
+#   rounds.min_mixed_examples = 8192   if it names further modalities, or none
 #   modalities.NAME.has_tokens = true  marks a modality in which `blockfed init` finds no table
 # List a table in position_tables instead if its indexes do not depend on patient data.
 """

@@ -15,6 +15,23 @@ from blockfed.server.coordinator.state import ClusterState
 SECTIONS_BY_BLOCK = ("min_examples", "frozen")
 # By section whose keys are SECTION.NAME.KEY: its field of `Settings`.
 NAMED_SECTIONS = {"modalities": "modalities", "blocks": "optimizers"}
+MIXED_THRESHOLD_KEY = "rounds.min_mixed_examples"
+
+
+def resolve_mixed_threshold(state: ClusterState, values: Mapping[str, JsonValue]) -> dict[str, int]:
+    """Return the setting of `min_mixed_examples` that `values` imply, if any.
+
+    It takes its default on request, and when an equal `min_table_examples` rises, which may have
+    capped it. Only its own key lowers it.
+    """
+    round_values = {key: value for key, value in values.items() if key.startswith("rounds.")}
+    old, new = state.settings.rounds, _build_settings(state.settings, round_values).rounds
+    default_count = new.default_mixed_examples
+    if MIXED_THRESHOLD_KEY in values:
+        needs_default = values[MIXED_THRESHOLD_KEY] is None and state.feature_level >= 2
+    else:
+        needs_default = old.min_mixed_examples == old.min_table_examples < default_count
+    return {MIXED_THRESHOLD_KEY: default_count} if needs_default else {}
 
 
 def apply_change(

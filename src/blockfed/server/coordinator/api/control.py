@@ -19,7 +19,11 @@ from blockfed.server.coordinator.encodings import validate_encodings
 from blockfed.server.coordinator.observations import CLUSTER_SHARD_KEY
 from blockfed.server.coordinator.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.coordinator.retention import apply_retention
-from blockfed.server.coordinator.settings import apply_change, validate_optimizers
+from blockfed.server.coordinator.settings import (
+    apply_change,
+    resolve_mixed_threshold,
+    validate_optimizers,
+)
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
@@ -68,7 +72,9 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
     action = build_action(peer, "config set", values=request.values)
 
     def replace_settings(state: ClusterState) -> ClusterState:
-        old, state = state.settings, apply_change(context.layout, state, request.values)
+        values = {**request.values, **resolve_mixed_threshold(state, request.values)}
+        action.arguments.update(build_action(peer, action.command, values=values).arguments)
+        old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
         if new.encodings != old.encodings:
             workers = (member.info for member in context.pool.list_responsive_members())
