@@ -1,6 +1,9 @@
 """A running process follows what another process changes in its directory."""
 
+import asyncio
 import subprocess
+import threading
+import time
 import urllib.error
 import urllib.request
 from contextlib import closing
@@ -8,6 +11,7 @@ from contextlib import closing
 import pytest
 
 from blockfed import Client
+from blockfed.client import session
 from blockfed.client.connection import Connection
 from blockfed.security import renewal
 from blockfed.security.trust import read_trusted_pems
@@ -76,6 +80,42 @@ def test_job_completes_the_interrupted_renewal_of_another_process(cluster, monke
                 other.refresh_directory(TIMEOUT_SECONDS)
 
         client.fetch_version(timeout=TIMEOUT_SECONDS)
+
+
+def test_short_job_completes_a_slow_adoption_before_it_exits(cluster, monkeypatch):
+    async def request_certificate_slowly(*arguments):
+        await asyncio.sleep(session.RENEWAL_GRACE_SECONDS + 1)
+        await renewal.request_certificate(*arguments)
+
+    site = cluster.enroll_site("a")
+    cluster.operator.rotate_authority(TIMEOUT_SECONDS)
+    monkeypatch.setattr(session, "request_certificate", request_certificate_slowly)
+
+    with Client(site) as client:
+        client.fetch_version(timeout=TIMEOUT_SECONDS)
+
+    assert not cluster.operator.get_authority_status(TIMEOUT_SECONDS).outdated_sites
+
+
+def test_close_does_not_wait_for_an_adoption_during_an_outage(cluster, monkeypatch):
+    async def request_certificate_in_outage(*arguments):
+        await asyncio.to_thread(is_fetched.wait, TIMEOUT_SECONDS)
+        cluster.replicas[0].kill()
+        is_killed.set()
+        await renewal.request_certificate(*arguments)
+
+    site, is_fetched, is_killed = cluster.enroll_site("a"), threading.Event(), threading.Event()
+    cluster.operator.rotate_authority(TIMEOUT_SECONDS)
+    monkeypatch.setattr(session, "request_certificate", request_certificate_in_outage)
+    monkeypatch.setattr(session, "MAX_RENEWAL_GRACE_SECONDS", 10 * TIMEOUT_SECONDS)
+
+    with Client(site) as client:
+        client.fetch_version(timeout=TIMEOUT_SECONDS)
+        is_fetched.set()
+        assert is_killed.wait(TIMEOUT_SECONDS)
+        start_time = time.monotonic()
+
+    assert time.monotonic() - start_time < TIMEOUT_SECONDS
 
 
 def test_job_follows_the_addresses_in_its_directory(cluster):

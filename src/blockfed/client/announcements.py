@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 class AnnouncementFollower:
     def __init__(self, directory: Path, role: Role, leader: LeaderClient, renewer: Renewer) -> None:
         self.lock = asyncio.Lock()  # held during an adoption
+        self.is_probing = False  # a new address, which a firewall may still block
         self._directory = directory
         self._role = role
         self._leader = leader
@@ -73,6 +74,7 @@ class AnnouncementFollower:
         errors = []
         for address in replicas.addresses:
             if address not in self._leader.replicas:
+                self.is_probing = True
                 try:
                     await self._leader.network.call(
                         address, GET_TIME, Empty(), PROBE_TIMEOUT_SECONDS
@@ -82,6 +84,8 @@ class AnnouncementFollower:
                 else:
                     await asyncio.to_thread(self._store_address, address)
                     self._leader.move_replicas([address])
+                finally:
+                    self.is_probing = False
         return errors
 
     def _store_address(self, address: Address) -> None:

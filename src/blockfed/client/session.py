@@ -20,6 +20,7 @@ from blockfed.transport.leader import LeaderClient
 from blockfed.transport.thread_pool import ThreadPool
 
 RENEWAL_GRACE_SECONDS = 2  # lets a short-lived process finish a renewal before it exits
+MAX_RENEWAL_GRACE_SECONDS = 30  # the same, for a leader that is slow but has not failed
 
 Result = TypeVar("Result")
 
@@ -151,8 +152,19 @@ class Session:
             started.set_result(asyncio.get_running_loop())
             await self._stop_requested.wait()
             await self._stop_background_work()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(RENEWAL_GRACE_SECONDS):
-                    await self._follower.lock.acquire()
-                    await self._renewer.lock.acquire()
+            await self._wait_for_renewal()
             await cancel_tasks(tasks)
+
+    async def _wait_for_renewal(self) -> None:
+        """Let a renewal or an adoption end, unless it waits for a replica that does not answer."""
+
+        async def acquire_locks() -> None:
+            await self._follower.lock.acquire()
+            await self._renewer.lock.acquire()
+
+        task = asyncio.create_task(acquire_locks())
+        for _ in range(MAX_RENEWAL_GRACE_SECONDS // RENEWAL_GRACE_SECONDS):
+            await asyncio.wait([task], timeout=RENEWAL_GRACE_SECONDS)
+            if task.done() or self._leader.describe_errors() or self._follower.is_probing:
+                break
+        await cancel_tasks([task])
