@@ -9,9 +9,11 @@ from blockfed.codec.masked import (
     ValueRangeError,
     compute_scale,
     mask_values,
+    round_stochastically,
     sum_masks,
     unmask_sum,
 )
+from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.config import EncodingSettings
 
 CHUNK_INDEX = 7
@@ -113,3 +115,36 @@ def test_masks_of_different_seeds_and_chunks_share_no_range():
 def test_masked_is_no_configurable_precision():
     with pytest.raises(ValueError, match="set secure_aggregation"):
         EncodingSettings(upload="masked")
+
+
+def mask_wide_values(values, seed):
+    payload, _ = mask_values(
+        values, seed, CHUNK_INDEX, weight=1, scale=1, max_value=99, is_wide=True
+    )
+    round_stochastically(np.frombuffer(payload.content, np.uint32).reshape(2, -1), values, 1)
+    return payload
+
+
+def test_wide_sum_of_the_most_sites_keeps_fractions_and_does_not_overflow():
+    values = np.float32([0.01, -0.01, 0.5, 0.99, -0.99, 7.5, 20.5, -21.49, 0])
+    seeds = [index.to_bytes(32) for index in range(MAX_SITE_COUNT)]
+    total = kernels.fold_payloads(None, [(mask_wide_values(values, seed), 1) for seed in seeds])
+
+    result = unmask_sum(total.data, sum_masks(seeds, CHUNK_INDEX, len(total)).data, 1, is_wide=True)
+
+    np.testing.assert_allclose(result / len(seeds), values, rtol=0, atol=2**-16)
+
+
+def test_narrow_member_keeps_the_fractions_of_a_subset_masked():
+    values = np.full(1000, 0.25, np.float32)
+    wide, narrow = (
+        mask_values(values, seed, CHUNK_INDEX, weight=1, scale=1, max_value=1, is_wide=is_wide)[0]
+        for seed, is_wide in zip(SEEDS, [True, False], strict=False)
+    )
+    words = np.frombuffer(wide.content, np.uint32)
+
+    released_masks = sum_masks(SEEDS[:2], CHUNK_INDEX, len(words))
+
+    assert len(np.unique(words)) > 1990
+    assert len(np.unique((words - released_masks)[len(values) :])) > 990
+    assert len(kernels.fold_payloads(None, [(wide, 1), (narrow, 1)])) == len(values)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.codec.masked import compute_scale, mask_values
+from blockfed.codec.masked import FRACTIONS_PER_UNIT, compute_scale, mask_values
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
@@ -17,7 +17,7 @@ from blockfed.protocol.sites import GET_MASKING_PARAMETERS
 from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site import masking
 from blockfed.testing import LocalCluster
-from tests.cluster.federation import TIMEOUT, RawSite, add_noise, write_inputs
+from tests.cluster.federation import TIMEOUT, RawSite, add_noise, assert_is_mean, write_inputs
 
 MAX_DELTA = 0.25
 SITE_COUNT = 5
@@ -66,6 +66,16 @@ def start_federation(directory):
         yield MaskedFederation(cluster, stack)
 
 
+def select_width(*, is_wide):
+    """Unless `is_wide`, clients ignore `wide_chunks`, as release 0.3.0 does."""
+
+    async def fetch_parameters(*arguments):
+        parameters = await masking.fetch_masking_parameters(*arguments)
+        return parameters if is_wide else parameters.replace(wide_chunks="")
+
+    return mock.patch("blockfed.site.site.fetch_masking_parameters", fetch_parameters)
+
+
 @pytest.fixture(scope="module")
 def masked(tmp_path_factory):
     with start_federation(tmp_path_factory.mktemp("masked")) as federation:
@@ -80,7 +90,9 @@ def unshared_federation(tmp_path):
 
 
 @pytest.mark.parametrize("indexes", [(0, 1, 2), (4, 2, 0), (3, 1, 4, 0), (4, 3, 2, 1, 0)])
-def test_any_subset_and_order_equals_the_integer_reference(masked, indexes):
+@pytest.mark.parametrize("narrow_indexes", [(), (0,), range(SITE_COUNT)])
+def test_any_subset_and_order_equals_the_integer_reference(masked, indexes, narrow_indexes):
+    resolution = 1 if narrow_indexes else FRACTIONS_PER_UNIT
     name, base = "fusion.weight", masked.fetch_version()
     old_values, scale = (
         base.tensors[name],
@@ -93,13 +105,15 @@ def test_any_subset_and_order_equals_the_integer_reference(masked, indexes):
             is_exact = old_values[row] + bound - old_values[row] == bound
             tensors[name][row] = old_values[row] + bound * is_exact
             assert is_exact.any()
-        masked.submit_update(index, count, tensors)
-        units += np.rint((tensors[name] - old_values) * np.float32(count / scale)).astype(np.int64)
+        with select_width(is_wide=index not in narrow_indexes):
+            masked.submit_update(index, count, tensors)
+        products = (tensors[name] - old_values) * np.float32(count / scale)
+        units += np.rint(products * resolution).astype(np.int64)
         total_weight += count
 
     assert masked.close_round() == [None, None]
 
-    mean = units.astype(np.float32) * np.float32(scale) / np.float32(total_weight)
+    mean = (units / resolution).astype(np.float32) * np.float32(scale) / np.float32(total_weight)
     np.testing.assert_array_equal(masked.fetch_version().tensors[name], old_values + mean)
 
 
@@ -294,33 +308,63 @@ def test_retry_keeps_its_outcome_after_the_parameters_change(masked, monkeypatch
     assert client.submit_update(*arguments, timeout=TIMEOUT).wait(TIMEOUT) == outcome
 
 
-def commit_small_values(directory, unit_fraction):
-    """Return the version's deltas and variances, if three sites send that fraction of a unit."""
+def commit_small_values(directory, narrow_count):
+    """Return the version's deltas and variances, relative to the 0.4 units of three sites."""
     with start_federation(directory) as masked:
         base, capacity = masked.fetch_version(), masked.parameters.weight_capacity
-        delta, variance = (unit_fraction * compute_scale(x, capacity) for x in (MAX_DELTA, 4))
+        delta, variance = (0.4 * compute_scale(x, capacity) for x in (MAX_DELTA, 4))
         tensors = base.tensors | {"xray.norm.running_var": np.full(8, variance, np.float32)}
         tensors["fusion.weight"] = tensors["fusion.weight"] + np.float32(delta)
         for index in range(3):
-            masked.submit_update(index, 1, tensors)
+            with select_width(is_wide=index >= narrow_count):
+                masked.submit_update(index, 1, tensors)
         assert masked.close_round() == [None, None]
         result = masked.fetch_version().tensors
     deltas = result["fusion.weight"] - base.tensors["fusion.weight"]
     return deltas / delta, result["xray.norm.running_var"] / variance
 
 
-def test_values_below_half_a_unit_are_kept_in_expectation(tmp_path, caplog):
-    delta_ratios, variance_ratios = commit_small_values(tmp_path, 0.4)
+@pytest.mark.parametrize("narrow_count", [1, 3])
+def test_values_below_half_a_unit_are_kept_in_expectation(tmp_path, caplog, narrow_count):
+    delta_ratios, variance_ratios = commit_small_values(tmp_path, narrow_count)
 
     assert delta_ratios.mean() == pytest.approx(1, abs=0.1)  # 8 standard deviations
     assert variance_ratios.min() > 0.8
     assert "below one unit" in caplog.text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one scale serves all blocks and the whole roster"
-)
-def test_each_value_below_one_unit_is_kept(tmp_path):
-    delta_ratios, _ = commit_small_values(tmp_path, 0.4)
+def test_each_value_below_one_unit_is_kept(tmp_path, caplog):
+    delta_ratios, variance_ratios = commit_small_values(tmp_path, narrow_count=0)
+
+    np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)  # the base's float32 spacing is up to 4%
+    np.testing.assert_allclose(variance_ratios, 1, rtol=1e-4)
+    assert "below one unit" not in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a narrow member narrows the sum")
+def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
+    delta_ratios, _ = commit_small_values(tmp_path, narrow_count=1)
 
     np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
+
+
+def test_buffer_only_contribution_does_not_narrow_the_parameters(unshared_federation):
+    masked = unshared_federation
+    base = masked.fetch_version()
+    tensors = base.tensors | {"xray.weight": base.tensors["xray.weight"] + np.float32(6e-6)}
+    masked.submit_update(3, 1, tensors, buffer_only_blocks=["encoder.xray"])
+    for index in range(3):
+        masked.submit_update(index, 1, tensors)
+
+    assert masked.close_round() == [None, None]
+
+    assert_is_mean(masked.fetch_version(), "xray.weight", [tensors])
+
+
+def test_worker_refuses_a_narrow_frame_of_a_wide_chunk(masked):
+    declaration = masked.build_declaration()
+    plan = masked.raw_site.submit_declaration(declaration).plan
+    frame = masked.raw_site.build_frames(declaration, 0.1)[0]._replace(encoding=Encoding.MASKED)
+
+    with pytest.raises(RequestError, match=f"expected {2 * frame.payload.nbytes} "):
+        masked.raw_site.send_frames(plan, [frame])

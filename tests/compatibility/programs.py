@@ -1,6 +1,6 @@
 """Programs that use only documented interfaces, so that either release can run them.
 
-Usage: `python programs.py FUNCTION ARGUMENT...`. Each runs until it is killed.
+Usage: `python programs.py FUNCTION ARGUMENT...`. Each loop runs until it is killed.
 """
 
 import sys
@@ -52,6 +52,15 @@ def train_in_rounds(directory, tolerance):
         assert version.number == base_number + 1
         np.testing.assert_allclose(version.tensors["weight"], expected, 0, float(tolerance))
         print(version.number, flush=True)
+
+
+def submit_delta(directory, delta):
+    """Return the base's values, once the update is accepted and persisted."""
+    with Client(directory) as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        trained = {"weight": base.tensors["weight"] + np.float32(delta)}
+        client.submit_update(base, trained, {"shared": 100}, timeout=TIMEOUT)
+        return base.tensors["weight"].copy()
 
 
 def build_text_model():

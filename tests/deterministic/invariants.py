@@ -164,10 +164,11 @@ class Auditor:
         """From its record's creation to its deletion, an update's chunks survive a power loss."""
         layout = self._cluster.federation.layout
         prefix = "persisted/{}-{}-".format(*update.persisted_id)
+        footer_offset = layout.size * (2 if update.declaration.wide_chunks else 1)
         missing_indexes = set(update.list_chunk_indexes(layout))
         for node in self._cluster.workers:
             for path, content in node.disk.read_durable_image().items():
-                if path.startswith(prefix) and (footer := content[layout.size :]):
+                if path.startswith(prefix) and (footer := content[footer_offset:]):
                     missing_indexes -= set(map(int, json.loads(footer)["checksums"]))
         if missing_indexes:
             self._fail("store", f"no disk has chunks {sorted(missing_indexes)} of {update.key}")

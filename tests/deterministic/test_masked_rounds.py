@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import random
 from collections import Counter
 
 import pytest
@@ -10,6 +11,7 @@ from blockfed.protocol import control, masks, membership, operators, replicas, s
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator import schedule
+from blockfed.server.coordinator.masking_hints import MaskingHints
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.masks.rules import Seal
 from blockfed.server.masks.store import SEAL_KEY
@@ -94,6 +96,18 @@ def test_masked_schedules_keep_every_promise():
         counts += result.counts
 
     assert counts.keys() >= REQUIRED_EVENTS
+
+
+@pytest.mark.parametrize("seed", range(100, 104))
+def test_schedules_with_wide_and_narrow_updates_keep_every_promise(monkeypatch, seed):
+    generator = random.Random(seed)
+
+    def draw_wide_chunks(*_):
+        return generator.choice(["", "5" * 64, "f" * 64, "f" * 64])
+
+    monkeypatch.setattr(MaskingHints, "refresh_wide_chunks", draw_wide_chunks)
+
+    assert run_masked_schedule(seed).failures == []
 
 
 def test_new_leader_commits_exactly_the_sealed_members():

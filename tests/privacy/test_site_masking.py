@@ -161,7 +161,7 @@ def test_masks_never_repeat(cluster, sites, frames):
     assert (
         len(np.unique(words))
         == len(words)
-        == 3 * sum(values.size for values in add_delta(base.tensors, 0).values())
+        == 6 * sum(values.size for values in add_delta(base.tensors, 0).values())  # all wide
     )
     assert len(update_ids) == 6  # equal content at two sites is not recognizable
 

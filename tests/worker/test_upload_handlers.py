@@ -21,7 +21,10 @@ def stage_chunk(blocks, index, memory_bytes):
         shard=SimpleNamespace(chunks=range(len(layout.chunks))), info=SimpleNamespace(address="a")
     )
     declaration = SimpleNamespace(
-        example_counts=dict.fromkeys(blocks, 1), buffer_only_blocks=(), encoding=None
+        example_counts=dict.fromkeys(blocks, 1),
+        buffer_only_blocks=(),
+        encoding=None,
+        wide_chunks="",
     )
     upload = staging.open_upload(
         SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
@@ -65,7 +68,9 @@ def test_partly_received_chunk_is_progress(received_bytes, failure, failure_coun
     layout = create_federation(BASE_PROBE)[0].layout
     chunk = layout.blocks["trunk"].chunks[0]
     state = mock.Mock(is_upload_obsolete=lambda _: False, shard=mock.Mock(chunks=[chunk.index]))
-    declaration = SimpleNamespace(example_counts={"trunk": 1}, buffer_only_blocks=(), encoding=None)
+    declaration = SimpleNamespace(
+        example_counts={"trunk": 1}, buffer_only_blocks=(), encoding=None, wide_chunks=""
+    )
     grant = SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
     handlers = UploadHandlers(layout, state, Staging(0, 0, None))
     read_header = mock.AsyncMock(return_value=FrameHeader(chunk.index, chunk.size, None))

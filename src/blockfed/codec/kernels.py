@@ -78,6 +78,9 @@ class Codec:
         squared_norm = compute_payload_squared_norm(payload)
         return AppliedStep(values, payload, squared_norm, find_largest_magnitude(values))
 
+    def allocate_sum(self, parent: Values | None, payloads: Sequence[Payload]) -> Values:
+        return np.empty(payloads[0].value_count, np.float32)
+
     def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
         _backend.fold(output, parent, terms, self.encoding)
 
@@ -135,11 +138,18 @@ class _Int4Codec(Codec):
 class _MaskedCodec(Codec):
     """Its `Values` hold the bits of uint32 ring elements, which no float operation may touch."""
 
+    def allocate_sum(self, parent: Values | None, payloads: Sequence[Payload]) -> Values:
+        """A sum is wide only if all of its terms are: a subset's fractions cannot be unmasked."""
+        word_count = min(payload.content.nbytes // 4 for payload in payloads)
+        return np.empty(word_count if parent is None else min(word_count, len(parent)), np.float32)
+
     def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
         """Ignore the weights. Sites apply them, because a server's could isolate one update."""
         for content, _ in terms:
-            total = 0 if parent is None else parent.view(np.uint32)
-            np.add(np.frombuffer(content, np.uint32), total, out=output.view(np.uint32))
+            total = 0 if parent is None else parent[: len(output)].view(np.uint32)
+            np.add(
+                np.frombuffer(content, np.uint32, len(output)), total, out=output.view(np.uint32)
+            )
             parent = output
 
     def compute_squared_norm(self, content: memoryview, value_count: int) -> float:
@@ -276,7 +286,7 @@ def fold_payloads(
     values only, and is the same on every machine. An overflow holds the block at finalization.
     """
     if output is None:
-        output = np.empty(terms[0][0].value_count, np.float32)
+        output = CODECS[terms[0][0].encoding].allocate_sum(parent, [term[0] for term in terms])
     for encoding, run in itertools.groupby(terms, lambda term: term[0].encoding):
         contents = tuple((payload.content, weight) for payload, weight in run)
         CODECS[encoding].fold_terms(output, parent, contents)

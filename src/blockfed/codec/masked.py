@@ -1,7 +1,8 @@
 """Secure aggregation's arithmetic: masked fixed-point values in the ring of 32-bit integers.
 
 A site sends `round(weight * value / scale) + mask`. The sum of such payloads, minus the sum of
-their masks, is the weighted sum of the values. `docs/encodings.md` specifies the format.
+their masks, is the weighted sum of the values. A wide payload appends a masked word for each
+value's fraction of a unit. `docs/encodings.md` specifies the format.
 """
 
 from collections.abc import Iterable
@@ -20,6 +21,7 @@ PRODUCT_ERROR_UNITS = 2**10  # bounds the float32 rounding of all products in on
 MAX_TERM_COUNT = 2**20  # fixed, so that a new site does not change the scale of a pending update
 TAG_VALUE_COUNT = 4
 MAX_STOCHASTIC_UNITS = 8
+FRACTIONS_PER_UNIT = 2**16  # times MAX_SITE_COUNT, it is below MAX_SUM_MAGNITUDE
 
 RingValues = NDArray[np.uint32]
 
@@ -47,29 +49,38 @@ def mask_values(
     weight: float,
     scale: float,
     max_value: float,
+    is_wide: bool = False,
 ) -> tuple[Payload, float]:
     """Return the payload and the squared norm of `values`.
 
     Raises ValueRangeError unless every magnitude is at most `max_value`.
     Two payloads of one `seed` and `chunk_index` reveal the difference of their values.
     """
-    output = _generate_mask(seed, chunk_index, len(values))
-    squared_norm, largest = add_rounded_products(output, values, weight / scale)
+    output = _generate_mask(seed, chunk_index, len(values) * (1 + is_wide))
+    squared_norm, largest = add_rounded_products(output[: len(values)], values, weight / scale)
     if not largest <= np.float32(max_value):
         raise ValueRangeError(f"chunk {chunk_index} has the magnitude {largest}; {max_value=}")
+    if is_wide:
+        fractions = values * np.float32(weight / scale)
+        fractions -= np.rint(fractions)
+        add_rounded_products(output[len(values) :], fractions, FRACTIONS_PER_UNIT)
     return Payload(Encoding.MASKED, len(values), output.data.cast("B")), squared_norm
 
 
-def round_stochastically(units: RingValues, values: NDArray[np.float32], factor: float) -> None:
-    """Correct `units`, from `mask_values`, so that small products are right in expectation.
+def round_stochastically(words: RingValues, values: NDArray[np.float32], factor: float) -> None:
+    """Correct `words`, from `mask_values`, so that small products are right in expectation.
 
     Rounding to the nearest unit errs equally at all sites, and erases what is below half a unit.
+    `words` has a row of units and, if wide, one of fractions, which compensate the corrections.
     """
     products = values * np.float32(factor)
     offsets = np.random.default_rng().random(len(values), np.float32)
     floors = np.floor(products)
     corrections = (floors + (offsets < products - floors) - np.rint(products)).astype(np.int32)
-    units += (corrections * (np.abs(products) < MAX_STOCHASTIC_UNITS)).view(np.uint32)
+    corrections *= np.abs(products) < MAX_STOCHASTIC_UNITS
+    words[0] += corrections.view(np.uint32)
+    if len(words) > 1:
+        words[1] -= (corrections * FRACTIONS_PER_UNIT).view(np.uint32)
 
 
 def add_masks(total: RingValues, seeds: Iterable[bytes], chunk_index: int) -> None:
@@ -85,7 +96,7 @@ def sum_masks(seeds: Iterable[bytes], chunk_index: int, value_count: int) -> Rin
 
 
 def unmask_sum(
-    masked_sum: memoryview, mask_sum: memoryview, scale: float
+    masked_sum: memoryview, mask_sum: memoryview, scale: float, *, is_wide: bool = False
 ) -> NDArray[np.float32] | None:
     """Return the weighted sum of the values, or None if a payload or `mask_sum` is invalid.
 
@@ -94,7 +105,9 @@ def unmask_sum(
     units = np.frombuffer(masked_sum, np.int32) - np.frombuffer(mask_sum, np.int32)
     if max(int(units.max()), -int(units.min())) > MAX_SUM_MAGNITUDE:
         return None
-    weighted_sum: NDArray[np.float32] = np.multiply(units, np.float32(scale), dtype=np.float32)
+    middle = len(units) // 2
+    total = units[:middle] + units[middle:] / FRACTIONS_PER_UNIT if is_wide else units
+    weighted_sum: NDArray[np.float32] = np.multiply(total, np.float32(scale), dtype=np.float32)
     return weighted_sum
 
 

@@ -8,14 +8,14 @@ Parameters and buffers are stored as float32 whatever their dtype; constants kee
 import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.model.codec import Encoding
-from blockfed.model.config import BlockConfig, EncodingConfig
+from blockfed.model.config import MAX_CHUNK_BYTES, BlockConfig, EncodingConfig
 from blockfed.model.dtypes import get_dtype
 from blockfed.model.schema import Schema, SchemaExtension, TensorKind, TensorSchema
 
@@ -61,6 +61,15 @@ class Chunk:
     @property
     def byte_range(self) -> slice:
         return slice(self.offset, self.offset + self.size)
+
+    @property
+    def can_be_wide(self) -> bool:
+        """Whether a masked payload of two words for each value fits a frame."""
+        return 2 * self.size <= MAX_CHUNK_BYTES
+
+    def locate_payload(self, is_wide_file: bool) -> "Chunk":
+        """Return the chunk at its offset in an update's file, which wide payloads double."""
+        return replace(self, offset=2 * self.offset) if is_wide_file else self
 
     def select_encoding(self, parameter_encoding: Encoding) -> Encoding:
         """Buffers are float32, unless they are masked."""

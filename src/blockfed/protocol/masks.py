@@ -7,10 +7,11 @@ from typing import Annotated, NamedTuple
 
 from pydantic import Field, StringConstraints
 
-from blockfed.model.capacity import MAX_RECORD_BYTES
+from blockfed.model.capacity import MAX_CHUNK_COUNT, MAX_RECORD_BYTES
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.model.layout import Layout
 from blockfed.model.record import (
+    OMIT_IF_EMPTY,
     Count,
     Digest,
     Name,
@@ -30,6 +31,21 @@ MAX_CHUNK_INDEX = 1 << 20
 PublicKey = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]  # X25519 or Ed25519
 ChunkIndex = Annotated[Count, Field(le=MAX_CHUNK_INDEX)]
 ValueCount = Annotated[Count, Field(le=MAX_CHUNK_BYTES // 4)]
+# Hexadecimal. Bit N % 4 of digit N // 4, from the left, stands for chunk N.
+ChunkSet = Annotated[
+    str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=MAX_CHUNK_COUNT // 4), OMIT_IF_EMPTY
+]
+
+
+def encode_chunk_set(indexes: Collection[int]) -> str:
+    digits = [0] * (max(indexes, default=-1) // 4 + 1)
+    for index in indexes:
+        digits[index // 4] |= 1 << index % 4
+    return "".join(f"{digit:x}" for digit in digits)
+
+
+def contains_chunk(chunk_set: str, index: int) -> bool:
+    return index // 4 < len(chunk_set) and bool(int(chunk_set[index // 4], 16) >> index % 4 & 1)
 
 
 class SectionId(NamedTuple):

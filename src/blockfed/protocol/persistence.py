@@ -70,6 +70,7 @@ class CopyPersisted(_PersistedCommand):
 
     sources: tuple[PersistedSource, ...]
     encrypt_files: bool
+    has_wide_chunks: bool = False
 
 
 # Served by the coordinator.

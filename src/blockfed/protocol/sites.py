@@ -29,7 +29,7 @@ from blockfed.model.record import (
 )
 from blockfed.model.schema import SchemaExtension
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.masks import Envelope, PublicKey
+from blockfed.protocol.masks import ChunkSet, Envelope, PublicKey
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Frame, Role, Upload
 from blockfed.protocol.signed import SignedRecord
 from blockfed.protocol.witnesses import Attestation, WitnessReport
@@ -82,10 +82,11 @@ class Declaration(Record):
     unchanged_mask: Annotated[
         str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
     ] = ""
-    # Only a masked update has these three. The L2 norms are unweighted, by block.
+    # Only a masked update has these four. The L2 norms are unweighted, by block.
     envelope: Annotated[Envelope | None, OMIT_IF_EMPTY] = None
     norms: Annotated[Norms, OMIT_IF_EMPTY] = {}
     buffer_norms: Annotated[Norms, OMIT_IF_EMPTY] = {}
+    wide_chunks: ChunkSet = ""  # as in `MaskingParameters`
 
 
 class GrantClaims(Record):
@@ -264,6 +265,7 @@ class MaskingParameters(Record):
     weight_capacity: PositiveNumber
     max_delta: PositiveNumber
     max_buffer_value: PositiveNumber
+    wide_chunks: ChunkSet = ""  # those to send with two words for each value; from feature level 3
 
 
 class VersionRequest(WitnessReport):

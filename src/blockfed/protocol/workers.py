@@ -141,6 +141,7 @@ class Fold(ShardCommand):
     parents: LastBatchIds
     members: tuple[FoldMember, ...]
     delegates: Annotated[tuple[WorkerInfo, ...], OMIT_IF_EMPTY] = ()  # those that `members` name
+    has_wide_sums: Annotated[bool, OMIT_IF_EMPTY] = False  # masked, from feature level 3
 
 
 class ReadPartialSums(ShardCommand):

@@ -67,6 +67,7 @@ class DeltaEncoder:
         self.buffer_only_blocks = tuple(sorted(set(buffer_only_blocks)))
         self._precision = precision or layout.schema.encodings.upload
         self.encoding = select_upload_encoding(self._precision)
+        self.has_wide_chunks = False  # only a masked update can
         self._layout = layout
         self._base = base
         self._tensors = tensors

@@ -132,8 +132,9 @@ class DryRun:
         if fault := select_refusal(encoder.faults):
             raise UpdateRefusedError(fault.reason, fault.detail)
         layout, sizes = profile.layout, record.sizes
-        if profile.is_masked:  # the mask's weights and scale would need a server
-            sizes = {index: layout.chunks[index].size for index in sizes}
+        if profile.is_masked:  # the mask's weights, scale and widths would need a server
+            chunks = (layout.chunks[index] for index in sizes)
+            sizes = {chunk.index: chunk.size * (1 + chunk.can_be_wide) for chunk in chunks}
         guard, ledger = EgressGuard(self.directory), self._ledger
         return UpdatePreview(
             policy_digest=guard.check_update(record, is_charged=ledger is not None).digest,

@@ -18,6 +18,7 @@ from blockfed.client.fetch import Profile
 from blockfed.client.version_cache import Version
 from blockfed.codec.kernels import Values, view_values
 from blockfed.codec.masked import (
+    FRACTIONS_PER_UNIT,
     MAX_STOCHASTIC_UNITS,
     SEED_BYTES,
     ValueRangeError,
@@ -30,7 +31,7 @@ from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.masks import EnvelopeHeader, list_masked_sections
+from blockfed.protocol.masks import EnvelopeHeader, contains_chunk, list_masked_sections
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import (
     GET_MASKING_PARAMETERS,
@@ -81,6 +82,7 @@ class UpdateMask:
         self._signing_key = read_signing_key(site_directory)
         self._seed = secrets.token_bytes(SEED_BYTES)
         self.staleness = max(0, parameters.latest_number - base_number)
+        self.wide_chunks = parameters.wide_chunks
         self.max_values = {
             TensorKind.PARAMETER: parameters.max_delta,
             TensorKind.BUFFER: parameters.max_buffer_value,
@@ -108,22 +110,30 @@ class UpdateMask:
             weight=self.compute_weight(example_count),
             scale=self._scales[chunk.kind],
             max_value=self.max_values[chunk.kind],
+            is_wide=contains_chunk(self.wide_chunks, chunk.index),
         )
 
     def round_small_values(
         self, chunk: Chunk, values: Values, example_count: int, masked: Payload
     ) -> list[str]:
-        """Remove the bias from `masked`. Returns the tensors that are wholly below one unit."""
+        """Remove the bias from `masked`. Returns the tensors that are wholly below one step.
+
+        A wide payload needs that too, because one narrow member makes a sum lose its fractions.
+        """
         factor = self.compute_weight(example_count) / self._scales[chunk.kind]
-        units, coarse_tensors = np.frombuffer(masked.content, np.uint32), []
+        words, coarse_tensors = (
+            np.frombuffer(masked.content, np.uint32).reshape(-1, len(values)),
+            [],
+        )
+        step = 1 / FRACTIONS_PER_UNIT if len(words) > 1 else 1  # in units
         for piece in chunk.slices:
             window = values[piece.chunk_range]
             # The rounding errors of a delta of many units are independent among the sites.
             sample = window[:: len(window) // SAMPLE_SIZE + 1]
             is_large = np.abs(sample).max() * factor >= MAX_STOCHASTIC_UNITS
             if (chunk.kind is TensorKind.BUFFER or not is_large) and window.any():
-                round_stochastically(units[piece.chunk_range], window, factor)
-                if np.abs(window).max() * factor < 1:
+                round_stochastically(words[:, piece.chunk_range], window, factor)
+                if np.abs(window).max() * factor < step:
                     coarse_tensors.append(piece.name)
         return coarse_tensors
 
@@ -132,7 +142,7 @@ class UpdateMask:
 
         It covers the parameters, so that an update refused for them can be submitted again.
         """
-        parameters = self._parameters.replace(latest_number=0).model_dump_json()
+        parameters = self._parameters.replace(latest_number=0, wide_chunks="").model_dump_json()
         key = hmac.digest(self._signing_key.private_bytes_raw(), b"blockfed update ID", "sha256")
         message = f"{content_id} {self._policy.min_contributors} {parameters}".encode()
         return hmac.digest(key, message, "sha256").hex()[:32]
@@ -154,7 +164,8 @@ class UpdateMask:
                 layout, weights, declaration.buffer_only_blocks, self._scales
             ),
         )
-        return declaration.replace(envelope=build_envelope(header, self._seed, self._signing_key))
+        envelope = build_envelope(header, self._seed, self._signing_key)
+        return declaration.replace(envelope=envelope, wide_chunks=self.wide_chunks)
 
 
 class MaskingEncoder(DeltaEncoder):
@@ -173,6 +184,7 @@ class MaskingEncoder(DeltaEncoder):
             layout, base, tensors, example_counts, buffer_only_blocks, Encoding.FLOAT32
         )
         self.encoding = Encoding.MASKED
+        self.has_wide_chunks = bool(mask.wide_chunks)
         self._mask = mask
         self._squared_norms: dict[int, float] = {}  # by chunk index
         for name, count in self.example_counts.items():

@@ -106,7 +106,7 @@ class OutboxEntry:
 
     def estimate_size(self, layout: Layout, precision: Encoding = Encoding.FLOAT32) -> int:
         """Return the bytes of the payloads, as they are or in a lower `precision`."""
-        if not self.matches_layout(layout):
+        if self.declaration.envelope or not self.matches_layout(layout):
             return sum(self.record.sizes.values())
         limits = {i: layout.chunks[i].get_payload_size(precision) for i in self.record.checksums}
         return sum(min(self.record.sizes.get(i, limit), limit) for i, limit in limits.items())
@@ -116,8 +116,9 @@ class OutboxEntry:
         content = np.empty(
             self.record.sizes.get(chunk.index, chunk.max_upload_bytes), np.uint8
         ).data
+        location = chunk.locate_payload(bool(self.declaration.wide_chunks))
         try:
-            checksum, state = chunk_io.read_chunk(self.file, chunk, content), "corrupt"
+            checksum, state = chunk_io.read_chunk(self.file, location, content), "corrupt"
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
@@ -166,7 +167,8 @@ class Outbox:
                 return
             if chunk.kind is TensorKind.PARAMETER and is_compressed:
                 payload = compress_payload(payload, is_legacy=trained_counts is None)
-            checksums[index] = chunk_io.write_chunk(file, chunk, payload.content)
+            location = chunk.locate_payload(encoder.has_wide_chunks)
+            checksums[index] = chunk_io.write_chunk(file, location, payload.content)
             sizes[index], encodings[index] = len(payload.content), payload.encoding
 
         is_large = sum(chunk.size for chunk in encoder.chunks) >= MIN_BACKGROUND_SYNC_BYTES

@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
-from blockfed.protocol.sites import POLL_SECONDS, UpdateState
+from blockfed.protocol.masks import contains_chunk
+from blockfed.protocol.sites import POLL_SECONDS, Declaration, UpdateState
 from blockfed.protocol.workers import WorkerReport
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.uploads import PendingUpload
@@ -33,6 +34,7 @@ class _Demand(NamedTuple):
     """What an upload needs. It is cached, because every admission visits every upload."""
 
     size: NDArray[np.int64]  # in the declared encoding
+    fraction_size: NDArray[np.int64]  # the part of `size` that wide masked chunks add
     exceeds_memory: bool
     bytes_per_second: float | None
     seconds: float  # of the transfer at that rate
@@ -79,6 +81,9 @@ class Admission:
         for group in {upload.group for upload in admitted if upload.group}:
             blocks = {block for u in group.members for block in u.declaration.example_counts}
             free_memory -= sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
+            free_memory -= np.max(
+                [self._demands[u].fraction_size for u in admitted if u.group is group], axis=0
+            )
         for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
             if upload.completion and upload.summed_fraction == 1:
                 continue
@@ -186,6 +191,8 @@ class Admission:
             np.sum([self._get_block_size(block, encoding) for block in blocks], axis=0)
             for encoding in (upload.declaration.encoding or schema_encoding, schema_encoding)
         )
+        fraction_size = self._compute_fraction_size(upload.declaration)
+        size += fraction_size
         exceeds_memory = bool((size > self._memory_budget).any())
         rate = upload.bytes_per_second  # in the schema's encoding
         seconds = int(schema_size.sum()) / rate if rate else 0
@@ -198,7 +205,17 @@ class Admission:
             declared_second,
             upload.declaration.update_id,  # sites that declare back to back may share one link
         )
-        return _Demand(size, exceeds_memory, rate, seconds, declared_second, priority)
+        return _Demand(
+            size, fraction_size, exceeds_memory, rate, seconds, declared_second, priority
+        )
+
+    def _compute_fraction_size(self, declaration: Declaration) -> NDArray[np.int64]:
+        size = np.zeros_like(self._memory_budget)
+        for block in declaration.example_counts if declaration.wide_chunks else ():
+            for chunk in self._layout.blocks[block].trainable_chunks:
+                if contains_chunk(declaration.wide_chunks, chunk.index):
+                    size[self._owners[chunk.index]] += chunk.size
+        return size
 
     def _get_block_size(self, block: str, encoding: Encoding) -> NDArray[np.int64]:
         if (size := self._block_sizes.get((block, encoding))) is None:

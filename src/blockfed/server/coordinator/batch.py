@@ -24,6 +24,7 @@ from blockfed.server.coordinator.prepare import prepare_uploads
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.uploads import Member, PendingUpload, PreparedUpload
 from blockfed.server.coordinator.voiding import refuse_early_outliers
+from blockfed.server.coordinator.wide_chunks import WIDE_FEATURE_LEVEL
 
 logger = logging.getLogger(__name__)
 
@@ -234,6 +235,7 @@ async def _fold_batch(
     members: Sequence[Member],
 ) -> None:
     workers = assignment.placement.workers
+    feature_level = context.state_store.state.feature_level
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Fold:
         own_members = tuple(member.build_term(worker_index) for member in members)
@@ -246,6 +248,7 @@ async def _fold_batch(
             parents=context.state_store.round.heads,
             members=own_members,
             delegates=tuple(other for other in workers if other.worker_id in delegate_ids),
+            has_wide_sums=context.masks is not None and feature_level >= WIDE_FEATURE_LEVEL,
         )
 
     await context.send_commands(

@@ -22,6 +22,7 @@ from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerR
 from blockfed.server.coordinator.admission import Admission
 from blockfed.server.coordinator.balance import Balancer
 from blockfed.server.coordinator.lease_writer import LeaseWriter
+from blockfed.server.coordinator.masking_hints import MaskingHints
 from blockfed.server.coordinator.observations import ObservationTable
 from blockfed.server.coordinator.persisted import HolderIds, PersistedTable
 from blockfed.server.coordinator.placement import Placement
@@ -79,6 +80,7 @@ class LeaderContext:
         self.masks = (
             MaskClient(network, federation.mask_nodes) if federation.secure_aggregation else None
         )
+        self.masking_hints = MaskingHints(state_store)
         self.leadership = leadership
         self.state_store = state_store
         self.persisted = persisted

@@ -68,6 +68,7 @@ async def restore_copies(
             persisted_id=update.persisted_id,
             sources=build_sources(update, inventory, indexes, stamp),
             encrypt_files=context.state_store.state.feature_level >= 2,
+            has_wide_chunks=bool(update.declaration.wide_chunks),
         )
         try:
             reply = await context.network.call(

@@ -42,7 +42,7 @@ def check_masking(
     is_masked, envelope = declaration.encoding is Encoding.MASKED, declaration.envelope
     if config is None:
         detail = "the update is masked, but the federation has no secure aggregation"
-        is_plaintext = not is_masked and envelope is None
+        is_plaintext = not is_masked and envelope is None and not declaration.wide_chunks
         return None if is_plaintext else build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
     if not is_masked or envelope is None:
         detail = (

@@ -17,6 +17,7 @@ from blockfed.protocol.masks import (
     PrepareMasks,
     SealRequest,
     SectionId,
+    contains_chunk,
 )
 from blockfed.protocol.rpc import Address, Empty
 from blockfed.protocol.sites import Refusal, build_refusal
@@ -144,10 +145,14 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
         envelopes = {e.digest: e for e in expected if e and e.digest not in sent_digests}
         if not envelopes or open_round.is_sealed:
             continue
+        wide_chunks = context.masking_hints.wide_chunks
         request = PrepareMasks(
             envelopes=tuple(envelopes.values()),
             round_number=open_round.number,
-            value_counts=tuple(chunk.value_count for chunk in context.layout.chunks),
+            value_counts=tuple(
+                chunk.value_count * (1 + contains_chunk(wide_chunks, chunk.index))
+                for chunk in context.layout.chunks
+            ),
         )
         with contextlib.suppress(RequestError):
             await context.network.call(node, PREPARE_MASKS, request, compute_timeout(request))

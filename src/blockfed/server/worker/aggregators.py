@@ -1,13 +1,13 @@
 """All that differs at a worker between sums of plaintext and of masked updates."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
 
 from blockfed.aggregation.value_range import describe_range_fault, raise_zero_variances
 from blockfed.codec.kernels import Values, find_largest_magnitude, view_bytes
-from blockfed.codec.masked import unmask_sum
+from blockfed.codec.masked import FRACTIONS_PER_UNIT, unmask_sum
 from blockfed.concurrency import run_all
 from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.codec import Encoding
@@ -32,7 +32,9 @@ SumDecoder = Callable[[Chunk, Values, float], Values | None]
 class Aggregator(Protocol):
     sum_encoding: Encoding  # of accumulators, partial sums and compacted chunks
 
-    async def load_decoder(self, command: Finalize, chunks: Iterable[Chunk]) -> SumDecoder: ...
+    async def load_decoder(
+        self, command: Finalize, accumulators: Mapping[int, Values]
+    ) -> SumDecoder: ...
 
 
 def create_aggregator(federation: Federation, network: Network) -> Aggregator:
@@ -46,7 +48,9 @@ def create_aggregator(federation: Federation, network: Network) -> Aggregator:
 class FloatAggregator:
     sum_encoding = Encoding.FLOAT32
 
-    async def load_decoder(self, command: Finalize, chunks: Iterable[Chunk]) -> SumDecoder:
+    async def load_decoder(
+        self, command: Finalize, accumulators: Mapping[int, Values]
+    ) -> SumDecoder:
         return lambda _chunk, accumulator, _total_weight: accumulator
 
 
@@ -58,18 +62,20 @@ class MaskedAggregator:
         self._client = client
         self._timeout = timeout
 
-    async def load_decoder(self, command: Finalize, chunks: Iterable[Chunk]) -> SumDecoder:
-        """Download the mask sums of `chunks`, each from the node that has prepared it."""
+    async def load_decoder(
+        self, command: Finalize, accumulators: Mapping[int, Values]
+    ) -> SumDecoder:
+        """Download the mask sum of each chunk index, from the node that has prepared it."""
         if (unmasking := command.unmasking) is None:
             return lambda *_: None  # the round is not sealed, so no block advances
         mask_sums: dict[int, memoryview] = {}
-        chunks_by_nodes = defaultdict(list)
-        for chunk in chunks:
-            chunks_by_nodes[tuple(list_mask_nodes(self._client.nodes, chunk.index))].append(chunk)
+        counts_by_nodes: dict[tuple[Address, ...], dict[int, int]] = defaultdict(dict)
+        for index, words in accumulators.items():
+            counts_by_nodes[tuple(list_mask_nodes(self._client.nodes, index))][index] = len(words)
         download = partial(self._download_sums, unmasking.round_number, mask_sums)
         await run_all(
-            self._client.try_nodes(nodes, partial(download, node_chunks))
-            for nodes, node_chunks in chunks_by_nodes.items()
+            self._client.try_nodes(nodes, partial(download, word_counts))
+            for nodes, word_counts in counts_by_nodes.items()
         )
         return lambda chunk, accumulator, total_weight: self._decode_sum(
             chunk,
@@ -80,9 +86,13 @@ class MaskedAggregator:
         )
 
     async def _download_sums(
-        self, round_number: int, output: dict[int, memoryview], chunks: list[Chunk], node: Address
+        self,
+        round_number: int,
+        output: dict[int, memoryview],
+        word_counts: dict[int, int],
+        node: Address,
     ) -> None:
-        counts = {chunk.index: chunk.value_count for chunk in chunks if chunk.index not in output}
+        counts = {index: count for index, count in word_counts.items() if index not in output}
         request = ReadMaskSums(round_number=round_number, value_counts=counts)
         network = self._client.network
         async with network.download(node, READ_MASK_SUMS, request, self._timeout) as frames:
@@ -97,7 +107,8 @@ class MaskedAggregator:
         self, chunk: Chunk, masked: Values, total_weight: float, mask_sum: memoryview, scale: float
     ) -> Values | None:
         """Apply to the mean the bounds that no server can check in a masked update."""
-        values = unmask_sum(view_bytes(masked), mask_sum, scale)
+        is_wide = len(masked) > chunk.value_count
+        values = unmask_sum(view_bytes(masked), mask_sum, scale, is_wide=is_wide)
         is_buffer = chunk.kind is TensorKind.BUFFER
         max_value = self._config.max_buffer_value if is_buffer else self._config.max_delta
         limit = ROUNDING_FACTOR * max_value * total_weight + MAX_SITE_COUNT * scale
@@ -106,5 +117,5 @@ class MaskedAggregator:
         if is_buffer and describe_range_fault(chunk, view_bytes(values / total_weight), 0):
             return None
         if is_buffer:
-            raise_zero_variances(chunk, values, scale)
+            raise_zero_variances(chunk, values, scale / FRACTIONS_PER_UNIT if is_wide else scale)
         return values

@@ -57,15 +57,18 @@ class Finalizer:
         payloads = await self._cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
-        decode_sum = await aggregator.load_decoder(
-            command, [chunk for chunk in chunks if chunk.index not in results]
-        )
+        accumulators = {
+            chunk.index: self._accumulators.get_values(chunk, command.heads[chunk.block])
+            for chunk in chunks
+            if chunk.index not in results
+        }
+        decode_sum = await aggregator.load_decoder(command, accumulators)
         new_chunks = {}
         squared_step_norms: dict[str, float] = defaultdict(float)
         non_finite_blocks, undecodable_blocks = set(), set()
         for chunk in chunks:
             if chunk.index not in results:
-                accumulator = self._accumulators.get_values(chunk, command.heads[chunk.block])
+                accumulator = accumulators[chunk.index]
                 total_weight = _select_weights(command, chunk)[chunk.block]
                 if (weighted_sum := decode_sum(chunk, accumulator, total_weight)) is None:
                     undecodable_blocks.add(chunk.block)

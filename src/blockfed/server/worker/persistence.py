@@ -2,7 +2,8 @@
 
 Each stream writes one file, `EPOCH-SEQUENCE-RANDOM`: the chunks at their offsets in the layout,
 then a footer. The footer follows the initial model, or the last extension that the file has a chunk
-of. The processes of a machine share the directory, and read each other's files.
+of. Wide masked chunks double all offsets of a file. The processes of a machine share the directory,
+and read each other's files.
 """
 
 import asyncio
@@ -55,6 +56,7 @@ class _Footer(Record):
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
     encodings: Annotated[dict[int, Encoding], OMIT_IF_EMPTY] = {}  # likewise
     nonce: Annotated[str, OMIT_IF_EMPTY] = ""  # empty: the payloads are not encrypted
+    is_wide: Annotated[bool, OMIT_IF_EMPTY] = False
 
     def apply_cipher(self, secret: str, index: int, content: memoryview) -> memoryview:
         """Encrypt or decrypt chunk `index`, with a key for this file alone."""
@@ -114,12 +116,19 @@ class PersistedChunks:
         return len(files)
 
     async def write_frames(
-        self, persisted_id: SequenceId, frames: AsyncIterator[Frame], *, encrypt: bool
+        self,
+        persisted_id: SequenceId,
+        frames: AsyncIterator[Frame],
+        *,
+        encrypt: bool,
+        is_wide: bool = False,
     ) -> AsyncGenerator[Frame, None]:
         """Write and yield each frame. The file is durable once the iteration ends."""
         name = "{}-{}-{}".format(*persisted_id, secrets.token_hex(8))
         names, write_counts = self._file_names[persisted_id], self._write_counts[persisted_id]
-        footer = _Footer(checksums={}, nonce=secrets.token_hex(16) if encrypt else "")
+        footer = _Footer(
+            checksums={}, nonce=secrets.token_hex(16) if encrypt else "", is_wide=is_wide
+        )
         file: ChunkFile | None = None
         unsynced_bytes = 0
         try:
@@ -225,13 +234,15 @@ class PersistedChunks:
             file = ChunkFile(os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600))
             self._has_files = True  # in this thread, which outlives a cancelled stream
         content = footer.apply_cipher(self._get_secret(), frame.index, frame.payload)
-        file.write_chunk(self._layout.chunks[frame.index], content)
+        file.write_chunk(self._layout.chunks[frame.index].locate_payload(footer.is_wide), content)
         return file
 
     def _finish_file(self, file: ChunkFile, footer: _Footer) -> None:
         content = footer.encode()
         last_chunk = self._layout.chunks[max(footer.checksums)]
         offset = min(o for o in self._list_footer_offsets() if o > last_chunk.offset)
+        if footer.is_wide:
+            offset = 2 * self._layout.size
         if os.pwrite(file.descriptor, content, offset) < len(content):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         os.fsync(file.descriptor)
@@ -242,7 +253,8 @@ class PersistedChunks:
         """A file without a footer is incomplete."""
         locations: _Locations = {}
         paths = map(self._directory.joinpath, names)
-        for path, offset in itertools.product(paths, self._list_footer_offsets()):
+        offsets = [*self._list_footer_offsets(), 2 * self._layout.size]
+        for path, offset in itertools.product(paths, offsets):
             with contextlib.suppress(OSError, ValidationError), path.open("rb") as file:
                 file.seek(offset)
                 if file.read(len(FOOTER_PREFIX)) == FOOTER_PREFIX:
@@ -257,7 +269,8 @@ class PersistedChunks:
     def _read_chunk(self, index: int, path: Path, footer: _Footer) -> memoryview | None:
         try:
             file = ChunkFile(os.open(path, os.O_RDONLY))
-            content = file.read_upload(self._layout.chunks[index], footer.sizes.get(index))
+            chunk = self._layout.chunks[index].locate_payload(footer.is_wide)
+            content = file.read_upload(chunk, footer.sizes.get(index))
         except OSError as error:
             logger.warning("cannot read %s: %s", path, error)
             return None

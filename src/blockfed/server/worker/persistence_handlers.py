@@ -48,7 +48,10 @@ class PersistenceHandlers:
                 yield Frame(chunk.index, await frames.read_payload(), header.encoding)
 
         written_frames = self._persisted.write_frames(
-            grant.upload_id, read_frames(), encrypt=grant.claims.encrypt_files
+            grant.upload_id,
+            read_frames(),
+            encrypt=grant.claims.encrypt_files,
+            is_wide=bool(grant.declaration.wide_chunks),
         )
         async with contextlib.aclosing(written_frames):
             if shard and self._state.mirror:
@@ -104,7 +107,10 @@ class PersistenceHandlers:
 
         async with contextlib.aclosing(read_frames()) as frames:
             async for _frame in self._persisted.write_frames(
-                command.persisted_id, frames, encrypt=command.encrypt_files
+                command.persisted_id,
+                frames,
+                encrypt=command.encrypt_files,
+                is_wide=command.has_wide_chunks,
             ):
                 pass
         return ChunkIndexes(chunk_indexes=tuple(sorted(copied_indexes)))

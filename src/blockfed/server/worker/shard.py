@@ -151,7 +151,8 @@ class Shard:
             if terms:
                 values = fold_payloads(values, terms)
             elif values is None:  # every chunk of a block has an accumulator at the block's head
-                values = np.zeros(chunk.value_count, np.float32)
+                is_wide = command.has_wide_sums and chunk.can_be_wide  # or it would narrow the sum
+                values = np.zeros(chunk.value_count * (1 + is_wide), np.float32)
             self._accumulators.store_values(chunk.index, command.stamp, values)
             yield Frame(chunk.index, view_bytes(values))
             await asyncio.sleep(0)

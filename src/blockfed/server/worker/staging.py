@@ -23,15 +23,18 @@ from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
 
 
-def check_encoding(chunk: Chunk, declared: Encoding | None, header: FrameHeader) -> Encoding:
+def check_encoding(
+    chunk: Chunk, declared: Encoding | None, header: FrameHeader, *, is_wide: bool = False
+) -> Encoding:
     """Return the frame's encoding: the declared one, or an exact one that takes no more bytes."""
     expected = chunk.select_encoding(declared or chunk.upload_encoding)
-    expected_size = expected.get_payload_size(chunk.value_count)
+    word_count = chunk.value_count * (1 + is_wide)
+    expected_size = expected.get_payload_size(word_count)
     encoding = header.encoding or chunk.infer_legacy_encoding(declared, header.size)
     is_exact = encoding.is_exact and chunk.select_encoding(encoding) is encoding
     is_substitute = is_exact and header.size <= expected_size and expected is not Encoding.MASKED
     is_permitted = encoding is expected or is_substitute
-    if is_permitted and encoding.is_payload_size(header.size, chunk.value_count):
+    if is_permitted and encoding.is_payload_size(header.size, word_count):
         return encoding
     detail = (
         f"chunk {chunk.index} has {header.size} bytes; expected {expected_size} "
@@ -78,7 +81,10 @@ class StagedUpload:
         """Runs in a thread, because even the creation of a file can block on a slow disk."""
         with self._spill_file_lock:
             self.spill_file = self.spill_file or ChunkFile.create_anonymous(directory)
-        self.spill_file.write_chunk(chunk, payload)
+        self.spill_file.write_chunk(self.locate_chunk(chunk), payload)
+
+    def locate_chunk(self, chunk: Chunk) -> Chunk:
+        return chunk.locate_payload(bool(self.grant.declaration.wide_chunks))
 
     def release_spill_file(self) -> None:
         """Free the disk space once sums have replaced every spilled chunk."""
@@ -245,7 +251,7 @@ class Staging:
         if staged.content is not None:
             return Payload(staged.encoding, chunk.value_count, staged.content)
         if upload and upload.spill_file:
-            read = partial(upload.spill_file.read_upload, chunk, staged.size)
+            read = partial(upload.spill_file.read_upload, upload.locate_chunk(chunk), staged.size)
             with contextlib.suppress(OSError):
                 content = await self._disk.run_access(read, staged.size)
                 if compute_chunk_checksum(chunk.index, content) == staged.checksum:

@@ -4,6 +4,7 @@ from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.rpc import Empty, FrameHeader, FrameReader, Peer
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
@@ -104,5 +105,6 @@ class UploadHandlers:
         elif chunk.kind is TensorKind.CONSTANT:
             detail = f"chunk {chunk.index} holds constants, which are never uploaded"
         else:
-            return chunk, check_encoding(chunk, grant.declaration.encoding, header)
+            is_wide = contains_chunk(grant.declaration.wide_chunks, chunk.index)
+            return chunk, check_encoding(chunk, grant.declaration.encoding, header, is_wide=is_wide)
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
