@@ -12,6 +12,3 @@ broadcast of `parameter.data`.
 
 **Tests.** `test_process_group_that_appears_inside_the_loop_is_refused` and
 `test_loop_on_one_rank_raises_unless_the_program_broadcasts` in `tests/torch_adapter/test_data_parallel.py`.
-
-**Still open.** Under FSDP2, the last gather gives up on a rank that is 30 s late. Without that timeout, an exception on
-one rank would hang the job, and a generator cannot tell `break` from an exception. No fix was built.

@@ -1,17 +1,21 @@
 """`join_federation` under `DistributedDataParallel`, on two CPU ranks."""
 
+import logging
 import os
+import re
 import time
 from datetime import timedelta
 
 import pytest
 import torch
+from safetensors.torch import load_file
 from torch import distributed, nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
 from blockfed import ConfigurationError, Operator
-from blockfed.torch import host_copy, join_federation, rendezvous
+from blockfed.torch import exit_barrier, join_federation, rendezvous
+from tests.support import wait_until
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 
 
@@ -96,25 +100,53 @@ def test_process_group_that_appears_inside_the_loop_is_refused(federation, tmp_p
     ).ledger.updates
 
 
-def leave_loop_late(rank, directory, site_directory):
-    host_copy.INTERRUPTION_TIMEOUT = timedelta(seconds=1)
+def leave_sharded_loop(rank, directory, site_directory, delay_second_rank):
+    exit_barrier.MIN_WAIT_SECONDS = 5
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
     model = fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     next(loop)
-    train_step(model, rank)
-    store = distributed.FileStore(f"{directory}/exit", 2)
+    train_step(model, -rank)  # one element of each shard
     if rank == 1:
-        store.wait(["has_left"])
+        delay_second_rank(model, directory)
+    else:
+        logging.getLogger("blockfed").addHandler(logging.FileHandler(directory / "log"))
     loop.close()
-    store.set("has_left", "")
-    os._exit(0)  # the process group is broken
+    os._exit(0)  # the process group may be broken
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the last gather has a timeout")
+def wait_beyond_first_timeout(model, directory):
+    log = directory / "log"
+    wait_until(lambda: log.exists() and re.search("waiting|not saved", log.read_text()), TIMEOUT)
+
+
+def start_unmatched_step(model, directory):
+    with pytest.raises(RuntimeError):
+        train_step(model, 0)
+
+
 def test_sharded_private_block_is_saved_if_a_rank_leaves_late(federation, tmp_path):
     site_directory = federation.enroll_site()
+    arguments = tmp_path, site_directory, wait_beyond_first_timeout
 
-    torch.multiprocessing.spawn(leave_loop_late, (tmp_path, site_directory), nprocs=2)
+    torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
+
+    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [0.5] * 2
+
+
+def test_rank_that_is_blocked_in_a_collective_does_not_hang_the_exit(federation, tmp_path):
+    arguments = tmp_path, federation.enroll_site(), start_unmatched_step
+
+    torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
+
+    assert "rank 1 waits in a collective" in (tmp_path / "log").read_text()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a blocked rank sends no shard")
+def test_sharded_private_block_is_saved_if_only_one_rank_leaves(federation, tmp_path):
+    site_directory = federation.enroll_site()
+    arguments = tmp_path, site_directory, start_unmatched_step
+
+    torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
 
     assert (site_directory / "private.safetensors").exists()

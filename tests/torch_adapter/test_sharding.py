@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
-from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -16,7 +15,12 @@ from torch.distributed.fsdp import fully_shard
 from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch import AmbiguousTrainingError, join_federation, sharding, write_initial_model
+from blockfed.torch import (
+    AmbiguousTrainingError,
+    exit_barrier,
+    join_federation,
+    write_initial_model,
+)
 from tests.torch_adapter.models import SHARED_BLOCKS, MultimodalModel, make_inputs, train_model
 from tests.torch_adapter.test_federation import (
     COUNTS,
@@ -79,7 +83,7 @@ def run_rank(rank, directory, site_directory):
         break
     torch.save(states, directory / f"{rank}.pt")
 
-    sharding.INTERRUPTION_TIMEOUT = timedelta(seconds=5)
+    exit_barrier.MIN_WAIT_SECONDS = 5
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     training_round = next(loop)
     if rank == 1:

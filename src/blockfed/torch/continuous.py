@@ -211,6 +211,7 @@ class ContinuousSite:
             self._resources.callback(termination.defer_exit()(self._merger.save_snapshot))
             self._resources.callback(session.save_after_interruption)
 
+        self._resources.callback(self._ranks.close)
         self._resources.callback(setattr, self, "_is_ready", False)
         self._resources.callback(setattr, self, "_holds_whole_version", False)
         self._ranks.wait_on_owner(connect_to_cluster)

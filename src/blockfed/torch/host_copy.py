@@ -10,14 +10,13 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.utils.weak import WeakTensorKeyDictionary
 
+from blockfed.torch.exit_barrier import ExitBarrier
 from blockfed.torch.naming import is_sharded_tensor
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.weight_copies import TensorWriter
 
 # The other ranks wait for rank 0 while it waits for a round, far beyond a default group's timeout.
 GROUP_TIMEOUT = timedelta(days=365)
-# After an exception on some ranks, the others never arrive.
-INTERRUPTION_TIMEOUT = timedelta(seconds=30)
 
 logger = logging.getLogger(__name__)
 
@@ -30,15 +29,13 @@ class HostCopy:
     def __init__(self, model: nn.Module) -> None:
         self.group = distributed.new_group(backend="gloo", timeout=GROUP_TIMEOUT)
         self._is_owner = distributed.get_rank() == 0
-        self._interruption_group = distributed.new_group(
-            backend="gloo", timeout=INTERRUPTION_TIMEOUT
-        )
         self.module: nn.Module = object.__new__(type(model))
         self._model = model
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
         discover_optimizers()
         self.gather_tensors()
+        self.exit_barrier = ExitBarrier()
 
     def gather_tensors(self) -> None:
         """Copy the model's structure and values to `module`, one tensor at a time."""
@@ -60,7 +57,7 @@ class HostCopy:
         if sys.is_finalizing() or not distributed.is_initialized():
             return
         try:
-            distributed.barrier(self._interruption_group)
+            self.exit_barrier.wait_for_ranks()
             self.gather_tensors()
         except RuntimeError as error:
             logger.error("the training since the last update or merge was not saved: %s", error)

@@ -47,6 +47,10 @@ class RankGroup:
                 use_local_synchronization=True,
             )
 
+    def close(self) -> None:
+        if self._host_copy:
+            self._host_copy.exit_barrier.close()
+
     def run_on_owner(self, function: Callable[[], Result]) -> Result:
         """Return the owner's result on every rank, or raise its error on every rank."""
         if self._group is None:

@@ -40,6 +40,7 @@ def run_sharded_rounds(
 
     # Rank 0's own loop saves its state, but every rank must survive SIGTERM until it is gathered.
     with (
+        contextlib.closing(ranks),
         termination.watch_loop(lambda: None),
         contextlib.closing(run_rounds(ranks.module)) as rounds,
     ):

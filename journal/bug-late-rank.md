@@ -1,0 +1,20 @@
+# FSDP2 lost private training if a rank left the loop late
+
+**Found by** an independent test of the site, by a model. Rank 1 left 35 s after rank 0, and no `private.safetensors` was written.
+
+**Cause.** The last gather followed a barrier with a timeout of 30 s. Without one, an exception on a single rank would hang
+the job, and a generator cannot tell `break` from an exception.
+
+**Fix.** The difference is observable on the other rank: one that will never leave has started a collective that the departed
+rank has not. Once a rank has left, a thread on each rank reports its groups' sequence numbers every second. After 30 s, the
+wait continues only while no rank is blocked and SIGTERM has not arrived, for up to 30 minutes. That bounds a wait by other
+means, as for a file. All ranks decide from the same `all_gather`, which also fails at once if one has died.
+
+**Rejected by reasoning.** A file for each rank's shards needs a shared file system, and does not cover the shared blocks of the
+continuous loop. Polling an asynchronous barrier leaves a collective pending in a Gloo thread at the exit.
+
+**Tests.** `test_sharded_private_block_is_saved_if_a_rank_leaves_late` and the next one in
+`tests/torch_adapter/test_data_parallel.py`. The first used to make rank 1 wait until rank 0 had exited, which no gather can
+survive. Rank 1 now waits until the first timeout has passed, and the test also compares both shards' values.
+
+**Still open.** If only some ranks leave, the others are inside a step, and their shards are not saved.
