@@ -11,8 +11,14 @@ rejected by reasoning: data also gives rank 1, in one step on one example or beh
 
 **Tests.** `tests/torch_adapter/test_unobserved_inputs.py`, with 24 correct programs that must not raise.
 
-**Still open.** A patterned placeholder under SGD, 16-bit weights, and the other limits in `docs/pytorch.md`. The opposite
-error, a refusal of a zero side input under TorchScript, needs the data flow; no fix was built.
+**TorchScript.** A hook does see the outermost call's arguments, and the module's graph shows where they go. `ScriptFlow`
+raises if only fixed arguments reach a modality's blocks, which covers any placeholder and optimizer. It also names the
+entry layers that read data, so a zero side input no longer raises. That exposed an error in compiled code: beside a
+zero side input, a blank image was declared, because the untrained entry layer did not look fixed. Only trained ones decide now.
+
+**Still open.** A patterned placeholder under SGD in a compiled function, and the other limits in `docs/pytorch.md`. No call is
+visible there, and values cannot decide: with the fixed input x, SGD changes a linear layer's weight by `g x^T` and its
+bias by `g`. One step on the single real example x gives the same values and the same gradients, for every x and g.
 
 **Regression.** A later independent test, by a model, found that images with a constant border raised: only the first 256
 columns were read. A hit is now confirmed on all columns. Test: `test_constant_border_is_no_blank_image`.

@@ -36,8 +36,10 @@ class Encoder(nn.Module):
         return self.output((self.image(images) + self.side(side_inputs)).tanh())
 
 
-def declare_blocks(create_inputs, optimizer_type, step_count=10, is_compiled=False):
-    model = Encoder(create_inputs()[0].shape[1])
+def declare_blocks(
+    create_inputs, optimizer_type, step_count=10, is_compiled=False, model_type=Encoder
+):
+    model = model_type(create_inputs()[0].shape[1])
     model = model if is_compiled else torch.jit.script(model)
     base = copy_state(model)
     headers = {name: TensorHeader(dtype="F32", shape=tuple(x.shape)) for name, x in base.items()}
@@ -95,17 +97,53 @@ def test_constant_border_is_no_blank_image(optimizer_type, is_blank):
         assert declare_blocks(create_inputs, optimizer_type) == {"encoder": 1}
 
 
-@pytest.mark.xfail(strict=True, reason="data can give a change of rank 1 too")
-def test_patterned_placeholder_raises_under_sgd():
+RANK_ONE = pytest.mark.xfail(strict=True, reason="data can give the same change of rank 1")
+
+
+@pytest.mark.parametrize("is_compiled", [False, pytest.param(True, marks=RANK_ONE)])
+def test_patterned_placeholder_raises_under_sgd(is_compiled):
     inputs = torch.randn(2, 1, WIDTH).expand(2, 8, WIDTH)
 
     with pytest.raises(AmbiguousTrainingError):
-        declare_blocks(inputs.unbind, torch.optim.SGD)
+        declare_blocks(inputs.unbind, torch.optim.SGD, is_compiled=is_compiled)
 
 
-@pytest.mark.xfail(raises=AmbiguousTrainingError, strict=True, reason="the data flow is unknown")
-def test_data_is_declared_beside_a_zero_side_input():
+@pytest.mark.parametrize("optimizer_type", OPTIMIZERS)
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_data_is_declared_beside_a_zero_side_input(optimizer_type, is_compiled, order):
     def create_inputs():
-        return torch.randn(8, WIDTH), torch.zeros(8, WIDTH)
+        return [torch.randn(8, WIDTH), torch.zeros(8, WIDTH)][::order]
 
-    assert declare_blocks(create_inputs, torch.optim.AdamW) == {"encoder": 1}
+    assert declare_blocks(create_inputs, optimizer_type, is_compiled=is_compiled) == {"encoder": 1}
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_blank_image_raises_beside_a_zero_side_input(is_compiled, order):
+    inputs = [torch.full((8, WIDTH), -2.1), torch.zeros(8, WIDTH)][::order]
+
+    with pytest.raises(AmbiguousTrainingError, match="the same input"):
+        declare_blocks(lambda: inputs, torch.optim.AdamW, is_compiled=is_compiled)
+
+
+class IndirectEncoder(Encoder):
+    """Its images reach their layer through a list, a branch and a write to a view."""
+
+    def forward(self, images, side_inputs):
+        rows = []
+        for index in range(images.size(0)):
+            rows.append(images[index] if self.training else -images[index])
+        padded = torch.zeros(images.size(0), images.size(1))
+        padded[:, 1:] = torch.stack(rows)[:, 1:]
+        return self.output((self.image(padded) + self.side(side_inputs)).tanh())
+
+
+@pytest.mark.parametrize("side_value", [0, 1])
+def test_data_is_followed_through_mutations_in_torchscript(side_value):
+    def create_inputs():
+        return torch.randn(8, WIDTH), torch.full((8, WIDTH), float(side_value))
+
+    counts = declare_blocks(create_inputs, torch.optim.SGD, model_type=IndirectEncoder)
+
+    assert counts == {"encoder": 1}

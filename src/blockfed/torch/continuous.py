@@ -218,6 +218,7 @@ class ContinuousSite:
         paths = self._ranks.run_on_owner(lambda: frozen_paths)
         self._resources.enter_context(freeze_layers(self._model, paths))
         blocks = self._ranks.run_on_owner(lambda: parameter_blocks)
+        self._ranks.observe_inputs(blocks, lambda: self._merger._session.selector)
         self._resources.enter_context(mask_steps(self._model, blocks, lambda: self.limited_blocks))
         self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
         self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())

@@ -14,7 +14,7 @@ from blockfed.site.block_changes import BlockChange
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.evidence import MIN_STEPS_WITHOUT_GRADIENT, ReferenceReader, RoundEvidence
 from blockfed.torch.gradients import GradientLog
-from blockfed.torch.inputs import InputLog
+from blockfed.torch.inputs import BlockCalls, InputLog
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +56,10 @@ class BlockSelector:
         self._gradient_log.start_round(binding.model)
         self._input_log.start_round(binding)
         self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
+
+    def merge_inputs(self, inputs: Mapping[str, BlockCalls]) -> None:
+        """Add what another rank has read."""
+        self._input_log.merge_inputs(inputs)
 
     def close(self) -> None:
         """Remove the global forward hooks, which otherwise last until garbage collection."""

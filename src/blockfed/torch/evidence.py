@@ -14,6 +14,7 @@ from blockfed.torch.arrays import convert_to_array
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.gradients import GradientLog
 from blockfed.torch.inputs import InputKind, InputLog
+from blockfed.torch.script_flow import ScriptFlow
 
 # A layer before a zero-initialized one, as in LoRA, has no gradient in the first steps.
 MIN_STEPS_WITHOUT_GRADIENT = 3
@@ -81,10 +82,12 @@ class RoundEvidence:
             return f"may have read only the output of {source!r} for a fixed input"
         if not calls.modules and (name := self._find_weight_with_fixed_input(block)):
             return f"changed {name!r} as if every example had the same input"
+        if modality := self._find_script_placeholder(block):
+            return f"got the same input in every example for the modality {modality!r}"
         if calls.has_read_data or not (reason := self._find_layer_without_input(block)):
             return None
         weight_ids = self._input_log.data_flow.entry_weight_ids | calls.zero_input_weight_ids
-        if self._has_trained_weight(block, weight_ids):
+        if self._has_trained_weight(block, weight_ids | self._list_script_weight_ids(block)):
             return None
         return None if self._replay._input_log.blocks[block].has_read_data else reason
 
@@ -93,6 +96,33 @@ class RoundEvidence:
         evidence = copy.copy(self)
         evidence._input_log = self._input_log.replay_compiled_calls(self._binding)
         return evidence
+
+    @cached_property
+    def _script_flows(self) -> list[ScriptFlow]:
+        log = self._input_log
+        return [ScriptFlow(calls, log.data_flow.owners) for calls in log.script_calls.values()]
+
+    def _list_script_weight_ids(self, block: str) -> set[int]:
+        """Return the entry layers that read data. One argument may also hold a placeholder."""
+        ids = {key for flow in self._script_flows for key in flow.data_weight_ids}
+        return {
+            id(tensor)
+            for name, tensor in self._binding.block_tensors[block].items()
+            if id(tensor) in ids and not _has_fixed_input(self._read_reference(name), tensor)
+        }
+
+    def _find_script_placeholder(self, block: str) -> str | None:
+        """Return a modality of `block` whose blocks only fixed arguments of TorchScript reached."""
+        log = self._input_log
+        for modality in self._modalities[block] if log.has_script_calls_only else ():
+            blocks = set(self._list_modality_blocks(modality))
+            if (
+                not any(log.blocks[name].modules for name in blocks)
+                and any(blocks & flow.entry_blocks for flow in self._script_flows)
+                and not any(blocks & flow.data_blocks for flow in self._script_flows)
+            ):
+                return modality
+        return None
 
     def _select_evidence(self, block: str) -> "RoundEvidence":
         """A replay stands for the round if its fixed inputs are arguments, which every call shows.
@@ -113,6 +143,7 @@ class RoundEvidence:
         ids = [id(x) for x in weights if x is not None and x.dim() > 1 and id(x) in names]
         entry_ids = [key for key in ids if key in self._input_log.data_flow.entry_weight_ids]
         entry_names = [names[key] for key in entry_ids or ids[:1]]
+        entry_names = [x for x in entry_names if self.classifier.has_trained([x])] or entry_names
         tensors = self._binding.tensors
         is_fixed = all(_has_fixed_input(self._read_reference(x), tensors[x]) for x in entry_names)
         return entry_names[0] if entry_names and is_fixed else None

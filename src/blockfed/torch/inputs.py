@@ -8,7 +8,7 @@ there are no other ranks.
 import copy
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any
@@ -33,6 +33,7 @@ from blockfed.torch.binding import ModelBinding
 from blockfed.torch.calls import observe_calls, replay_call
 from blockfed.torch.data_flow import DataFlow
 from blockfed.torch.gradients import is_capturing_graph, is_nonzero
+from blockfed.torch.script_flow import ScriptCalls
 from blockfed.torch.steps import observe_steps
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
@@ -88,6 +89,7 @@ class InputLog:
         self.has_compiled_calls = self.has_other_ranks = False
         self.reads_compiled_arguments = True  # which synchronizes their device in each call
         self.data_flow = DataFlow()
+        self.script_calls: dict[int, ScriptCalls] = {}  # by key
         self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
         self._modules: dict[int, nn.Module] = {}  # by key
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
@@ -122,22 +124,34 @@ class InputLog:
             and not (self._has_seen_capture or self.has_other_ranks)
         )
 
+    @property
+    def has_script_calls_only(self) -> bool:
+        """The calls of TorchScript modules represent every step."""
+        call_count = max((calls.call_count for calls in self.script_calls.values()), default=0)
+        has_other_calls = self.has_compiled_calls or self._has_seen_capture or self.has_other_ranks
+        return call_count >= self._step_count > 0 and not has_other_calls
+
     def start_round(self, binding: ModelBinding) -> None:
-        self.blocks, self._module_calls, self._first_examples = defaultdict(BlockCalls), {}, {}
-        self._modules = {_get_key(module): module for module in binding.model.modules()}
         tensors = binding.schema.tensors
         owners = {id(tensor): tensors[name].block for name, tensor in binding.tensors.items()}
-        self._index_modules(binding.model, owners)
-        self.data_flow.owners = dict.fromkeys(map(id, binding.model.buffers())) | owners
-        self._compiled_call_count, self._has_fixed_argument = 0, False
+        self.observe_model(binding.model, owners, binding.permitted_blocks)
+
+    def observe_model(
+        self, model: nn.Module, owners: Mapping[int, str], block_names: Collection[str]
+    ) -> None:
+        """Start a new record. `owners` has the block of each tensor, by ID."""
+        self.blocks, self._module_calls, self._first_examples = defaultdict(BlockCalls), {}, {}
+        self._modules = {_get_key(module): module for module in model.modules()}
+        self._index_modules(model, owners)
+        self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
+        self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
         self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
         self._has_unrecorded_step, self._compiled_calls = False, {}
         self.has_other_ranks = is_distributed and distributed.get_world_size() > 1
-        self._observed_blocks = {
-            name: any(tensor.requires_grad for tensor in binding.block_tensors[name].values())
-            for name in self.blocks.keys() & binding.permitted_blocks
-        }
+        tensors = (*model.parameters(), *model.buffers())
+        trainable_blocks = {owners.get(id(tensor)) for tensor in tensors if tensor.requires_grad}
+        self._observed_blocks = {x: x in trainable_blocks for x in self.blocks.keys() & block_names}
         self._remove_hooks = self._remove_hooks or observe_calls(self)
 
     def replay_compiled_calls(self, binding: ModelBinding) -> "InputLog":
@@ -161,6 +175,22 @@ class InputLog:
     def record_graph(self, graph: fx.Graph) -> None:
         self.has_compiled_calls = True
         self.data_flow.record_graph(graph)
+
+    def list_inputs(self) -> dict[str, BlockCalls]:
+        """Return what entered each block, for `merge_inputs` on another rank."""
+        return {
+            name: BlockCalls(
+                input_kinds=x.input_kinds, has_data=x.has_data, adds_noise=x.adds_noise
+            )
+            for name, x in self.blocks.items()
+        }
+
+    def merge_inputs(self, inputs: Mapping[str, BlockCalls]) -> None:
+        for name in inputs.keys() & self.blocks.keys():
+            calls, other = self.blocks[name], inputs[name]
+            calls.input_kinds |= other.input_kinds
+            calls.has_data |= other.has_data
+            calls.adds_noise |= other.adds_noise
 
     def close(self) -> None:
         if self._remove_hooks:
@@ -191,6 +221,8 @@ class InputLog:
             self._stepped_ids = set() if key in self._modules else None
         if COMPILED_COMPONENT in module._modules:
             self._record_compiled_call(key, args, kwargs)
+        elif isinstance(module, torch.jit.ScriptModule) and key in self._modules:
+            self._record_script_call(key, args, kwargs)
         if calls is None:
             return
         if is_outermost := calls.active_module is module:
@@ -234,6 +266,26 @@ class InputLog:
         self._compiled_call_count += is_read
         signature = self._read_signature(key, args, kwargs) if is_read else key
         self._compiled_calls.setdefault(signature, (key, args, kwargs))
+
+    def _record_script_call(self, key: int, args: Any, kwargs: Any) -> None:
+        calls = self.script_calls.setdefault(key, ScriptCalls(self._modules[key]))
+        calls.call_count += 1
+        self._has_seen_capture |= is_capturing_graph()
+        # Other ranks and a graph's replays have other arguments.
+        is_read = self.reads_compiled_arguments and not self.has_other_ranks
+        for index, argument in calls.index_arguments(args, kwargs).items():
+            values = list(flatten_values(argument))
+            if any(isinstance(value, Tensor) and value.requires_grad for value in values):
+                calls.activation_indexes.add(index)
+            elif index in calls.data_indexes or self._has_seen_capture or not is_read:
+                calls.data_indexes.add(index)
+            else:
+                first_index = -1 - (index << 16)  # unlike those of `_record_input`
+                kinds = (
+                    self._classify_value(x, (key, first_index - i)) for i, x in enumerate(values)
+                )
+                is_fixed = all(kind <= InputKind.PLACEHOLDER for kind in kinds)
+                (calls.fixed_indexes if is_fixed else calls.data_indexes).add(index)
 
     def _replay_call(self, key: int, args: Any, kwargs: Any) -> None:
         """A fixed argument may have replaced data that no block read, as in modality dropout."""

@@ -2,7 +2,7 @@
 
 import contextlib
 import pickle
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import wait
 from typing import Any, TypeVar
 
@@ -12,7 +12,9 @@ from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch.background import run_in_background
+from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.host_copy import GROUP_TIMEOUT, HostCopy
+from blockfed.torch.inputs import InputLog
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.weight_copies import TensorWriter
@@ -34,6 +36,9 @@ class RankGroup:
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.has_peers = bool(self._ranks)
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
+        self._model = model
+        self._selector: BlockSelector | None = None  # on the owner
+        self._input_log: InputLog | None = None  # on the other ranks; since the start of the loop
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self._host_copy:
@@ -47,7 +52,21 @@ class RankGroup:
                 use_local_synchronization=True,
             )
 
+    def observe_inputs(
+        self, blocks_by_path: Mapping[str, str], get_selector: Callable[[], BlockSelector]
+    ) -> None:
+        """Make `gather_state` tell the owner's selector which blocks read data on other ranks."""
+        if self.is_owner:
+            self._selector = get_selector()
+        elif self._input_log is None:
+            parameters = self._model.named_parameters()
+            owners = {id(value): blocks_by_path.get(path, "") for path, value in parameters}
+            self._input_log = InputLog()
+            self._input_log.observe_model(self._model, owners, set(blocks_by_path.values()))
+
     def close(self) -> None:
+        if self._input_log:
+            self._input_log.close()
         if self._host_copy:
             self._host_copy.exit_barrier.close()
 
@@ -91,9 +110,16 @@ class RankGroup:
             raise
 
     def gather_state(self) -> None:
-        """Update the owner's `module` from the shards, if the model has any."""
+        """Update the owner's `module` from any shards, and its record of the blocks' inputs."""
         if self._host_copy:
             self._host_copy.gather_tensors()
+        if self._group:
+            inputs = self._input_log.list_inputs() if self._input_log else {}
+            gathered = [inputs] * len(self._ranks) if self.is_owner else None
+            distributed.gather_object(inputs, gathered, self._ranks[0], self._control_group)
+            for rank_inputs in gathered or ():
+                if self._selector:
+                    self._selector.merge_inputs(rank_inputs)
 
     def gather_after_interruption(self) -> None:
         """Like `gather_state`, but some ranks may never call it."""

@@ -47,6 +47,7 @@ def run_sharded_rounds(
         while (base_version := _run_and_scatter(ranks, start_round)) is not None:
             try:
                 paths, blocks = ranks.run_on_owner(describe_module)
+                ranks.observe_inputs(blocks, lambda: owner_round._session.selector)
                 sharded_round = ShardedRound(ranks, owner_round, base_version, model)
                 with (
                     contextlib.closing(sharded_round._steps),

@@ -1,0 +1,110 @@
+"""Finds which arguments of a TorchScript module reach each block, whose calls no hook sees."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from torch import Tensor, nn
+
+PRODUCTS = {"aten::linear", "aten::_convolution", "aten::conv1d", "aten::conv2d", "aten::conv3d"}
+SHAPE_READS = {"aten::size", "aten::dim", "aten::len", "prim::device", "prim::dtype"}
+UNKNOWN = -1  # a source beside the indexes of arguments and the names of blocks
+
+Sources = set[int | str | None]  # None is a buffer that is in no block
+
+
+@dataclass
+class ScriptCalls:
+    """The calls of one module in a round. An argument is identified by its index."""
+
+    module: nn.Module
+    call_count: int = 0
+    fixed_indexes: set[int] = field(default_factory=set)  # of a placeholder in some call
+    data_indexes: set[int] = field(default_factory=set)  # of other values in some call
+    activation_indexes: set[int] = field(default_factory=set)  # that required a gradient
+
+    def index_arguments(self, args: Any, kwargs: Any) -> dict[int, Any]:
+        """Omit options, such as a temperature."""
+        schema: Any = getattr(self.module.forward, "schema", None)
+        names = [argument.name for argument in schema.arguments[1:]] if schema else []
+        values = dict(zip(names, args, strict=False)) | kwargs
+        return {
+            index: values[name]
+            for index, name in enumerate(names)
+            if not isinstance(values.get(name), int | float | str | None)
+        }
+
+
+class ScriptFlow:
+    """`owners` has the block of each tensor by ID. The order of operations is ignored."""
+
+    def __init__(self, calls: ScriptCalls, owners: Mapping[int, str | None]) -> None:
+        self.entry_blocks: set[str] = set()  # with a layer that multiplies an argument
+        self.data_blocks: set[str] = set()  # combined with anything but a placeholder
+        self.data_weight_ids: set[int] = set()  # of the entry layers that read data
+        graph: Any = calls.module.inlined_graph
+        nodes, (root, *arguments) = list(_walk_nodes(graph)), graph.inputs()
+        self._attributes: dict[int, Any] = {root.unique(): calls.module}  # by value ID
+        self._sources: dict[int, Sources] = defaultdict(set)  # likewise
+        for index in calls.fixed_indexes | calls.data_indexes | calls.activation_indexes:
+            is_activation = index in calls.activation_indexes
+            self._sources[arguments[index].unique()] = {UNKNOWN if is_activation else index}
+        self._resolve_attributes(nodes, owners)
+        self._propagate_sources(nodes)
+        for node in nodes:
+            self._record_node(node, calls.data_indexes, owners)
+
+    def _resolve_attributes(self, nodes: list[Any], owners: Mapping[int, str | None]) -> None:
+        for node in (node for node in nodes if node.kind() == "prim::GetAttr"):
+            parent, key = self._attributes.get(node.input().unique()), node.output().unique()
+            self._attributes[key] = value = getattr(parent, node.s("name"), None)
+            if isinstance(value, nn.Module):
+                self._sources[key] = {owners.get(id(x), UNKNOWN) for x in value.parameters()}
+            elif isinstance(value, Tensor) or parent is None:
+                self._sources[key] = {owners.get(id(value), UNKNOWN)}
+
+    def _propagate_sources(self, nodes: list[Any]) -> None:
+        edges = [edge for node in nodes for edge in _list_edges(node)]
+        has_changed = True
+        while has_changed:
+            has_changed = False
+            for source, target in edges:
+                has_changed |= not self._sources[source] <= self._sources[target]
+                self._sources[target] |= self._sources[source]
+
+    def _record_node(self, node: Any, data: set[int], owners: Mapping[int, str | None]) -> None:
+        keys = [value.unique() for value in node.inputs()]
+        operands = [self._sources[key] for key in keys]
+        if any(UNKNOWN in sources or sources & data for sources in operands):
+            weights = (x for x in operands if not any(isinstance(source, int) for source in x))
+            self.data_blocks.update(x for sources in weights for x in sources if isinstance(x, str))
+        if node.kind() not in PRODUCTS:
+            return
+        block = owners.get(weight_id := id(self._attributes.get(keys[1])))
+        if block and operands[0].isdisjoint({block, UNKNOWN}):
+            if any(isinstance(source, int) for source in operands[0]):
+                self.entry_blocks.add(block)
+            if operands[0] & data:
+                self.data_weight_ids.add(weight_id)
+
+
+def _walk_nodes(graph: Any) -> Iterator[Any]:
+    for node in graph.nodes():
+        yield node
+        for body in node.blocks():
+            yield from _walk_nodes(body)
+
+
+def _list_edges(node: Any) -> list[tuple[int, int]]:
+    """Return the pairs of value IDs between which `node` can copy values."""
+    if node.kind() == "prim::GetAttr" or node.kind() in SHAPE_READS:
+        return []
+    sources, targets = list(node.inputs()), list(node.outputs())
+    for body in node.blocks():  # of a branch or a loop
+        sources += body.outputs()
+        targets += body.inputs()
+    edges = [(source, target) for source in sources for target in targets]
+    if "(a" in node.schema() and sources:  # it writes its first input, or returns a view of it
+        edges += [(source, sources[0]) for source in (*sources, *targets)]
+    return [(source.unique(), target.unique()) for source, target in edges]

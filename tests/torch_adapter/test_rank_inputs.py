@@ -1,0 +1,81 @@
+"""Declarations of a block whose data only the second of two CPU ranks has."""
+
+import contextlib
+import os
+
+import pytest
+import torch
+from torch import distributed, nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+
+from blockfed.testing import LocalCluster
+from blockfed.torch import (
+    AmbiguousTrainingError,
+    join_continuously,
+    join_federation,
+    write_initial_model,
+)
+from tests.torch_adapter.step_model import TIMEOUT
+
+CONFIG = """
+name = "ranks"
+rounds = { min_contributors = 1, duration_seconds = 3600 }
+blocks = [
+    { name = "report_encoder", tensors = ["report.*"], modalities = ["report"] },
+    { name = "slide_encoder", tensors = ["slide.*"], modalities = ["slide"] },
+]
+"""
+COUNTS = {"report": 100, "slide": 100}
+
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.report = nn.Linear(8, 8)
+        self.slide = nn.Sequential(
+            nn.Linear(8, 8).requires_grad_(False), nn.Dropout(0.1), nn.Linear(8, 8)
+        )
+
+    def forward(self, reports, slides):
+        return self.report(reports) + self.slide(slides)
+
+
+def take_steps(model, has_slides):
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    for _ in range(4):
+        optimizer.zero_grad()
+        model(torch.randn(8, 8), torch.randn(8, 8) * has_slides).square().mean().backward()
+        optimizer.step()
+
+
+def run_rank(rank, directory, site_directories):
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    model = fully_shard(Model(), mesh=init_device_mesh("cpu", (2,)))
+    with contextlib.closing(join_federation(model, site_directories[0], timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        take_steps(model, has_slides=False)
+        with pytest.raises(AmbiguousTrainingError, match="slide_encoder"):
+            training_round.submit(COUNTS)
+        take_steps(model, has_slides=rank == 1)
+        training_round.submit(COUNTS)
+
+    model = nn.parallel.DistributedDataParallel(Model())
+    with join_continuously(model, site_directories[1], COUNTS, timeout=TIMEOUT) as site:
+        take_steps(model, has_slides=rank == 1)
+        site.finish_step()
+    distributed.barrier()
+    os._exit(0)
+
+
+def test_data_of_another_rank_is_declared_behind_a_frozen_layer(tmp_path):
+    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    paths[0].write_text(CONFIG)
+    write_initial_model(Model(), paths[1], paths[0])
+    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
+        site_directories = [cluster.enroll_site(name, list(COUNTS)) for name in ("a", "b")]
+
+        torch.multiprocessing.spawn(run_rank, (tmp_path, site_directories), nprocs=2)
+
+        updates = cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates
+    assert [update.example_counts["slide_encoder"] for update in updates] == [100, 100]
