@@ -27,3 +27,11 @@ more edits to new values follow. The second covers other projections, such as th
 It misses an inexact checkpoint in that first edit, and a projection other than of rows can still raise if it runs only once or
 twice after a load. Tests: `test_normalization_before_each_step_is_not_stale` and the next one. Only intervals with an edit cost more: a
 normalization and an SGD step over 300 small tensors took 5.4, 4.2 and 5.8 ms of CPU time, against 4.7, 5.1 and 4.6 ms before.
+
+**Narrowed.** The 32 elements are now the same 16 columns of two adjacent rows, so a scaling of columns is recognized by value,
+even if it runs once. Reading 300 tensors took 0.20, 0.27 and 0.24 ms, against 0.16, 0.15 and 0.23 ms with one view each. And a later
+edit that only scales rows, as a decay does, no longer excuses a first edit that did not.
+
+**What remains is undecidable.** Take any earlier checkpoint C, and a constraint set whose nearest point to the loaded version is C.
+A program that restores C and one that projects onto that set write the same values at the same time, and may continue with the same
+edits. The check must answer both alike. It raises if at most one such edit follows, and accepts otherwise.

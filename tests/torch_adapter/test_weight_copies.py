@@ -376,52 +376,76 @@ def test_each_tensor_of_a_large_block_is_checked_across_jobs(tmp_path, memory_fo
             site.verify()
 
 
-def create_large_block():
+def create_large_block(width=16):
     """Return a site and its training step. Only the check of single tensors reads `23.weight`."""
-    site = Site(False, nn.Sequential(*(nn.Linear(16, 16, bias=False) for _ in range(24))))
+    site = Site(False, nn.Sequential(*(nn.Linear(width, 16, bias=False) for _ in range(24))))
     optimizer = torch.optim.SGD(site.model.parameters(), lr=0.01)
+    inputs = site.inputs.repeat(1, 3)[:, :width]
 
     def compute_loss():
-        return sum((layer(site.inputs) - site.targets).square().mean() for layer in site.model)
+        return sum((layer(inputs) - site.targets).square().mean() for layer in site.model)
 
     return site, lambda: site.train(optimizer, 1, compute_loss)
 
 
-SINGLE_PROJECTION = pytest.mark.xfail(
-    raises=StaleWeightsError, strict=True, reason="a sampled run has one element of each column"
-)
-
-
-@pytest.mark.parametrize(
-    ("dim", "step_count"), [(1, 1), (1, 5), (0, 5), pytest.param(0, 1, marks=SINGLE_PROJECTION)]
-)
-@pytest.mark.parametrize("server_learning_rate", [0.7, 1.3])
-def test_normalization_before_each_step_is_not_stale(dim, step_count, server_learning_rate):
-    site, run_step = create_large_block()
+def train_under_constraint(project_weight, step_count, server_learning_rate, width=16):
+    site, run_step = create_large_block(width)
     weight, version = site.model[23].weight, site.copy_state()
-    version["23.weight"] *= 0.5 if server_learning_rate < 1 else 2.5
+    # A multiple of the module's values would make a scaling equal to a checkpoint of them.
+    version["23.weight"] = version["23.weight"].flip(0) * (0.5 if server_learning_rate < 1 else 2.5)
     for _ in range(4):
         site.load_state(version)
         for _ in range(step_count):
-            weight.data.copy_(nn.functional.normalize(weight.data, dim=dim))
+            weight.data.copy_(project_weight(weight.data))
             run_step()
         site.verify()
         state = site.copy_state()
         version = {name: x.lerp(state[name], server_learning_rate) for name, x in version.items()}
 
 
-FIRST_EDIT = pytest.mark.xfail(strict=True, reason="it is taken for a projection onto a constraint")
+@pytest.mark.parametrize("dim", [0, 1])
+@pytest.mark.parametrize("step_count", [1, 5])
+@pytest.mark.parametrize("server_learning_rate", [0.7, 1.3])
+@pytest.mark.parametrize("width", [6, 16, 40])
+def test_normalization_before_each_step_is_not_stale(dim, step_count, server_learning_rate, width):
+    train_under_constraint(
+        lambda weight: nn.functional.normalize(weight, dim=dim),
+        step_count,
+        server_learning_rate,
+        width,
+    )
 
 
-@pytest.mark.parametrize("restore_steps", [range(6), [2], pytest.param([0], marks=FIRST_EDIT)])
-def test_checkpoint_of_a_tensor_with_repeated_edits_raises(restore_steps):
+SINGLE_PROJECTION = pytest.mark.xfail(
+    raises=StaleWeightsError, strict=True, reason="a checkpoint can have the same values"
+)
+
+
+@pytest.mark.parametrize("step_count", [5, pytest.param(1, marks=SINGLE_PROJECTION)])
+def test_orthogonalization_before_each_step_is_not_stale(step_count):
+    def orthogonalize_weight(weight):
+        left, _, right = torch.linalg.svd(weight)
+        return left @ right
+
+    train_under_constraint(orthogonalize_weight, step_count, 0.7)
+
+
+FIRST_EDIT = pytest.mark.xfail(strict=True, reason="a projection can have the same values")
+
+
+@pytest.mark.parametrize(
+    ("restore_steps", "noise"),
+    [(range(6), 0), ([2], 0), ([0], 0), ([2], 1e-4), pytest.param([0], 1e-4, marks=FIRST_EDIT)],
+)
+def test_checkpoint_of_a_tensor_with_repeated_edits_raises(restore_steps, noise):
     site, run_step = create_large_block()
     weight = site.model[23].weight
     checkpoint = site.load_version(0.02)["23.weight"] + 1e-3 * torch.randn_like(weight)
     run_step()
     site.load_version(0.02)
     for index in range(6):
-        weight.data.copy_(checkpoint if index in restore_steps else 0.999 * weight.data)
+        edited = 0.999 * weight.data + noise * torch.randn_like(weight)
+        weight.data.copy_(checkpoint if index in restore_steps else edited)
         run_step()
 
     with pytest.raises(StaleWeightsError, match=r"23\.weight"):

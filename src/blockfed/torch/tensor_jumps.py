@@ -1,6 +1,6 @@
 """Finds single tensors that a stale checkpoint has replaced between optimizer steps.
 
-A `Trajectory` judges a block as a whole, from a few of its tensors. This check reads one short run
+A `Trajectory` judges a block as a whole, from a few of its tensors. This check reads a short run
 of every tensor, in one operation. See journal/bug-partial-revert.md.
 """
 
@@ -23,23 +23,33 @@ from blockfed.torch.trajectory import (
 )
 
 RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
+SEGMENT_LENGTH = RUN_LENGTH // 2
 MAX_DISTANCE_RATIO = 0.5  # to a state after a jump, over the least distance since the load
 MIN_CONSTRAINT_EDIT_COUNT = 3  # of one tensor between steps, each to new values
+SCALING_TOLERANCE = 2**-21  # the rounding of a quotient of float32 values
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 
 
 class RunSampler:
-    """A sample has one row for each tensor: the elements in the middle of its memory."""
+    """A sample has one row for each tensor: two segments in the middle of its memory.
+
+    They have the same columns of adjacent rows, or are adjacent if the rows are shorter.
+    """
 
     def __init__(self, tensors: Mapping[str, Tensor]) -> None:
         self._indexes: dict[str, tuple[Tensor, ...]] = {}
+        self.column_offsets: list[int] = []  # in a run, between two elements of one column
         for name, tensor in sorted(tensors.items()):
             values = get_local_values(get_trained_tensor(tensor))  # the first shard, under FSDP2
             if type(values) is Tensor and values.numel() >= RUN_LENGTH and values.itemsize > 1:
                 order = _order_dimensions(values)
-                start = (values.numel() - RUN_LENGTH) // 2
                 shape = [values.shape[axis] for axis in order]
-                indexes = np.unravel_index(start + np.arange(RUN_LENGTH), shape)
+                row_length = values.numel() // next(size for size in shape if size > 1)
+                distance = max(row_length, SEGMENT_LENGTH)
+                start = (values.numel() - distance - SEGMENT_LENGTH) // 2
+                segment = start + np.arange(SEGMENT_LENGTH)
+                indexes = np.unravel_index(np.concatenate([segment, segment + distance]), shape)
+                self.column_offsets.append(min(row_length, SEGMENT_LENGTH))
                 self._indexes[name] = tuple(torch.tensor(indexes[i]) for i in np.argsort(order))
         self.names = list(self._indexes)
         elements = [(name, [int(x[0]) for x in self._indexes[name]]) for name in self.names]
@@ -61,22 +71,25 @@ class RunSampler:
     def read_sample(self) -> Tensor:
         """Return the sample of the training tensors, without synchronizing their device."""
         if (addresses := [tensor.data_ptr() for tensor in self.tensors]) != self._addresses:
-            runs = list(map(self._select_run, self.names, self.tensors))
+            pairs = zip(self.names, self.tensors, strict=True)
+            runs = [view for name, tensor in pairs for view in self._select_run(name, tensor)]
             device = runs[0].device
             self._runs = [run.to(device) for run in runs]
             are_views = all(run._is_view() for run in self._runs)
             self._addresses = addresses if are_views else []
         return torch.cat(self._runs).view(-1, RUN_LENGTH)
 
-    def _select_run(self, name: str, tensor: Tensor) -> Tensor:
+    def _select_run(self, name: str, tensor: Tensor) -> list[Tensor]:
         values, indexes = get_local_values(tensor), self._indexes[name]
         offsets = sum(
             index * stride for index, stride in zip(indexes, values.stride(), strict=True)
         )
         assert isinstance(offsets, Tensor)
-        if bool((offsets.diff() == 1).all()):
-            return values.as_strided((RUN_LENGTH,), (1,), values.storage_offset() + int(offsets[0]))
-        return values[indexes]  # the memory layout has changed, or is not dense
+        for length in (RUN_LENGTH, SEGMENT_LENGTH):
+            if bool((offsets.view(-1, length).diff() == 1).all()):
+                starts = (values.storage_offset() + offsets[::length]).tolist()
+                return [values.as_strided((length,), (1,), start) for start in starts]
+        return [values[indexes]]  # the memory layout has changed, or is not dense
 
 
 class _Jump(NamedTuple):
@@ -164,8 +177,15 @@ class TensorJumpCheck:
         self._pending = []
 
     def _count_edits(self, previous: Tensor, sample: Tensor) -> None:
-        """A checkpoint that is restored repeatedly counts once."""
+        """A checkpoint that is restored repeatedly counts once.
+
+        A later scaling, such as a decay, does not count: it repeats no edit that passed for a jump.
+        """
         is_edited = (sample != previous).any(1) & (sample != self._last_edits).any(1)
+        factors = sample / previous
+        is_scaled = 2 * (factors.diff().abs() <= SCALING_TOLERANCE).sum(1) > RUN_LENGTH
+        is_scaled &= 2 * ((factors - 1).abs() > 4 * SCALING_TOLERANCE).sum(1) > RUN_LENGTH
+        is_edited &= ~is_scaled | (self._edit_counts == 0)
         self._edit_counts += is_edited
         self._last_edits = sample.where(is_edited[:, None], self._last_edits)
 
@@ -188,14 +208,16 @@ class TensorJumpCheck:
         for row in (least_ratios <= max_ratios).nonzero()[:, 0].tolist():
             is_exact = bool(least_ratios[row] <= MAX_EXACT_RATIO)
             index, state = int(indexes[row]), states[row, state_indexes[row]].clone()
-            if not _is_row_scaling(previous[index], sample[index], state):
+            offsets = 1, self.sampler.column_offsets[index]  # for a scaling of rows, or of columns
+            if not any(_is_scaling(previous[index], sample[index], state, x) for x in offsets):
                 may_be_projection = bool(least_ratios[row] > 0 and self._edit_counts[index] == 0)
                 self._jumps[index] = _Jump(state, is_exact, is_unchanged, may_be_projection)
 
 
-def _is_row_scaling(previous: Tensor, sample: Tensor, state: Tensor) -> bool:
-    """Return whether adjacent elements changed by far more similar factors than in a jump."""
-    change_spread, jump_spread = ((x / previous).diff().abs().nanmedian() for x in (sample, state))
+def _is_scaling(previous: Tensor, sample: Tensor, state: Tensor, offset: int) -> bool:
+    """Return whether elements `offset` apart changed by far more similar factors than in a jump."""
+    factors = torch.stack([sample, state]) / previous
+    change_spread, jump_spread = (factors[:, offset:] - factors[:, :-offset]).abs().nanmedian(1)[0]
     return bool(MIN_SINE_FACTOR * change_spread < jump_spread)
 
 
