@@ -15,6 +15,11 @@ from blockfed.protocol.budget import Charges, Mechanism
 
 StepCounts = Counter[tuple[float, float]]  # by noise multiplier and sample rate
 
+# The PRV accountant's FFT rounds delta by about 4e-17 for each step.
+# See journal/bug-dp-small-delta.md.
+DELTA_ERROR_PER_STEP = 2**-51
+MIN_ROUNDED_STEP_COUNT = 1000  # the error of fewer steps is that of the transform itself
+
 
 class PrivacyBudget(Record):
     """The `[differential_privacy]` table of a site's policy."""
@@ -68,6 +73,7 @@ def calibrate_mechanism(
     epsilon: float, delta: float, sample_rate: float, step_count: int
 ) -> Mechanism:
     """Return a mechanism of which `step_count` steps spend at most `epsilon`, and nearly all."""
+    name, delta = _select_accountant(delta, step_count)
     with _use_accountant():
         from opacus.accountants.utils import get_noise_multiplier
 
@@ -76,25 +82,32 @@ def calibrate_mechanism(
             target_delta=delta,
             sample_rate=sample_rate,
             steps=step_count,
-            accountant="prv",
+            accountant=name,
         )
     return Mechanism(noise_multiplier=noise_multiplier, sample_rate=sample_rate)
 
 
 @functools.lru_cache
 def _run_accountant(history: tuple[tuple[float, float, int], ...], delta: float) -> float:
+    name, delta = _select_accountant(delta, sum(step_count for *_, step_count in history))
     with _use_accountant():
-        from opacus.accountants import PRVAccountant
+        from opacus.accountants import create_accountant
 
-        accountant = PRVAccountant()
+        accountant = create_accountant(name)
         accountant.history = list(history)
         return float(accountant.get_epsilon(delta))
+
+
+def _select_accountant(delta: float, step_count: int) -> tuple[str, float]:
+    """Return Opacus's name of an accountant, and the delta for which its result is a true bound."""
+    error = DELTA_ERROR_PER_STEP * max(step_count, MIN_ROUNDED_STEP_COUNT)
+    return ("prv", delta - error) if 2 * error < delta else ("rdp", delta)
 
 
 @contextlib.contextmanager
 def _use_accountant() -> Iterator[None]:
     require_extra("dp", ["opacus"])
-    # The RDP bound that warns of its order only sizes the PRV accountant's domain.
+    # The RDP bound that warns of its order is only less tight than it could be.
     warnings.filterwarnings("ignore", "Optimal order is the", module="opacus")
     try:
         yield
