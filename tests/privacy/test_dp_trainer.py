@@ -208,6 +208,16 @@ def test_epsilon_agrees_with_an_independent_accountant(counts, expected):
     assert expected <= compute_epsilon(Counter(counts), DELTA) <= expected + 0.02
 
 
+@pytest.mark.parametrize(
+    ("sample_rate", "step_count", "delta", "true_epsilon"),  # from an exponentially tilted FFT
+    [(0.01, 30_000, 1e-11, 17.8185), (0.01, 30_000, 1e-12, 18.6336), (0.01, 30_000, 1e-10, 16.966)],
+)
+def test_epsilon_is_an_upper_bound_at_a_small_delta(sample_rate, step_count, delta, true_epsilon):
+    epsilon = compute_epsilon(Counter({(1.0, sample_rate): step_count}), delta)
+
+    assert true_epsilon <= epsilon <= 1.1 * true_epsilon
+
+
 def test_merge_never_lowers_a_charge():
     def build_charges(noise_multiplier, step_count):
         mechanism = Mechanism(noise_multiplier=noise_multiplier, sample_rate=0.1)
@@ -405,6 +415,20 @@ def test_damaged_ledger_refunds_nothing_and_can_be_created_again(directory, old,
     assert len(list(directory.glob("budget.damaged-*"))) == 1
     assert trainer.take_step()
     assert count_charged_steps(directory) == 4  # the running job knows its own steps
+
+
+def test_trainers_of_one_process_share_a_job_and_survive_a_restore(directory):
+    path = directory / LEDGER_FILE_NAME
+    trainers = [create_trainer(create_model(), directory) for _ in range(3)]
+    assert trainers[0].take_step()
+    backup = path.read_bytes()
+    assert all(trainer.take_step() for trainer in trainers)
+
+    path.write_bytes(backup)
+    assert trainers[0].take_step()
+
+    [charge] = BudgetLedger(directory).read_file().charges.jobs.values()
+    assert charge.step_count == 5
 
 
 @pytest.mark.xfail(raises=PolicyError, strict=True, reason="the ledger never merges jobs")

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import secrets
 import time
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from pydantic import ValidationError
@@ -33,6 +35,18 @@ class LedgerRecord(Record):
     update_epsilons: dict[str, float] = {}
 
 
+@dataclass
+class _Job:
+    """Only the process that has created an ID raises its count."""
+
+    id: str = field(default_factory=lambda: secrets.token_hex(8))
+    step_count: int = 0  # also in memory, in case a restore replaces the file
+
+
+_last_jobs: dict[tuple[Path, Mechanism], _Job] = {}  # of this process, by site directory
+os.register_at_fork(after_in_child=_last_jobs.clear)
+
+
 class BudgetLedger:
     """One job's access to the ledger. Several processes may use one site directory."""
 
@@ -40,8 +54,7 @@ class BudgetLedger:
         self.directory = site_directory.absolute()
         self._path = self.directory / LEDGER_FILE_NAME
         self._lock_path = self._path.with_suffix(".lock")
-        self._job_id = secrets.token_hex(8)
-        self._step_count = 0  # of this job; also in memory, in case a restore replaces the file
+        self._job: _Job | None = None  # until the first charge or check of one
         self._check = BudgetCheck(self.read_budget())
 
     def read_budget(self) -> PrivacyBudget:
@@ -108,7 +121,8 @@ class BudgetLedger:
             if not self._is_within_budget(charges := self._add_step(record.charges, mechanism)):
                 return False
             self._write_file(record.replace(charges=charges))
-            self._step_count = charges.jobs[self._job_id].step_count
+            job = self._select_job(charges, mechanism)
+            job.step_count = charges.get_step_count(job.id)
             return True
 
     async def synchronize_charges(self, leader: LeaderClient, feature_level: int) -> None:
@@ -222,13 +236,22 @@ class BudgetLedger:
                 self._write_file(record.replace(charges=merged))
                 logger.warning("%s lacked charges that the cluster has; they are added", self._path)
 
+    def _select_job(self, charges: Charges, mechanism: Mechanism) -> _Job:
+        """The trainers of a process share a job, because the ledger has a limited size."""
+        if self._job is None:
+            job = _last_jobs.get((self.directory, mechanism))
+            self._job = job if job and charges.get_step_count(job.id) >= job.step_count else _Job()
+            _last_jobs[self.directory, mechanism] = self._job
+        return self._job
+
     def _add_step(self, charges: Charges, mechanism: Mechanism) -> Charges:
-        stored = charges.jobs.get(self._job_id)  # a forked process may have raised it
+        job = self._select_job(charges, mechanism)
+        stored = charges.jobs.get(job.id)  # a forked process may have raised it
         if stored is None and len(charges.jobs) >= MAX_JOB_COUNT:
             raise PolicyError(f"{self._path} has its limit of {MAX_JOB_COUNT} jobs")
-        step_count = max(self._step_count, stored.step_count if stored else 0) + 1
+        step_count = max(job.step_count, stored.step_count if stored else 0) + 1
         charge = Charge(mechanism=mechanism, step_count=step_count)
-        return Charges(jobs=charges.jobs | {self._job_id: charge})
+        return Charges(jobs=charges.jobs | {job.id: charge})
 
     def _is_within_budget(self, charges: Charges) -> bool:
         if (budget := self.read_budget()) != self._check.budget:
