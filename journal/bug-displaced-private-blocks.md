@@ -13,3 +13,16 @@ warn in each job with a random initialization.
 
 **Tests.** `test_statistics_of_an_evaluator_displace_no_unsubmitted_training` and the next one in
 `tests/torch_adapter/test_shared_site_directory.py`.
+
+**Steps between two loops.** In one process, their descent from the file is observable. After a loop's last save, each optimizer step on
+the private parameters is fingerprinted before and after. A step counts if it starts from the previous result, so a restored
+checkpoint ends the chain, and so does another process's save. Under differential privacy nothing is recorded, because those steps may lack noise.
+
+Across processes it is undecidable. Let the file hold F and the module M. One site trained F into M in another program. Another
+warms up a new head to M before every job, and F has all of its federated training. The directory and the module can have the same
+bytes at both, and need opposite answers. The file still wins, and M is preserved.
+
+**World size.** Under FSDP2, a fingerprint covers the first shard, so it never matched with another number of ranks.
+`private.steps` now has the shards' row counts, and the comparison uses those rows of the gathered tensors.
+
+**Tests.** `test_steps_between_two_jobs_are_kept_if_they_continue_the_file` and the next one.

@@ -10,7 +10,8 @@ from torch import nn
 from torch.testing import assert_close
 
 from blockfed.torch import join_federation
-from blockfed.torch.storage import PrivateStore
+from blockfed.torch.private_history import PrivateHistory
+from blockfed.torch.storage import PRIVATE_FILE_NAME, PrivateStore
 from tests.torch_adapter.models import MultimodalModel, copy_state, train_model
 from tests.torch_adapter.test_federation import TIMEOUT
 
@@ -131,6 +132,40 @@ def test_break_keeps_private_training(enroll_site):
     next(join_federation(restarted_model, site_directory, timeout=TIMEOUT))
 
     assert_close(restarted_model.heads["local"].weight, model.heads["local"].weight, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("event", [None, "checkpoint", "other_process"])
+def test_steps_between_two_jobs_are_kept_if_they_continue_the_file(enroll_site, event):
+    def run_job(model):
+        for _ in join_federation(model, site_directory, timeout=TIMEOUT):
+            entry_weight = model.heads["local"].weight.detach().clone()
+            train_model(model)
+            break
+        return entry_weight
+
+    model, site_directory = MultimodalModel(), enroll_site()
+    checkpoint = copy_state(model)
+    run_job(model)
+    if event == "checkpoint":
+        model.load_state_dict(checkpoint)
+    train_model(model)
+    next_model = copy.deepcopy(model)
+    if event == "other_process":
+        tensors, store = load_file(site_directory / PRIVATE_FILE_NAME), PrivateStore(site_directory)
+        store.restore_tensors(tensors)
+        store.save_tensors({name: value + 1 for name, value in tensors.items()})
+    expected = load_file(site_directory / PRIVATE_FILE_NAME) if event else copy_state(model)
+
+    assert_close(run_job(next_model), expected["heads.local.weight"], rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("is_newer", [False, True])
+def test_steps_of_a_shard_are_recognized_with_another_number_of_ranks(tmp_path, is_newer):
+    weight = torch.randn(8, 4)
+    PrivateHistory(tmp_path).record_step([weight[:4].requires_grad_()])
+    weight[3] += not is_newer
+
+    assert PrivateHistory(tmp_path).has_step([weight.requires_grad_()]) == is_newer
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

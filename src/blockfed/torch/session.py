@@ -176,6 +176,8 @@ class SiteSession:
                 self.binding.model, self.binding.schema, (), self._omitted_blocks
             )
             self._save_private_tensors(binding, is_submitted=False)
+            if not self.privacy:  # steps outside the loop may lack the noise
+                self._private_history.observe_later_steps(binding.private_tensors.values())
         except SAVE_ERRORS as error:
             logger.error("the private blocks were not saved: %s", error)
 
