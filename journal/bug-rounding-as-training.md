@@ -14,7 +14,9 @@
 error grows with `1 / (1 - decay)`, and is whole steps in 16 bits.
 
 The values of one tensor cannot always decide. A float32 change of a non-integer exactly to its own 16-bit cast is still
-taken for that cast, because a frozen scalar of a bfloat16 trainer looks the same.
+taken for that cast, because a frozen scalar of a bfloat16 trainer looks the same. No rule can separate them: `Client.submit_update`
+gets the same base, arrays and counts from a site that stepped there and from one that converted its untrained 16-bit weights to float32.
+Either answer is wrong for one of them, by at most half a 16-bit unit, and only the second happens without intent.
 
 **Tests.** The last three of `tests/cluster/test_rounding.py`, `test_rounding_of_an_average_declares_no_untrained_block`
 and `test_frozen_block_is_declared_only_beyond_accumulated_rounding`.

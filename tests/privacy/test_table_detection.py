@@ -11,6 +11,8 @@ from blockfed.model.config import parse_config
 from blockfed.model.schema import Schema, TensorHeader, TensorKind, build_schema
 from blockfed.storage.model_file import ModelFile
 from blockfed.torch import write_initial_model
+from blockfed.torch.binding import ModelBinding
+from blockfed.torch.lookup_tables import find_shared_tables
 
 ONE_BLOCK = 'name = "x"\nblocks = [{ name = "all", tensors = ["*"] }]\n'
 
@@ -189,3 +191,15 @@ def test_schema_of_release_0_1_0_keeps_its_parameters_and_gains_a_token_table():
 def test_invalid_table_configuration_names_the_cause(text, metadata, message):
     with pytest.raises(ConfigurationError, match=message):
         build_file_schema({"wte.weight": (2, 2)}, ONE_BLOCK + text, metadata)
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_site_warns_if_it_trains_a_constant_output_layer(tmp_path, caplog, is_trained):
+    model = nn.ModuleDict({"words": nn.Embedding(300, 4), "lm_head": nn.Linear(4, 300)})
+    model["hidden"] = nn.Linear(4, 4)
+    schema = build_module_schema(model, tmp_path, ONE_BLOCK)
+    model.requires_grad_(False)["lm_head"].requires_grad_(is_trained)
+
+    find_shared_tables(ModelBinding(model, schema, []))
+
+    assert ("'lm_head.weight' are constants" in caplog.text) == is_trained

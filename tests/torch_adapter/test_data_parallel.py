@@ -15,6 +15,7 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed import ConfigurationError, Operator
 from blockfed.torch import exit_barrier, join_federation, rendezvous
+from blockfed.torch.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 
@@ -98,6 +99,29 @@ def test_process_group_that_appears_inside_the_loop_is_refused(federation, tmp_p
     assert not federation.operator.get_record(
         federation.cluster.close_round(TIMEOUT)
     ).ledger.updates
+
+
+def test_expert_parallelism_is_refused():
+    layer = nn.Module()  # as DeepSpeed's `MoE`
+    layer.deepspeed_moe, layer.ep_size = nn.Linear(2, 2), 1
+    RankGroup(nn.Sequential(layer))
+    layer.ep_size = 2
+
+    with pytest.raises(ConfigurationError, match="ep_size=1"):
+        RankGroup(nn.Sequential(layer))
+
+
+def create_rank_groups(rank, model):
+    descriptor_counts = []
+    for _ in range(3):
+        RankGroup(model, has_long_waits=True).close()
+        descriptor_counts.append(len(os.listdir("/dev/fd")))
+    assert descriptor_counts[-1] <= descriptor_counts[0]
+
+
+@pytest.mark.xfail(strict=True, reason="a loop's Gloo groups are never destroyed")
+def test_repeated_loops_keep_no_file_descriptors(tmp_path):
+    torch.multiprocessing.spawn(start_rank, (create_rank_groups, tmp_path), nprocs=2)
 
 
 def leave_sharded_loop(rank, directory, site_directory, delay_second_rank):

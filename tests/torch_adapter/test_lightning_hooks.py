@@ -139,6 +139,27 @@ class CommonModule(StepModule):
         return -self.network.common[batch_index]  # the loss omits the other blocks
 
 
+def create_packed_loader():
+    """Its one batch has 2 examples of 3 tokens."""
+    examples = list(torch.arange(6).view(2, 3))
+    return torch.utils.data.DataLoader(examples, batch_sampler=[[0, 1]], collate_fn=torch.cat)
+
+
+def test_batch_sampler_without_a_size_gets_a_warning(federation, caplog):
+    build_trainer(federation.enroll_site()).fit(LoggingModule(), create_packed_loader())
+
+    assert "pass count_examples" in caplog.text
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a callback sees no sampled index")
+def test_tokens_of_a_packed_batch_are_not_examples():
+    from blockfed.torch.lightning import _get_batch_size
+
+    loader = create_packed_loader()
+
+    assert _get_batch_size(loader, next(iter(loader)), 0) == 2
+
+
 def test_rounding_of_an_average_declares_no_untrained_block(federation):
     with Client(federation.enroll_site()) as first, Client(federation.enroll_site()) as second:
         for client in (first, second):

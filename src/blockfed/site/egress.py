@@ -128,7 +128,8 @@ class EgressGuard:
         epsilons = BudgetLedger(self._directory).read_file().update_epsilons
         if declaration.update_id not in epsilons:
             policy_file.refuse_egress(
-                "the update is not from a PyTorch loop with a PrivateTrainer",
+                "the update is not from a PyTorch loop with a PrivateTrainer, or that job was "
+                "killed before the ledger recorded it",
                 "Use one, because of [differential_privacy]",
             )
         return epsilons[declaration.update_id]

@@ -1,6 +1,7 @@
 """Continuous training under a Lightning `Trainer`."""
 
 import contextlib
+import logging
 from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -22,6 +23,8 @@ NESTED_RUN_MESSAGE = (
     "a Lightning Trainer cannot run validate, test or predict on a module during its fit; in "
     "on_version, call the module in your own loop, or pass copy.deepcopy(module) to another Trainer"
 )
+
+logger = logging.getLogger(__name__)
 
 
 class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
@@ -52,6 +55,12 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         for callback in trainer.callbacks:  # StochasticWeightAveraging and WeightAveraging
             if (average := getattr(callback, "_average_model", None)) is not None:
                 link_average(pl_module, average)
+        sampler = getattr(trainer.train_dataloader, "batch_sampler", None)
+        if not (sampler is None or self._count_examples or getattr(sampler, "batch_size", None)):
+            logger.warning(
+                "the batch sampler has no batch_size, so the first dimension of each batch counts "
+                "as its examples; if that counts tokens or patches, pass count_examples"
+            )
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
 

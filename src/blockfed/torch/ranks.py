@@ -11,6 +11,7 @@ from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.schema import format_names
 from blockfed.torch.background import run_in_background
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.host_copy import GROUP_TIMEOUT, HostCopy
@@ -30,6 +31,7 @@ class RankGroup:
 
     def __init__(self, model: nn.Module, has_long_waits: bool = False) -> None:
         """With `has_long_waits`, `run_on_owner` may outlast the process group's timeout."""
+        _validate_experts(model)
         self._host_copy = HostCopy(model) if is_sharded_module(model) else None
         self.module = self._host_copy.module if self._host_copy else model  # whole on the owner
         self._group = self._control_group = find_process_group(model)
@@ -159,6 +161,19 @@ def _copy_error(error: BaseException) -> Any:
         with contextlib.suppress(pickle.PickleError, TypeError, AttributeError):
             return pickle.loads(pickle.dumps(error))
     return BlockfedError(f"the rank that runs the site's client raised {error!r}")
+
+
+def _validate_experts(model: nn.Module) -> None:
+    """DeepSpeed gives each rank other experts under the same names."""
+    if paths := [
+        path
+        for path, module in model.named_modules()
+        if hasattr(module, "deepspeed_moe") and getattr(module, "ep_size", 1) > 1
+    ]:
+        raise ConfigurationError(
+            f"the layers {format_names(paths)} use expert parallelism, so a load would replace "
+            "every rank's experts with those of the first; set ep_size=1"
+        )
 
 
 def validate_process_group(model: nn.Module, had_group: bool) -> None:
