@@ -87,7 +87,7 @@ class ExitBarrier:
         return states
 
     def _count_collectives(self) -> dict[str, int] | None:
-        names: dict[Any, str] = distributed.distributed_c10d._world.pg_names.copy()
+        names: dict[Any, Any] = distributed.distributed_c10d._world.pg_names.copy()
         try:
             return {
                 name: group._get_sequence_number_for_group()

@@ -51,7 +51,9 @@ class PrivateHistory:
             counts = line.removeprefix(ROWS_PREFIX).split(b",")
             if len(counts) == len(values) and all(map(bytes.isdigit, counts)):
                 pairs = zip(values, map(int, counts), strict=True)
-                candidates.append([torch.atleast_1d(value)[:count] for value, count in pairs])
+                candidates.append(
+                    [value[:count] if value.ndim else value for value, count in pairs]
+                )
         self._has_steps = any(_compute_fingerprint(x) in lines for x in candidates if lines)
         return self._has_steps or bool(later_steps and later_steps.has_step(parameters))
 
@@ -61,7 +63,7 @@ class PrivateHistory:
         if self._fingerprint and self._fingerprint != previous:
             content = self._fingerprint + b"\n"
             if not self._has_row_counts:
-                counts = b",".join(b"%d" % len(torch.atleast_1d(value)) for value in values)
+                counts = b",".join(b"%d" % (len(value) if value.ndim else 1) for value in values)
                 content = ROWS_PREFIX + counts + b"\n" + content
             self._has_steps = self._has_row_counts = True
             flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND

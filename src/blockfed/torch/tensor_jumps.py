@@ -87,7 +87,7 @@ class RunSampler:
         assert isinstance(offsets, Tensor)
         for length in (RUN_LENGTH, SEGMENT_LENGTH):
             if bool((offsets.view(-1, length).diff() == 1).all()):
-                starts = (values.storage_offset() + offsets[::length]).tolist()
+                starts = (offsets[::length] + int(values.storage_offset())).tolist()
                 return [values.as_strided((length,), (1,), start) for start in starts]
         return [values[indexes]]  # the memory layout has changed, or is not dense
 
