@@ -1,7 +1,8 @@
 """Masked rounds on real processes, with real clients."""
 
+import asyncio
 import secrets
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from unittest import mock
 
 import numpy as np
@@ -11,7 +12,9 @@ from blockfed import Client
 from blockfed.codec.masked import FRACTIONS_PER_UNIT, compute_scale, mask_values
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
+from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
+from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_MASKING_PARAMETERS
 from blockfed.security.envelopes import build_envelope, read_signing_key
@@ -66,14 +69,16 @@ def start_federation(directory):
         yield MaskedFederation(cluster, stack)
 
 
-def select_width(*, is_wide):
-    """Unless `is_wide`, clients ignore `wide_chunks`, as release 0.3.0 does."""
-
+def override_parameters(**changes):
     async def fetch_parameters(*arguments):
-        parameters = await masking.fetch_masking_parameters(*arguments)
-        return parameters if is_wide else parameters.replace(wide_chunks="")
+        return (await masking.fetch_masking_parameters(*arguments)).replace(**changes)
 
     return mock.patch("blockfed.site.site.fetch_masking_parameters", fetch_parameters)
+
+
+def select_width(*, is_wide):
+    """Unless `is_wide`, clients ignore `wide_chunks`, as release 0.3.0 does."""
+    return nullcontext() if is_wide else override_parameters(wide_chunks="")
 
 
 @pytest.fixture(scope="module")
@@ -84,7 +89,7 @@ def masked(tmp_path_factory):
 
 @pytest.fixture
 def unshared_federation(tmp_path):
-    """For a test whose norms would change the guard's limit for later tests."""
+    """For a test whose norms or holds would change the limits of later tests."""
     with start_federation(tmp_path) as federation:
         yield federation
 
@@ -152,7 +157,8 @@ def test_negative_or_excessive_mean_of_a_variance_holds_the_block(masked, value)
     assert masked.close_round() == [None, "invalid_masked_sum"]
 
 
-def test_dominant_site_holds_its_blocks(masked):
+def test_dominant_site_holds_its_blocks(unshared_federation):
+    masked = unshared_federation
     submissions = [masked.submit_update(i, count) for i, count in enumerate([100, 100, 801])]
 
     assert masked.close_round() == ["mask_sum_withheld"] * 2
@@ -160,15 +166,17 @@ def test_dominant_site_holds_its_blocks(masked):
 
 
 @pytest.mark.parametrize(("count", "min_contributors"), [(1300, 3), (100, 5)])
-def test_site_that_keeps_holding_a_block_sits_out_one_round(masked, count, min_contributors):
+def test_site_that_keeps_holding_a_block_sits_out_one_round(
+    unshared_federation, count, min_contributors
+):
+    masked = unshared_federation
+
     def submit_updates():
         for index in range(3):
             masked.submit_update(index)
-        masked.submit_update(3, count)
+        with override_parameters(block_weight_limits={}):  # as release 0.3.0 does
+            masked.submit_update(3, count)
 
-    for index in range(3):  # ends the holds of earlier tests
-        masked.submit_update(index)
-    masked.close_round()
     policy_path = masked.directories[3] / "policy.toml"
     policy = policy_path.read_text()
     policy_path.write_text(f"min_contributors = {min_contributors}\n{policy}")
@@ -183,6 +191,68 @@ def test_site_that_keeps_holding_a_block_sits_out_one_round(masked, count, min_c
         policy_path.write_text(policy)
 
     assert masked.close_round() == [None, None]
+
+
+def commit_counts(masked, counts):
+    """Return the hold reasons and the last site's weight. A refusal leaves that site out."""
+    for index, count in enumerate(counts):
+        with suppress(UpdateRefusedError):
+            masked.submit_update(index, count)
+    hold_reasons = masked.close_round()
+    ledger = masked.cluster.operator.get_record(masked.fetch_version().number, TIMEOUT).ledger
+    return hold_reasons, ledger.updates[-1].weights["fusion"]
+
+
+@pytest.mark.parametrize("counts", [[100, 100, 100, 1300], [100, 100, 1000]])
+def test_dominant_site_is_limited_for_as_long_as_it_dominates(unshared_federation, counts):
+    masked, limit = unshared_federation, 1024 if len(counts) == 4 else 512
+    for _ in range(2):
+        assert commit_counts(masked, counts) == (["mask_sum_withheld"] * 2, counts[-1])
+
+    for _ in range(2):
+        base = masked.fetch_version()
+        assert commit_counts(masked, counts) == ([None, None], limit)
+        tensor_sets = [add_noise(base, index) for index in range(len(counts))]
+        assert_is_mean(masked.fetch_version(), "fusion.weight", tensor_sets, [*counts[:-1], limit])
+
+    larger_counts = [*(2 * count for count in counts[:-1]), counts[-1]]
+    assert commit_counts(masked, larger_counts) == ([None, None], limit)
+    assert commit_counts(masked, larger_counts) == ([None, None], counts[-1])
+
+
+def test_block_weight_limit_ends_at_the_minimum_of_the_policy(masked):
+    with override_parameters(block_weight_limits={"fusion": 1}):
+        assert commit_counts(masked, [100] * 3) == ([None, None], pytest.approx(100 / 13**0.5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the policy bounds a site's weight")
+def test_block_advances_beside_a_site_that_its_policy_keeps_dominant(unshared_federation):
+    results = [commit_counts(unshared_federation, [100, 100, 4000]) for _ in range(3)]
+
+    assert results[-1][0] == [None, None]
+
+
+def test_submit_update_masks_again_after_a_registration(unshared_federation, monkeypatch):
+    masked, capacities = unshared_federation, []
+
+    async def register_after_fetch(*arguments):
+        parameters = await masking.fetch_masking_parameters(*arguments)
+        if not capacities:
+            site = MaskSite(name="large", signing_key="0" * 64, weight_limit=10_000)
+            with MaskAdministrator(masked.cluster.mask_service_directory) as administrator:
+                await asyncio.to_thread(administrator.add_sites, [site], TIMEOUT)
+        capacities.append(parameters.weight_capacity)
+        return parameters
+
+    monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", register_after_fetch)
+    base = masked.fetch_version()
+
+    for index in range(3):
+        masked.submit_update(index)
+
+    assert masked.close_round() == [None, None]
+    assert capacities[0] < capacities[-1]
+    assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in range(3)])
 
 
 def test_operator_cannot_lower_the_minimum_of_the_mask_service(masked):

@@ -155,3 +155,26 @@ def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts,
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
     assert {violation.promise for violation in violations} == promises
+
+
+@pytest.mark.parametrize(
+    ("held_count", "weight", "promises"),
+    [(100, 64, set()), (100, 60, {"P3"}), (100, 16, {"P3"}), (10, 64, {"P3", "P4"})],
+)
+def test_only_a_site_that_has_held_a_block_may_have_a_limit(held_count, weight, promises):
+    server = ModelServer()
+
+    def submit_updates(counts):
+        fields = {"sequence": len(server.events), "base_version": server.latest}
+        return [
+            server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
+            for i, n in enumerate(counts)
+        ]
+
+    server.commit_version(submit_updates([held_count, 10, 10]), lambda *_: [])
+    first, *others = submit_updates([100, 10, 10])
+    server.commit_version([first.replace(example_counts={"trunk": weight}), *others])
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert {violation.promise for violation in violations} == promises

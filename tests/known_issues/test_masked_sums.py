@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
+from blockfed.codec.masked import mask_values
 from blockfed.protocol import masks
 from tests.deterministic.masked import MaskAuditor
 from tests.deterministic.test_masked_rounds import (
@@ -56,3 +57,20 @@ def test_other_members_count_although_a_sealed_update_is_lost():
     run_with_history(scenario)
 
     assert "trunk" not in hold_reasons
+
+
+def test_other_members_count_beside_a_wrong_mask(tmp_path, monkeypatch):
+    def mask_wrongly(values, _seed, *arguments, **options):
+        return mask_values(values, bytes(32), *arguments, **options)
+
+    with create_cluster(tmp_path) as cluster:
+        for index in range(4):
+            if index == 3:
+                monkeypatch.setattr("blockfed.site.masking.mask_values", mask_wrongly)
+            with Client(cluster.enroll_site(f"site-{index}")) as client:
+                base = client.fetch_version(timeout=TIMEOUT)
+                tensors = {"weight": np.full(100, 0.01, np.float32)}
+                client.submit_update(base, tensors, {"trunk": 100}, timeout=TIMEOUT)
+        record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
+
+    assert get_hold_reasons(record) == {}

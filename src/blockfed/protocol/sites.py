@@ -266,6 +266,8 @@ class MaskingParameters(Record):
     max_delta: PositiveNumber
     max_buffer_value: PositiveNumber
     wide_chunks: ChunkSet = ""  # those to send with two words for each value; from feature level 3
+    # For the blocks that the site's full weight would hold. Its policy's minimum has precedence.
+    block_weight_limits: Annotated[dict[str, PositiveNumber], OMIT_IF_EMPTY] = {}
 
 
 class VersionRequest(WitnessReport):

@@ -20,6 +20,7 @@ from blockfed.client.version_cache import Version
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.delivery import PendingUpdate
@@ -239,7 +240,7 @@ class Client(VersionReader):
         encoded is still sent; submitting the same content from the same base again is a retry.
         """
 
-        async def submit_and_wait() -> PendingUpdate:
+        async def submit_and_wait(may_mask_again: bool = True) -> PendingUpdate:
             update = await self._site.submit_update(
                 base,
                 tensors,
@@ -251,7 +252,16 @@ class Client(VersionReader):
                 step_count,
                 trained_counts,
             )
-            await update.wait_until_accepted()
+            try:
+                await update.wait_until_accepted()
+            except UpdateRefusedError as error:
+                if (
+                    may_mask_again
+                    and error.reason is RefusalReason.INVALID_ENVELOPE
+                    and await self._site.has_outdated_scales(update.declaration)
+                ):
+                    return await submit_and_wait(may_mask_again=False)
+                raise
             return update
 
         with short_switch_interval:

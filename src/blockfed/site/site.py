@@ -268,6 +268,14 @@ class Site:
         await asyncio.shield(storing)
         return update
 
+    async def has_outdated_scales(self, declaration: Declaration) -> bool:
+        """Return whether the mask service's roster has changed the scales of a masked update."""
+        profile, envelope = await self.get_profile(), declaration.envelope
+        masking = await fetch_masking_parameters(self._directory, self._leader, profile)
+        if masking is None or envelope is None:
+            return False
+        return envelope.header.weight_capacity != masking.weight_capacity
+
     async def report_evaluation(self, request: EvaluationRequest) -> None:
         request = await asyncio.to_thread(self._egress.authorize_evaluation, request)
 

@@ -6,6 +6,7 @@ from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
 from blockfed.codec.masked import RingValues, add_masks, sum_masks
+from blockfed.concurrency import run_to_completion
 from blockfed.model.record import Digest
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.server.masks.seeds import SeedDecryptor
@@ -35,11 +36,11 @@ def index_seeds(
 
 def derive_sum(old: MaskSum | None, seeds: Seeds, chunk_index: int, value_count: int) -> MaskSum:
     """Return the sum of exactly `seeds`, starting from `old` if that generates fewer masks."""
-    if old and len(old.values) == value_count:
+    if old and len(old.values) >= value_count:  # a narrow sum is a prefix of the wide one
         added = [seed for digest, seed in seeds.items() if digest not in old.seeds]
         removed = [seed for digest, seed in old.seeds.items() if digest not in seeds]
         if len(added) + len(removed) < len(seeds):
-            values = old.values.copy()
+            values = old.values[:value_count].copy()
             add_masks(values, added, chunk_index)
             if removed:
                 values -= sum_masks(removed, chunk_index, value_count)
@@ -63,6 +64,10 @@ class RoundSums:
         self.seeds, self.is_sealed = seeds, True
 
     async def compute_sum(self, chunk_index: int, value_count: int) -> RingValues:
+        """A cancelled call still caches the sum, or one that outlasts a timeout would never end."""
+        return await run_to_completion(self._update_sum(chunk_index, value_count))
+
+    async def _update_sum(self, chunk_index: int, value_count: int) -> RingValues:
         async with self._locks[chunk_index]:
             seeds, total = self.seeds.get(chunk_index, {}), self._sums.get(chunk_index)
             if not (total and total.seeds == seeds and len(total.values) == value_count):

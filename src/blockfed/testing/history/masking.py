@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from blockfed.site.policy import ALLOWED_STALENESS
 from blockfed.testing.history.events import Fault, Resume, SealedLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE
@@ -12,6 +13,22 @@ SITE_PAUSE_FAULT = "pause_sites"  # keeps an open client from resending
 
 
 def list_weights(history: History, number: int, block: str, update: Submit) -> list[float]:
+    """Return the permitted weights. A site that has held `block` may have been given a limit."""
+    weights = _list_full_weights(history, number, block, update)
+    if weights and any(
+        key.site == update.actor
+        and block in outcome.held_blocks
+        and (held_number := outcome.version_number or number) < number
+        and may_dominate_block(history, held_number, block, key, is_member_counted=True)
+        for key, outcome in history.outcomes.items()
+    ):
+        minimum = update.example_counts[block] / math.sqrt(1 + ALLOWED_STALENESS)
+        exponents = range(math.ceil(math.log2(minimum)), math.ceil(math.log2(max(weights))))
+        weights += [minimum, *(2.0**exponent for exponent in exponents)]
+    return weights
+
+
+def _list_full_weights(history: History, number: int, block: str, update: Submit) -> list[float]:
     """Return the weight for each version that can have been the latest when `update` was masked."""
     key, last_number = UpdateKey(update.actor, update.sequence), number - 1
     if encoded := history.stores.get(key) or history.acceptances.get(key):
@@ -55,10 +72,15 @@ def may_withhold_sum(history: History, number: int, block: str, updates: Sequenc
     return any(_may_be_lost(history, number, update) for update in updates)
 
 
-def may_dominate_block(history: History, number: int, block: str, key: UpdateKey) -> bool:
-    """Return whether `key` can dominate `block` in version `number`, beside K other members."""
+def may_dominate_block(
+    history: History, number: int, block: str, key: UpdateKey, *, is_member_counted: bool = False
+) -> bool:
+    """Return whether `key` can dominate `block` in version `number`, beside K other members.
+
+    With `is_member_counted`, it is one of the K.
+    """
     weights = {
-        member: list_weights(history, number, block, update)
+        member: _list_full_weights(history, number, block, update)
         for member, update in history.updates.items()
         if block in update.example_counts
         and member in history.outcomes
@@ -66,7 +88,9 @@ def may_dominate_block(history: History, number: int, block: str, key: UpdateKey
     }
     max_weight = max(weights.pop(key, [0]))
     # In an incomplete history, a member may have no outcome.
-    if history.is_complete and len(weights) < history.rules.get_min_contributors(block):
+    if history.is_complete and len(
+        weights
+    ) + is_member_counted < history.rules.get_min_contributors(block):
         return False
     return max_weight > MAX_WEIGHT_SHARE * (max_weight + sum(map(min, weights.values())))
 

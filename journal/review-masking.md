@@ -1,0 +1,30 @@
+# Suspected faults of secure aggregation
+
+An independent test of masking, by a model, left these leads.
+
+| Lead | Verdict |
+|---|---|
+| A mask sum that outlasts the worker's timeout is cancelled and never cached | Reproduced on `RoundSums`, not on a cluster, and fixed: the computation now outlives its request. `tests/masks/test_sums.py` |
+| A retry with a second mask is persisted under the first envelope | Fixed earlier: the leader compares the envelopes. |
+| No alert when a sealed member is revoked | Fixed earlier: `sealed_site_revoked` raises one at once. |
+| A wrong mask holds its blocks, and nobody can tell whose it is | Reproduced, and open; see below. |
+| A registration refuses an update that is not accepted yet | Reproduced. Fixed for `submit_update`, and otherwise open; see below. |
+
+## A wrong mask
+
+Every payload is a valid masking of some values, so a wrong mask can only be told from those values' range, which takes one site's mask or the sum
+of a subset. A second sum without the suspect reveals that site's update by subtraction, and the service cannot check the operator's claim that the first was
+invalid. A range proof for each value would do it, but is a different protocol. Checksums already cover the outbox, the network and the workers' disks, so
+it takes a fault during the masking itself, or malice. `tests/known_issues/test_masked_sums.py` has the case.
+
+## A change of scale
+
+A payload is known only modulo 2^32 units. A coarser scale needs the carry out of each masked word, which depends on the mask, so no server can convert it. A lone update
+cannot have a sum of its own. Only the site can mask again, and `Client.submit_update` now does, because its caller's tensors are still valid
+(`test_submit_update_masks_again_after_a_registration`). These were not built:
+
+| Option | Why not |
+|---|---|
+| Keep the seed, and mask the outbox again | The site promises to keep no seed, and an exited site would still lose its update. |
+| A fixed capacity for 10,000 sites, with [wide](wide-masked-sums.md) chunks | Every chunk would be wide, and a sum with a 0.3.0 site would be 1,000 times as coarse in a small federation. |
+| Keep the old capacity while the real weights fit | It only postpones the change if the limits are near the real counts, and refuses the updates beyond the capacity when many sites start at once. |
