@@ -11,8 +11,13 @@ The site's last counted base dates them.
 samples stay.
 
 **What failed.** The first fix measured the age from the current round. An independent review, by a model, showed that 26
-idle rounds then removed every sample, and a 1,000-fold fault was committed. **Still open:** with only one or two active
-sites, the absent sites' samples stay.
+idle rounds then removed every sample, and a 1,000-fold fault was committed. The second fix kept the samples for
+ever beside one or two active sites. A ledger now counts the rounds in which such sites report, and the old samples
+expire after 24 of those. Idle rounds do not count, so a fault after a break still meets the old median.
+
+**Still open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
+them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample
+may be a refused one. The old samples therefore stay. They admit no fault that their removal would refuse.
 
 **Test.** `tests/coordinator/test_sample_expiry.py`, and `tests/deterministic/test_accepted_updates.py`:
 `test_norms_of_absent_sites_leave_the_ledger`.

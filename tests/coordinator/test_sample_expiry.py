@@ -9,7 +9,7 @@ SITES = {"absent", "other_blocks", *ACTIVE_SITES}
 IDLE_ROUNDS = [set()] * (2 * MIN_SAMPLE_LIFETIME_ROUNDS)
 
 
-def commit_rounds(reporters_by_round, max_staleness=12, zero_delta_sites=()):
+def commit_rounds(reporters_by_round, max_staleness=12, zero_delta_sites=(), min_contributors=2):
     """All sites were counted with base 0. Since then, only the reporters have trained the block."""
     samples = dict.fromkeys(SITES, 1.0)
     ledger = Ledger(
@@ -22,7 +22,9 @@ def commit_rounds(reporters_by_round, max_staleness=12, zero_delta_sites=()):
         bases = ledger.last_counted_bases | dict.fromkeys({"other_blocks", *reporters}, base)
         updates = tuple(map(create_update, reporters))
         child = ledger.replace(updates=updates, last_counted_bases=bases)
-        child = expire_samples(child, ledger, {"encoder": reporters}, base, max_staleness)
+        child = expire_samples(
+            child, ledger, {"encoder": reporters}, base, max_staleness, lambda _: min_contributors
+        )
         ledger = Ledger.decode(child.encode())
     return ledger
 
@@ -62,12 +64,42 @@ def test_zero_deltas_do_not_replace_old_norms():
     assert list_sampled_sites([*IDLE_ROUNDS, ACTIVE_SITES], zero_delta_sites="a") == SITES
 
 
-@pytest.mark.xfail(strict=True, reason="old samples stay until three sites have newer ones")
-def test_absent_sites_do_not_set_the_limit_of_two_active_sites():
-    ledger = commit_rounds([{"a", "b"}] * len(IDLE_ROUNDS))
-    updates = [create_update(site, norm=200) for site in "ab"]
-    ledger = ledger.replace(
-        latest_norms={"encoder": ledger.latest_norms["encoder"] | {"a": 90.0, "b": 90.0}}
-    )
+def judge_active_sites(norms, previous_norm, min_contributors):
+    """Return the verdicts on the only sites that have trained the block for two lifetimes."""
+    ledger = commit_rounds([set(norms)] * len(IDLE_ROUNDS), min_contributors=min_contributors)
+    latest_norms = ledger.latest_norms["encoder"] | dict.fromkeys(norms, previous_norm)
+    ledger = ledger.replace(latest_norms={"encoder": latest_norms})
+    updates = [create_update(site, norm=norm) for site, norm in norms.items()]
+    return run_round(updates, create_sites(SITES), ledger, min_contributors=min_contributors)[0]
 
-    assert run_round(updates, create_sites(SITES), ledger, min_contributors=2)[0] == {}
+
+def test_absent_sites_do_not_set_the_limit_of_two_active_sites():
+    assert judge_active_sites({"a": 200, "b": 200}, 90, min_contributors=2) == {}
+    assert judge_active_sites({"a": 50, "b": 0.05}, 0.05, min_contributors=2) == {"a": NORM}
+
+
+@pytest.mark.parametrize("sites", ["a", "ab"])
+def test_absent_sites_do_not_refuse_updates_for_a_block_that_is_held(sites):
+    assert judge_active_sites(dict.fromkeys(sites, 200), 90, min_contributors=3) == {}
+
+
+def test_idle_rounds_do_not_count_toward_the_expiry_beside_two_active_sites():
+    pair, lifetime = {"a", "b"}, MIN_SAMPLE_LIFETIME_ROUNDS
+    rounds = [*IDLE_ROUNDS, pair, *IDLE_ROUNDS, *[pair] * (lifetime - 2)]
+
+    assert list_sampled_sites(rounds) == SITES
+    assert list_sampled_sites([*rounds, pair]) == pair
+    assert commit_rounds([*rounds, pair]).old_sample_round_counts == {}
+
+
+def test_old_norms_stay_if_only_one_of_two_active_sites_has_a_norm():
+    assert list_sampled_sites([{"a", "b"}] * len(IDLE_ROUNDS), zero_delta_sites="a") == SITES
+
+
+def test_fault_of_a_single_site_that_advances_the_block_is_refused():
+    assert judge_active_sites({"a": 1000}, 1, min_contributors=1) == {"a": NORM}
+
+
+@pytest.mark.xfail(strict=True, reason="the absent sites' norms are its only reference")
+def test_absent_sites_do_not_set_the_limit_of_a_single_site_that_advances_the_block():
+    assert judge_active_sites({"a": 200}, 90, min_contributors=1) == {}

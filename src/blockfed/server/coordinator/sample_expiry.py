@@ -1,7 +1,7 @@
 """Removes the guard's samples of sites that have long stopped training a block. Pure."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from blockfed.aggregation.norm_guard import MIN_SAMPLE_COUNT
 from blockfed.model.ledger import Ledger, Quantity
@@ -16,17 +16,20 @@ def expire_samples(
     reporting_sites: Mapping[str, Collection[str]],
     parent_number: int,
     max_staleness: int,
+    get_min_contributors: Callable[[str], int],
 ) -> Ledger:
     """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
 
     A sample's age is relative to the block's newest samples, so idle rounds do not add to it.
     A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
+    Fewer than three sites replace the old samples only after a second lifetime of their reports.
     """
     lifetime = max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
     default_base = parent_number - lifetime - 1  # of a sample without a recorded base
     counts = ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {})
     expired_sites: dict[str, set[str]] = {}
     sample_bases: dict[str, dict[str, int]] = {}
+    round_counts: dict[str, int] = {}
     for block in ledger.blocks:
         reporters, old_bases = reporting_sites.get(block, ()), parent.sample_bases.get(block, {})
         sampled_sites = {*counts.get(block, ()), *ledger.latest_norms.get(block, ())}
@@ -38,6 +41,17 @@ def expire_samples(
         bases |= dict.fromkeys(refused_sites, parent_number)
         all_bases = dict.fromkeys(reporters, parent_number) | bases
         oldest_base = _compute_reference_base(ledger, block, all_bases) - lifetime
+        recent_base = max(all_bases.values(), default=0) - lifetime
+        if any(oldest_base <= base < recent_base for base in bases.values()):
+            round_count = parent.old_sample_round_counts.get(block, 0) + bool(reporters)
+            recent_sites = {site for site, base in all_bases.items() if base >= recent_base}
+            if round_count >= lifetime and (
+                len(recent_sites) < get_min_contributors(block)  # they cannot advance the block
+                or _has_sample_pairs(ledger, block, recent_sites)
+            ):
+                oldest_base = recent_base
+            elif round_count:
+                round_counts[block] = min(round_count, lifetime)
         expired_sites[block] = {site for site, base in bases.items() if base < oldest_base}
         if other_bases := {
             site: base
@@ -57,19 +71,35 @@ def expire_samples(
         latest_norms=remove_expired(ledger.latest_norms),
         latest_samples={q: remove_expired(s) for q, s in ledger.latest_samples.items()},
         sample_bases=sample_bases,
+        old_sample_round_counts=round_counts,
     )
 
 
 def _compute_reference_base(ledger: Ledger, block: str, bases: Mapping[str, int]) -> float:
     """Return the newest base from which on every median of `block` has enough samples, or -inf."""
     reference_bases = []
-    for samples in (
-        ledger.latest_norms,
-        ledger.latest_samples.get(Quantity.BUFFER_NORM, {}),
-        ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {}),
-    ):
-        values = samples.get(block, {})
-        sample_bases = [base for site, base in bases.items() if values.get(site, 0) > 0]
+    for sites in _list_sampled_sites(ledger, block):
+        sample_bases = [base for site, base in bases.items() if site in sites]
         if len(sample_bases) >= MIN_SAMPLE_COUNT:
             reference_bases.append(sorted(sample_bases)[-MIN_SAMPLE_COUNT])
     return min(reference_bases, default=-math.inf)
+
+
+def _has_sample_pairs(ledger: Ledger, block: str, recent_sites: set[str]) -> bool:
+    """Return whether two of `recent_sites` can judge each other in every sampled quantity."""
+    return all(
+        len(sites & recent_sites) >= 2 or len(sites) < 2
+        for sites in _list_sampled_sites(ledger, block)
+    )
+
+
+def _list_sampled_sites(ledger: Ledger, block: str) -> list[set[str]]:
+    """Return the sites with a positive sample, for each quantity that the guard limits."""
+    return [
+        {site for site, value in samples.get(block, {}).items() if value > 0}
+        for samples in (
+            ledger.latest_norms,
+            ledger.latest_samples.get(Quantity.BUFFER_NORM, {}),
+            ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {}),
+        )
+    ]

@@ -101,6 +101,7 @@ class SealedRound:
             self.round.guard.reporting_sites,
             parent.number,
             self.settings.rounds.max_staleness,
+            lambda name: self.settings.get_min_contributors(layout.blocks[name].config),
         )
         # A freeze is intended, so it resets the count of holds that raises alerts.
         frozen_health = {
