@@ -8,8 +8,12 @@ leave during a round. Two samples gave a median only at the deadline.
 
 **Fix.** The guard records which quantities lost their median in the round, and reviews those.
 
-**Still open:** the void in every round. Judging one of a block's only two earlier reporters on arrival removed it, but
+**What failed** for the void in every round. Judging one of a block's only two earlier reporters on arrival removed it, but
 that verdict was final. An independent review, by a model, showed that a site then counted with 400 of its 30,000
 examples although two equally large sites reported later. A wrong weight is worse than a void, so that was undone.
+
+**Second fix.** Such a count is limited on arrival, but provisionally: the review at the deadline computes the limit
+again, and voids the round only if it is lifted, or if a third site has changed it. The ledger's parent identifies these
+updates, so a new leader reviews them too. No refusal is provisional.
 
 **Test.** `tests/coordinator/test_guard.py`.

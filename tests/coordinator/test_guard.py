@@ -56,7 +56,7 @@ def run_round(updates, sites=None, parent=None, feature_level=2, **round_config)
         guard.round_resetting_sites |= verdicts.sites
         for update in map(accepted.pop, verdicts.sites):
             if update.site not in refusals:
-                judge_update(update)
+                judge_update(update.replace(limited_counts={}))  # as it is resent
 
     for update in updates:
         guard.add_update(update)
@@ -344,7 +344,6 @@ def test_one_of_two_earlier_reporters_is_judged_by_the_median_of_the_round(
     assert verdicts == {}
 
 
-@pytest.mark.xfail(strict=True, reason="the limit is applied at the deadline, and voids the round")
 def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enrolled():
     sites, updates = create_sites("abc"), [create_update("a", 30_000), create_update("b", 100)]
     limits, ledger = run_round(updates, sites, min_contributors=2)
@@ -357,6 +356,64 @@ def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enr
     )
 
     assert verdicts.limited_updates["a"].limited_counts == {BLOCK.name: limits["a"]}
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(
+    ("later_counts", "is_voided", "expected_limits"),
+    [
+        ({}, False, {"a": 400}),
+        ({"b": 120}, False, {"a": 400}),
+        ({"b": 20_000}, True, {}),
+        ({"b": 100, "c": 100}, True, {"a": 800}),
+        ({"b": 100, "c": 30_000}, True, {}),
+    ],
+)
+def test_provisional_limit_voids_the_round_only_if_later_reports_change_it(
+    later_counts, is_voided, expected_limits, has_failover
+):
+    sites, large = create_sites("abc"), create_update("a", 30_000)
+    settings = Settings(rounds=RoundConfig(min_contributors=2))
+    _, ledger = run_round([large, create_update("b", 100)], sites, min_contributors=2)
+    later_updates = [create_update(site, count) for site, count in later_counts.items()]
+    guard = Guard(LAYOUT, ledger)
+    guard.set_sites(sites)
+    guard.add_update(large)
+    accepted = guard.judge_updates({"a": large}, settings, 2).limited_updates
+    accepted |= {update.site: update for update in later_updates}
+    if has_failover:
+        guard = Guard(LAYOUT, ledger)
+        guard.set_sites(sites)
+    for update in accepted.values():
+        guard.add_update(update)
+
+    verdicts = guard.review_updates(accepted, settings, 2, is_closing=True)
+
+    assert verdicts.sites == ({"a"} if is_voided else set())
+    limits, _ = run_round([large, *later_updates], sites, ledger, min_contributors=2)
+    assert limits == expected_limits
+
+
+@pytest.mark.parametrize(
+    ("fields", "feature_level"),
+    [
+        ({"example_counts": {BLOCK.name: 10**9}}, 2),
+        ({"applied_weights": {BLOCK.name: 30_000}}, 2),
+        ({}, 1),
+    ],
+    ids=["implausible", "masked", "feature_level"],
+)
+def test_count_that_cannot_be_limited_gets_no_verdict_before_a_third_site_reports(
+    fields, feature_level
+):
+    sites, large = create_sites("abc"), create_update("a", 30_000)
+    _, ledger = run_round([large, create_update("b", 100)], sites, min_contributors=2)
+    guard, update = Guard(LAYOUT, ledger), large.replace(**fields)
+    guard.set_sites(sites)
+    guard.add_update(update)
+    settings = Settings(rounds=RoundConfig(min_contributors=2))
+
+    assert guard.judge_updates({"a": update}, settings, feature_level).sites == set()
 
 
 @pytest.mark.parametrize(

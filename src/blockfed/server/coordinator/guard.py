@@ -125,9 +125,12 @@ class Guard:
         self, updates: Mapping[str, AcceptedUpdate], settings: Settings, feature_level: int
     ) -> Verdicts:
         """Judge `updates`, which were added but are not folded."""
-        return self._check_updates(
+        verdicts = self._check_updates(
             updates, settings, feature_level, is_closing=False, is_review=False
         )
+        if feature_level >= LIMITED_COUNTS_FEATURE_LEVEL:
+            self._add_provisional_limits(updates, settings, verdicts)
+        return verdicts
 
     def review_updates(
         self,
@@ -151,8 +154,60 @@ class Guard:
         verdicts = self._check_updates(
             updates, settings, feature_level, is_closing=is_closing, is_review=True
         )
+        if is_closing:
+            self._correct_provisional_limits(updates, settings, verdicts)
         self._reviewed_inputs = None if verdicts.sites else (settings, is_closing)
         return verdicts
+
+    def _add_provisional_limits(
+        self, updates: Mapping[str, AcceptedUpdate], settings: Settings, verdicts: Verdicts
+    ) -> None:
+        """Limit a site of a pair as if no third will report, or each deadline voids the round."""
+        get_maxima = cache(self._compute_site_maxima)
+        for site, block in self._list_sites_without_parent_median(updates):
+            update = verdicts.limited_updates.get(site, updates[site])
+            if (
+                len(self._samples[Quantity.EXAMPLE_COUNT][block]) < MIN_SAMPLE_COUNT
+                and site not in verdicts.refusals
+                and not update.applied_weights
+                and (limited_count := self._compute_final_count(update, block, settings))
+                and not _has_implausible_count(update, get_maxima, settings)
+            ):
+                limited_counts = update.limited_counts | {block: limited_count}
+                verdicts.limited_updates[site] = update.replace(limited_counts=limited_counts)
+
+    def _correct_provisional_limits(
+        self, updates: Mapping[str, AcceptedUpdate], settings: Settings, verdicts: Verdicts
+    ) -> None:
+        """Add a verdict for each limit that later reports have lifted, or a third site changed."""
+        for site, block in self._list_sites_without_parent_median(updates):
+            update = updates[site]
+            if block not in update.limited_counts or site in verdicts.sites:
+                continue
+            final_count = self._compute_final_count(update, block, settings)
+            has_third_site = len(self._samples[Quantity.EXAMPLE_COUNT][block]) >= MIN_SAMPLE_COUNT
+            if not final_count or (has_third_site and final_count != update.limited_counts[block]):
+                verdicts.limited_updates[site] = update  # the resend gets its final weight
+
+    def _list_sites_without_parent_median(
+        self, updates: Mapping[str, AcceptedUpdate]
+    ) -> list[tuple[str, str]]:
+        """Return each site and block of `updates` with one of at most two counts in the parent."""
+        return [
+            (site, block)
+            for block, counts in self._parent_samples[Quantity.EXAMPLE_COUNT].items()
+            if len(counts) < MIN_SAMPLE_COUNT
+            for site in counts
+            if site in updates and block in updates[site].example_counts
+        ]
+
+    def _compute_final_count(
+        self, update: AcceptedUpdate, block: str, settings: Settings
+    ) -> int | None:
+        """Return the limited count if no further site reports, or None if there is no limit."""
+        rule = self._build_reference(settings, block, True, block in update.norms).count_limit
+        is_excessive = rule and update.example_counts[block] > rule.compute_limit()
+        return rule.limited_count if rule and is_excessive else None
 
     def _select_review_candidates(
         self, updates: Mapping[str, AcceptedUpdate], settings: Settings
