@@ -117,7 +117,7 @@ def test_two_sites_judge_each_other_if_their_block_can_advance(fields, is_first)
 
 @pytest.mark.parametrize("other_count", [2, 12])
 def test_two_inflated_counts_do_not_excuse_each_other(other_count):
-    updates = create_updates(2, "inflated", count=10**9) + create_updates(other_count)
+    updates = create_updates(2, "inflated", count=10**7) + create_updates(other_count)
 
     assert run_round(updates)[0].keys() == {"inflated-0", "inflated-1"}
     assert sum(run_round(updates)[0].values()) <= 4 * 1000 * other_count
@@ -436,9 +436,34 @@ def test_fault_of_a_site_with_many_steps_is_refused():
     assert run_round(updates)[0] == {"faulty": NORM}
 
 
-@pytest.mark.xfail(strict=True, reason="each count is plausible beside the other faulty one")
-def test_two_sites_that_count_tokens_are_refused():
-    updates = create_updates(6) + create_updates(2, "faulty", count=10**9)
+@pytest.mark.parametrize("index", [0, 1, 3, 6])
+@pytest.mark.parametrize("other_count", [2, 6, 12])
+def test_two_sites_that_count_tokens_are_refused(index, other_count):
+    updates = create_updates(other_count)
+    updates[index:index] = create_updates(2, "faulty", count=10**9)
+
+    assert run_round(updates)[0] == {"faulty-0": COUNT, "faulty-1": COUNT}
+
+
+@pytest.mark.parametrize(
+    ("small_fields", "large_fields"),
+    [
+        ({"count": 16}, {"count": 300_000}),
+        ({"count": 1, "step_count": 1}, {"count": 10**7, "step_count": 10**5}),
+    ],
+)
+def test_two_large_sites_beside_very_small_ones_are_only_limited(small_fields, large_fields):
+    updates = create_updates(6, **small_fields) + create_updates(2, "large", **large_fields)
+
+    _, ledger = run_round(updates)
+
+    limited_count = 12 * small_fields["count"]
+    assert run_round(updates, parent=ledger)[0] == {"large-0": limited_count, "large-1": limited_count}
+
+
+@pytest.mark.xfail(strict=True, reason="two honest sites can be as large")
+def test_two_sites_with_a_5000_fold_count_are_refused():
+    updates = create_updates(6) + create_updates(2, "faulty", count=5_000_000)
 
     assert run_round(updates)[0] == {"faulty-0": COUNT, "faulty-1": COUNT}
 

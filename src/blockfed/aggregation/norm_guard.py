@@ -1,7 +1,7 @@
 """The limits on a site's norms and example counts. journal/norm-guard.md has the measurements."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from functools import cached_property
 
 import numpy as np
@@ -15,6 +15,7 @@ MAX_SIZE_ALLOWANCE = 9.5
 MAX_TOTAL_RATIO = 9  # a site with up to 90% of a block's examples is never limited
 LIMITED_TOTAL_RATIO = 4  # the limited sites of a block together have 80% of its examples
 IMPLAUSIBLE_COUNT_FACTOR = 5  # on `max_count_ratio`: by default, 1,000 times the largest other site
+GROUP_COUNT_FACTOR = 20  # on that limit, if several sites exceed it: their agreement is evidence
 MIN_MEDIAN_COUNT = 10  # a ratio to a smaller count means little
 
 
@@ -59,6 +60,24 @@ def is_count_implausible(
     exponent = math.ceil(math.log2(max(largest_other_count, MIN_MEDIAN_COUNT)))
     factor = IMPLAUSIBLE_COUNT_FACTOR * max_ratio
     return count > math.ldexp(factor * min(max(1, step_ratio), factor), exponent)
+
+
+def find_implausible_group(
+    counts: Mapping[str, float], step_counts: Mapping[str, float], max_ratio: float
+) -> list[str]:
+    """Return the sites, at most half of all, whose counts are implausible beside all the rest."""
+    sites = sorted(counts, key=counts.__getitem__, reverse=True)
+    for index in range(len(sites) // 2, 1, -1):
+        count, other_count = counts[sites[index - 1]] / GROUP_COUNT_FACTOR, counts[sites[index]]
+        if count > other_count:
+            step_count, other_step_count = (
+                max(step_counts.get(site, 0) for site in group)
+                for group in (sites[:index], sites[index:])
+            )
+            step_ratio = step_count / other_step_count if other_step_count else 1
+            if is_count_implausible(count, other_count, step_ratio, max_ratio):
+                return sites[:index]
+    return []
 
 
 class CountLimit:

@@ -411,8 +411,11 @@ def _has_implausible_count(
     )
     step_ratio = (update.step_count or 0) / other_step_count if other_step_count else 1
     count = max(update.example_counts.values())
-    return norm_guard.is_count_implausible(
-        count, other_count, step_ratio, settings.rounds.max_count_ratio
+    max_ratio = settings.rounds.max_count_ratio
+    if norm_guard.is_count_implausible(count, other_count, step_ratio, max_ratio):
+        return True
+    return update.site in norm_guard.find_implausible_group(
+        get_maxima(Quantity.EXAMPLE_COUNT), get_maxima(Quantity.STEP_COUNT), max_ratio
     )
 
 
