@@ -7,11 +7,17 @@ persisted update refused as `duplicate_update`.
 empties both.
 
 **Fix.** `precedence.py` also looks at voided and persisted updates with a lower base, for sites' requests and for
-replays. A lower base replaces a higher one's pending upload. If the first update cannot be found, the wait ends with
-the round; without that bound, lost files would block the site for S rounds.
+replays. A lower base replaces a higher one's pending upload. The wait lasts until the first update is final or stale.
+
+**What failed.** The first fix ended the wait with the round, so that lost files would not block the site for S rounds.
+An update from a copy of the site's directory, or from the same base, then overtook an accepted one whose machine was
+only offline. No server can tell that from a lost outbox, so the bound was removed. The cost needs a void, and the loss of
+the outbox entry and of any persisted copy: the site then contributes nothing for up to S rounds, and a waiting update from
+the same base becomes stale too. The leader logs the wait in each round, and a new enrollment ends it.
 
 **Test.** `tests/deterministic/test_accepted_updates.py`:
-`test_second_update_waits_for_a_voided_one_until_the_round_ends`.
+`test_second_update_waits_for_a_voided_one_until_that_is_counted_or_stale` and
+`test_update_from_a_copy_of_the_directory_does_not_overtake_an_accepted_one`.
 
 The test first passed without the fix: the crashed site's last poll was still running at the leader, and declared the
 first update again.

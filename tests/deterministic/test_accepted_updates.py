@@ -158,7 +158,7 @@ def test_lower_max_staleness_does_not_apply_to_a_voided_update():
 
 
 @pytest.mark.parametrize("are_copies_lost", [False, True])
-def test_second_update_waits_for_a_voided_one_until_the_round_ends(are_copies_lost):
+def test_second_update_waits_for_a_voided_one_until_that_is_counted_or_stale(are_copies_lost):
     async def scenario(simulation):
         number, site, first, second = await persist_stale_update(simulation)
         observers = simulation.cluster.fabric.step_observers
@@ -174,10 +174,38 @@ def test_second_update_waits_for_a_voided_one_until_the_round_ends(are_copies_lo
         record = await close_round(simulation, number)
         expected_ids = [] if are_copies_lost else [first.update_id]
         assert [u.update_id for u in record.ledger.updates if u.site == site.name] == expected_ids
-        if are_copies_lost:
-            await poll_update(simulation, site, second)
-            await close_round(simulation, number + 1)
+        max_staleness = simulation.auditor.state.settings.rounds.max_staleness
+        stale_number = first.base.number + max_staleness + 2
+        for next_number in range(number + 1, stale_number) if are_copies_lost else ():
+            assert await poll_update(simulation, site, second) == "waiting"
+            await close_round(simulation, next_number)
         assert await poll_update(simulation, site, second) == "uploading"
+
+    run_until_checked(scenario)
+
+
+@pytest.mark.parametrize("base_offset", [0, 1])
+def test_update_from_a_copy_of_the_directory_does_not_overtake_an_accepted_one(base_offset):
+    async def scenario(simulation):
+        number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+        state_store = get_context(simulation).state_store
+        first_id = state_store.round.updates[site.name].update_id
+        first = next(u.declaration for u in site.updates if u.declaration.update_id == first_id)
+        site.node.crash()
+        await asyncio.sleep(2 * sites.POLL_SECONDS)  # its last poll ends
+        await void_round(simulation)
+        await close_round(simulation, number)
+        base = state_store.state.latest if base_offset else first.base
+        second = first.replace(update_id="0" * 32, base=base)
+
+        assert await poll_update(simulation, site, second) == "waiting"
+        await close_round(simulation, number + 1)
+        assert await poll_update(simulation, site, second) == "waiting"
+
+        site.node.start()
+        await simulation.wait_until(lambda: site.name in state_store.round.updates, "the resend")
+        record = await close_round(simulation, number + 2)
+        assert record.ledger.updates_by_site[site.name].update_id == first_id
 
     run_until_checked(scenario)
 

@@ -96,7 +96,7 @@ class LeaderContext:
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
         self.uploads = UploadTable()
-        # By site: the update that a later one waits for, and the round in which that began.
+        # By site: the update that a later one waits for, and the last round in which it did.
         self.awaited_updates: dict[str, tuple[str, int]] = {}
         self.completion_limiter = RateLimiter(
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
