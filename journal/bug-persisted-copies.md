@@ -12,7 +12,11 @@ The check also runs before `close()` is confirmed, which gives three machines a 
 the worker's protocol version, not on the feature level. So does the verification of checksums, which was skipped below
 level 2.
 
-**Test.** `tests/deterministic/test_partial_faults.py`: the two tests of persisted copies;
+A suspended worker was no candidate for a copy, so with two machines `close()` confirmed one copy although both ran. An
+independent test, by a model, lost an update that way. Such a worker now gets each chunk that would be on one machine. If
+the link between the two is broken, that attempt costs `close()` one worker timeout.
+
+**Test.** `tests/deterministic/test_partial_faults.py`: the three tests of persisted copies;
 `tests/deterministic/test_persistence.py`: `test_second_close_replaces_corrupt_copies_during_an_upgrade`.
 
 The copying was not timed at full size, where it can outlast a drain's 30 s.

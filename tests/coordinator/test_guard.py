@@ -458,7 +458,10 @@ def test_two_large_sites_beside_very_small_ones_are_only_limited(small_fields, l
     _, ledger = run_round(updates)
 
     limited_count = 12 * small_fields["count"]
-    assert run_round(updates, parent=ledger)[0] == {"large-0": limited_count, "large-1": limited_count}
+    assert run_round(updates, parent=ledger)[0] == {
+        "large-0": limited_count,
+        "large-1": limited_count,
+    }
 
 
 @pytest.mark.xfail(strict=True, reason="two honest sites can be as large")

@@ -156,7 +156,9 @@ def test_worker_whose_budgets_are_below_one_update_serves_only_if_all_are():
     [
         pytest.param(1, False, 7, 2, id="crash_loop"),
         pytest.param(0, False, 7, 10, id="no_staged_chunks"),
-        pytest.param(1, True, 7, 10, id="drains"),
+        pytest.param(1, True, 7, 2, id="drain_loop"),
+        pytest.param(1, True, 200, 10, id="rolling_restarts"),
+        pytest.param(1, False, 200, 2, id="slow_crash_loop"),
         pytest.param(1, False, 3600, 10, id="rare_crashes"),
     ],
 )
@@ -185,7 +187,7 @@ def test_worker_in_a_crash_loop_is_suspended(
             pool.register_workers([info])
             pool._handle_report(pool.members[info.worker_id], report)
             eligible_count += info in pool.list_eligible_workers()
-        await asyncio.sleep(30)
+        await asyncio.sleep(30 if uptime_seconds < 200 else 600)
         assert info in pool.list_eligible_workers()
         return eligible_count
 

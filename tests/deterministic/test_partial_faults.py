@@ -308,6 +308,27 @@ def test_single_persisted_copy_gets_a_second_one_when_a_machine_returns():
     run_until_checked(scenario, worker_count=2)
 
 
+def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
+    async def scenario(simulation):
+        number, context = await accept_all_sites(simulation), get_context(simulation)
+        suspended, serving = context.state_store.placement.workers
+        context.pool.suspend_machine(suspended.worker_id, "a crash loop", min_seconds=600)
+        await simulation.wait_until(
+            lambda: context.assignment.placement.workers == (serving,), "one machine serves"
+        )
+        await exit_sites(simulation)
+
+        simulation.injector.crash_node(
+            simulation.cluster.fabric.nodes[serving.machine], 1, image={}
+        )
+        await asyncio.sleep(10)
+        await void_round(simulation)
+
+        assert await list_counted_sites(simulation, number) == SITES
+
+    run_until_checked(scenario, worker_count=2)
+
+
 @pytest.mark.parametrize("role", ["worker", "leader"])
 def test_rounds_continue_while_one_node_cannot_reach_the_mask_service(role):
     async def scenario(simulation):

@@ -10,7 +10,12 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import COPY_PERSISTED, CopyPersisted
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.inventory import Inventory, build_sources, locate_chunks
+from blockfed.server.coordinator.inventory import (
+    Inventory,
+    build_sources,
+    locate_chunks,
+    send_extensions,
+)
 from blockfed.server.coordinator.persisted import PersistedUpdate
 
 CHECK_INTERVAL_SECONDS = 0.5
@@ -61,6 +66,8 @@ async def restore_copies(
     inventory, failed_machines = dict(inventory), set[str]()
 
     async def copy_chunks(worker: WorkerInfo, indexes: set[int]) -> None:
+        if context.assignment:
+            await send_extensions(context, context.assignment, worker)
         stamp = context.issue_stamp()
         command = CopyPersisted(
             stamp=stamp,
@@ -97,6 +104,7 @@ def _plan_copies(
     """Return the chunks that each worker must copy. A draining worker's copies do not count.
 
     A chunk must outlive one machine, and two whose loss voids the round, as far as others exist.
+    A suspended worker gets a chunk only as its second copy.
     """
     if context.assignment is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
@@ -123,6 +131,9 @@ def _plan_copies(
             and context.pool.has_usable_disk(worker)
         )
 
+    members = context.pool.list_responsive_members()
+    suspended = [m.info for m in members if m.info.worker_id not in placement.worker_ids]
+    suspended = list(filter(can_copy, suspended))
     plan: dict[WorkerInfo, set[int]] = defaultdict(set)
     candidates: dict[int, list[WorkerInfo]] = {}  # by owner, in order of preference
     for index in update.list_chunk_indexes(context.layout):
@@ -137,4 +148,6 @@ def _plan_copies(
             if worker.machine not in machines and not is_safe(machines):
                 machines.add(worker.machine)
                 plan[worker].add(index)
+        if len(machines) < 2 and (others := [w for w in suspended if w.machine not in machines]):
+            plan[others[owner % len(others)]].add(index)
     return plan

@@ -67,8 +67,7 @@ async def locate_chunks(
             verify_checksums=verify_checksums,
         )
         with contextlib.suppress(RequestError):
-            if context.layout.extensions and worker.worker_id not in placement.worker_ids:
-                await _send_extensions(context, assignment, worker)
+            await send_extensions(context, assignment, worker)
             reply = await context.network.call(worker.address, LIST_PERSISTED, command, timeout)
             inventory[worker] = frozenset(reply.chunk_indexes)
             checksums.update(reply.checksums)
@@ -116,10 +115,12 @@ def build_sources(
     )
 
 
-async def _send_extensions(
+async def send_extensions(
     context: LeaderContext, assignment: Assignment, worker: WorkerInfo
 ) -> None:
     """Assign no chunks. Without the extensions, a restarted worker cannot read its files."""
+    if not context.layout.extensions or worker.worker_id in assignment.placement.worker_ids:
+        return
     command = Assign(
         stamp=assignment.id,  # so that it cannot replace a later assignment
         worker_id=worker.worker_id,

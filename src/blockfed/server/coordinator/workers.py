@@ -23,6 +23,7 @@ MIN_REPORTING_SITES = 2
 MIN_STRAGGLER_SUSPENSION_SECONDS = 150  # longer than the rest of a round's transfers
 CRASH_LOOP_RESTART_COUNT = 3
 MIN_CRASH_LOOP_SUSPENSION_SECONDS = 30
+MAX_DRAIN_LOOP_SECONDS = 180  # between two starts; a later one after a drain was planned
 LATENCY_SMOOTHING = 0.1
 
 logger = logging.getLogger(__name__)
@@ -54,7 +55,8 @@ class _ProcessStart(NamedTuple):
 
     worker_id: str
     registered_at: float
-    restart_count: int  # consecutive restarts without a drain
+    restart_count: int  # consecutive ones
+    has_drained: bool = False
 
 
 class WorkerPool:
@@ -236,18 +238,20 @@ class WorkerPool:
     def _record_process_start(self, member: Member) -> None:
         """Suspend a process in a crash loop until it has run longer than the previous one.
 
-        Each move of its share, at a crash and at a return, deletes that share's staged chunks.
+        Each move of its share, at an exit and at a return, deletes that share's staged chunks.
         """
         info, now = member.info, get_monotonic_time()
         previous = self._process_starts.get(info.address)
         if previous and previous.worker_id == info.worker_id:
             return
         restart_count, interval = 0, now - previous.registered_at if previous else 0
-        if previous and interval < 2 * MAX_SUSPENSION_SECONDS:
+        if previous and interval < (
+            MAX_DRAIN_LOOP_SECONDS if previous.has_drained else 2 * MAX_SUSPENSION_SECONDS
+        ):
             restart_count = previous.restart_count + 1
         self._process_starts[info.address] = _ProcessStart(info.worker_id, now, restart_count)
         if restart_count >= CRASH_LOOP_RESTART_COUNT and self._has_staged_chunks():
-            cause = f"it has restarted {restart_count} times without a drain"
+            cause = f"it has restarted {restart_count} times in quick succession"
             min_seconds = max(2 * interval, MIN_CRASH_LOOP_SUSPENSION_SECONDS)
             self._suspend_members([member], cause, min_seconds)
 
@@ -287,8 +291,8 @@ class WorkerPool:
         if report.active_upload_ids or report.served_bytes:
             member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
-        if report.is_draining:
-            self._process_starts.pop(member.info.address, None)
+        if report.is_draining and (start := self._process_starts.get(member.info.address)):
+            self._process_starts[member.info.address] = start._replace(has_drained=True)
         self._on_report(member.info, report)
         if mirror_id := report.unreachable_mirror_id:
             cause = f"{member.info.address} cannot reach the mirror of its persisted chunks"
