@@ -28,3 +28,11 @@ cannot have a sum of its own. Only the site can mask again, and `Client.submit_u
 | Keep the seed, and mask the outbox again | The site promises to keep no seed, and an exited site would still lose its update. |
 | A fixed capacity for 10,000 sites, with [wide](wide-masked-sums.md) chunks | Every chunk would be wide, and a sum with a 0.3.0 site would be 1,000 times as coarse in a small federation. |
 | Keep the old capacity while the real weights fit | It only postpones the change if the limits are near the real counts, and refuses the updates beyond the capacity when many sites start at once. |
+
+## A registration in a paused round
+
+A masked fault run timed out: the 17th site's update had the new scale, and waited for a round that was paused. `submit_update` now takes that round's scale. The total
+weight may then exceed the capacity. Up to three times the capacity, a sum is right or fails the range check, and cannot wrap into the range; the leader offers the old scale only
+within that bound, and workers hold a block beyond it. A hold needs both more real weight than the capacity and a mean above a third of its bound.
+`start_update` keeps waiting, because an update with the old scale is refused once the round closes, and a delay costs less than that.
+The test is `test_paused_round_accepts_updates_after_a_registration`.

@@ -32,6 +32,13 @@ Buffers and blocks of up to 1 MiB are always wide. A larger block is narrow if t
 2^-22 and 2^-10 of its deltas' root mean square. By calculation, a drop from 400 to 3 equal sites then raises the noise to 1.1% for one round.
 A first round has no evidence, and is wide. The margins were chosen, not tuned.
 
+On a local cluster, three sites of 1,000 examples sent normal deltas for a block of 12 MB, ten times smaller in each round:
+
+| Standard deviation of the deltas | 1e-3, first round | 1e-3 | 1e-4 | 1e-5 | 1e-6 | 1e-7 |
+|---|---|---|---|---|---|---|
+| Width | Wide | Narrow | Narrow | Narrow | Wide | Wide |
+| That of the mean's error, relative to it | 4e-8 | 1e-5 | 1e-4 | 1e-3 | 2e-5 | 2e-4 |
+
 ## Cost
 
 CPU s per GB of values for `mask_values` on one cached 2 MiB chunk, in three alternating runs at a load average of 70 on 32 cores:

@@ -6,6 +6,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from blockfed.codec import kernels, numpy_kernels
 from blockfed.codec.masked import (
+    MAX_WEIGHT_PER_CAPACITY,
     ValueRangeError,
     compute_scale,
     mask_values,
@@ -148,3 +149,19 @@ def test_narrow_member_keeps_the_fractions_of_a_subset_masked():
     assert len(np.unique(words)) > 1990
     assert len(np.unique((words - released_masks)[len(values) :])) > 990
     assert len(kernels.fold_payloads(None, [(wide, 1), (narrow, 1)])) == len(values)
+
+
+@pytest.mark.parametrize("value", [1, -1, 0.4, 0.3])
+def test_sum_beyond_its_capacity_is_right_or_invalid(value):
+    values, scale = np.full(1, value, np.float32), compute_scale(1, 100 / MAX_WEIGHT_PER_CAPACITY)
+    payloads = [
+        mask_values(values, seed, CHUNK_INDEX, weight=1, scale=scale, max_value=1)[0]
+        for seed in SEEDS[:100]
+    ]
+
+    result = decode_sum(payloads, SEEDS[:100], scale)
+
+    if abs(value) * MAX_WEIGHT_PER_CAPACITY > 1:
+        assert result is None
+    else:
+        np.testing.assert_allclose(result, 100 * value, rtol=1e-6)

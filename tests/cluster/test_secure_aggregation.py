@@ -232,15 +232,38 @@ def test_block_advances_beside_a_site_that_its_policy_keeps_dominant(unshared_fe
     assert results[-1][0] == [None, None]
 
 
+def register_site(masked, weight_limit):
+    site = MaskSite(name="large", signing_key="0" * 64, weight_limit=weight_limit)
+    with MaskAdministrator(masked.cluster.mask_service_directory) as administrator:
+        administrator.add_sites([site], TIMEOUT)
+
+
+def test_paused_round_accepts_updates_after_a_registration(unshared_federation, caplog):
+    masked = unshared_federation
+    base = masked.fetch_version()
+    masked.cluster.operator.pause_rounds(TIMEOUT)
+    masked.submit_update(0)
+    register_site(masked, 2 * masked.parameters.weight_limit)
+
+    for index in (1, 2):
+        masked.submit_update(index)
+    assert "waits for the next round" not in caplog.text
+    # Its caller could not mask it again, so it has the scale that the next round accepts.
+    submission = masked.clients[3].start_update(base, add_noise(base, 3), {"fusion": 100})
+
+    assert "waits for the next round" in caplog.text
+    assert masked.close_round() == [None, None]
+    assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in range(3)])
+    submission.wait_until_accepted(TIMEOUT)
+
+
 def test_submit_update_masks_again_after_a_registration(unshared_federation, monkeypatch):
     masked, capacities = unshared_federation, []
 
     async def register_after_fetch(*arguments):
         parameters = await masking.fetch_masking_parameters(*arguments)
         if not capacities:
-            site = MaskSite(name="large", signing_key="0" * 64, weight_limit=10_000)
-            with MaskAdministrator(masked.cluster.mask_service_directory) as administrator:
-                await asyncio.to_thread(administrator.add_sites, [site], TIMEOUT)
+            await asyncio.to_thread(register_site, masked, 10_000)
         capacities.append(parameters.weight_capacity)
         return parameters
 

@@ -19,6 +19,7 @@ SEED_BYTES = 32
 MAX_SUM_MAGNITUDE = 2**30  # half of the values under a wrong mask exceed it
 PRODUCT_ERROR_UNITS = 2**10  # bounds the float32 rounding of all products in one sum
 MAX_TERM_COUNT = 2**20  # fixed, so that a new site does not change the scale of a pending update
+MAX_WEIGHT_PER_CAPACITY = 3  # up to this total, a sum beyond the range cannot wrap back into it
 TAG_VALUE_COUNT = 4
 MAX_STOCHASTIC_UNITS = 8
 FRACTIONS_PER_UNIT = 2**16  # times MAX_SITE_COUNT, it is below MAX_SUM_MAGNITUDE

@@ -251,6 +251,7 @@ class Client(VersionReader):
                 lookup_tables,
                 step_count,
                 trained_counts,
+                may_mask_again=may_mask_again,
             )
             try:
                 await update.wait_until_accepted()

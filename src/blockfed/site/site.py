@@ -33,7 +33,7 @@ from blockfed.site.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
-from blockfed.site.masking import fetch_masking_parameters
+from blockfed.site.masking import fetch_masking_parameters, select_capacity
 from blockfed.site.missing_base import create_base_error
 from blockfed.site.outbox import Outbox, OutboxEntry
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
@@ -198,6 +198,8 @@ class Site:
         step_count: int | None = None,
         trained_counts: Mapping[str, int] | None = None,
         is_cancelled: Callable[[], bool] | None = None,
+        *,
+        may_mask_again: bool = False,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         await run_until_cancelled(self.get_profile(), is_cancelled)
@@ -217,6 +219,7 @@ class Site:
             trained_counts,
         )
         masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
+        masking = masking and select_capacity(masking, may_mask_again)
 
         def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
             return builder.encode_update(self._outbox, base, precision, masking)

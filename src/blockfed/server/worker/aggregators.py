@@ -7,7 +7,12 @@ from typing import Protocol
 
 from blockfed.aggregation.value_range import describe_range_fault, raise_zero_variances
 from blockfed.codec.kernels import Values, find_largest_magnitude, view_bytes
-from blockfed.codec.masked import FRACTIONS_PER_UNIT, unmask_sum
+from blockfed.codec.masked import (
+    FRACTIONS_PER_UNIT,
+    MAX_WEIGHT_PER_CAPACITY,
+    compute_scale,
+    unmask_sum,
+)
 from blockfed.concurrency import run_all
 from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.codec import Encoding
@@ -111,6 +116,8 @@ class MaskedAggregator:
         values = unmask_sum(view_bytes(masked), mask_sum, scale, is_wide=is_wide)
         is_buffer = chunk.kind is TensorKind.BUFFER
         max_value = self._config.max_buffer_value if is_buffer else self._config.max_delta
+        if compute_scale(max_value, total_weight) > MAX_WEIGHT_PER_CAPACITY * scale:
+            return None
         limit = ROUNDING_FACTOR * max_value * total_weight + MAX_SITE_COUNT * scale
         if values is None or not find_largest_magnitude(values) <= limit:
             return None

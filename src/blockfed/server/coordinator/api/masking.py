@@ -1,5 +1,6 @@
 """The handler that tells a site how to weight and scale a masked update."""
 
+from blockfed.codec.masked import MAX_WEIGHT_PER_CAPACITY
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import MaskingParameters
@@ -11,6 +12,16 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
     if config is None or context.masks is None:
         raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
     limits = await context.masks.fetch_limits()  # never cached: an old capacity is refused
+    open_round, round_capacity = context.state_store.round, None
+    if not open_round.is_sealed and open_round.weight_capacity != limits.weight_capacity:
+        round_capacity = open_round.weight_capacity
+    # A paused round has no deadline, so an update with the new capacity could wait without a bound.
+    may_use_round_capacity = (
+        round_capacity is not None
+        and context.state_store.state.is_paused
+        and limits.weight_limits.get(site.name, 0) <= round_capacity
+        and sum(limits.weight_limits.values()) <= MAX_WEIGHT_PER_CAPACITY * round_capacity
+    )
     return MaskingParameters(
         site=site.name,
         service_key=limits.service_key,
@@ -18,6 +29,8 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
         weight_multiplier=site.weight_multiplier,
         weight_limit=limits.weight_limits.get(site.name),
         weight_capacity=limits.weight_capacity,
+        round_capacity=round_capacity,
+        may_use_round_capacity=may_use_round_capacity,
         max_delta=config.max_delta,
         max_buffer_value=config.max_buffer_value,
         wide_chunks=context.masking_hints.refresh_wide_chunks(config, limits.weight_capacity),
