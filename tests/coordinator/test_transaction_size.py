@@ -79,7 +79,7 @@ def test_oversized_checkpoint_keeps_the_sites_without_their_blocks(monkeypatch):
             Contribution(version_number=1, committed_at=0, blocks=blocks)
         )
 
-    asyncio.run(table._write_checkpoint(store))
+    asyncio.run(table._write_checkpoint(store, create_leadership(store)))
 
     sites = ObservationTable(store.values).sites
     assert {name: site.release for name, site in sites.items()} == dict.fromkeys("abcdefg", "0.3.1")

@@ -1,6 +1,6 @@
 """What leaders have observed of sites and workers. Only monitoring and upgrades read it.
 
-It reaches etcd in the background and without a fence, so it delays no commit. A new leader
+It reaches etcd in the background, with a fence of its own, so it delays no commit. A new leader
 continues from the last checkpoint. See journal/dashboard.md.
 """
 
@@ -23,11 +23,13 @@ from blockfed.protocol.sites import Telemetry
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.state import OBSERVATION_PREFIX
 from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
 SHARD_COUNT = 64
 CLUSTER_SHARD_NAME = "cluster"
 CLUSTER_SHARD_KEY = OBSERVATION_PREFIX + CLUSTER_SHARD_NAME
+FENCE_KEY = OBSERVATION_PREFIX + "epoch"  # its value decodes as an empty shard
 CHECKPOINT_INTERVAL_SECONDS = 2
 CHECKPOINT_BYTES_PER_SECOND = 16_000  # bounds the growth of etcd's history
 MAX_ROLLBACK_COUNT = 100
@@ -79,6 +81,7 @@ class ObservationTable:
         self.lost_workers: dict[str, LostWorker] = {}  # by node name
         self.rollbacks: dict[int, int] = {}  # as in `SiteActivities`
         self._checkpoint = checkpoint
+        self._is_fenced = False
         for shard in map(_Shard.decode_tolerantly, checkpoint.values()):
             self.sites.update(shard.sites)
             self.lost_workers.update(shard.lost_workers)
@@ -119,38 +122,48 @@ class ObservationTable:
         return shard.model_dump_json(exclude_defaults=True).encode()
 
     async def _record_last_round(self, state_store: StateStore) -> None:
-        """A rollback or an extension may have followed that round before any checkpoint."""
+        """Also record the earlier rounds that may have committed since a shard's checkpoint.
+
+        A rollback or an extension may have followed the last round before any checkpoint.
+        """
         record = state_store.round.parent
+        pass_seconds = sum(map(len, self._checkpoint.values())) // CHECKPOINT_BYTES_PER_SECOND
+        oldest_time = record.manifest.created_at - 2 * pass_seconds
         with contextlib.suppress(RequestError):
             for _ in range(MAX_VERSIONS_SINCE_ROUND):
-                if record.ledger.blocks or (parent := record.manifest.parent_id) is None:
+                is_last = record.ledger.blocks and record.manifest.created_at <= oldest_time
+                if is_last or (parent := record.manifest.parent_id) is None:
                     return
                 self.record_version(record := await state_store.history.read_record(parent))
 
-    async def write_checkpoints(self, store: MetadataStore, state_store: StateStore) -> NoReturn:
+    async def write_checkpoints(
+        self, store: MetadataStore, leadership: Leadership, state_store: StateStore
+    ) -> NoReturn:
         await self._record_last_round(state_store)
         while True:
             await asyncio.sleep(CHECKPOINT_INTERVAL_SECONDS)
             with contextlib.suppress(StoreUnavailableError):
                 if state_store.state.feature_level >= 2:
-                    await self._write_checkpoint(store)
+                    await self._write_checkpoint(store, leadership)
                 else:  # the lost workers hold the feature level, and release 0.2.0 ignores the key
-                    await self._write_cluster_shard(store)
+                    await self._write_cluster_shard(store, leadership)
 
-    async def _write_checkpoint(self, store: MetadataStore) -> None:
+    async def _write_checkpoint(self, store: MetadataStore, leadership: Leadership) -> None:
         shards: defaultdict[int, dict[str, SiteObservation]] = defaultdict(dict)
         for name, site in self.sites.items():
             shards[zlib.crc32(name.encode()) % SHARD_COUNT][name] = site
-        await self._write_cluster_shard(store)
+        await self._write_cluster_shard(store, leadership)
         for index, sites in shards.items():
-            await self._write_shard(store, str(index), _Shard(sites=sites))
-            await self._write_cluster_shard(store)  # a pass over 4,000 sites takes minutes
+            await self._write_shard(store, leadership, str(index), _Shard(sites=sites))
+            await self._write_cluster_shard(store, leadership)  # a pass can take minutes
 
-    async def _write_cluster_shard(self, store: MetadataStore) -> None:
+    async def _write_cluster_shard(self, store: MetadataStore, leadership: Leadership) -> None:
         shard = _Shard(lost_workers=self.lost_workers, rollbacks=self.rollbacks)
-        await self._write_shard(store, CLUSTER_SHARD_NAME, shard)
+        await self._write_shard(store, leadership, CLUSTER_SHARD_NAME, shard)
 
-    async def _write_shard(self, store: MetadataStore, name: str, shard: _Shard) -> None:
+    async def _write_shard(
+        self, store: MetadataStore, leadership: Leadership, name: str, shard: _Shard
+    ) -> None:
         key = OBSERVATION_PREFIX + name
         value = shard.model_dump_json(exclude_defaults=True).encode()
         if len(value) > MAX_SHARD_BYTES:  # a new leader then knows only the last round's blocks
@@ -160,6 +173,11 @@ class ObservationTable:
             logger.warning("%s is not stored: it has %d bytes", key, len(value))
         elif value != self._checkpoint.get(key, b"{}"):
             self._checkpoint[key] = b""  # unknown, if the transaction gets no answer
-            await store.transact(Transaction(puts={key: value}))
+            fence = {FENCE_KEY: b'{"epoch":%d}' % leadership.epoch}
+            if self._is_fenced:  # fails once a later leader has written a shard
+                await store.transact(Transaction(expected=fence, puts={key: value}))
+            else:
+                await leadership.write_transaction(Transaction(puts={key: value} | fence))
+                self._is_fenced = True
             self._checkpoint[key] = value
             await asyncio.sleep(len(value) / CHECKPOINT_BYTES_PER_SECOND)

@@ -241,7 +241,7 @@ class Coordinator:
             guard.detect_loss(),
             maintain_feature_level(self.context),
             *(send_mask_revocations(self.context, node) for node in self._federation.mask_nodes),
-            observations.write_checkpoints(self._store, state_store),
+            observations.write_checkpoints(self._store, leadership, state_store),
         )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
