@@ -14,5 +14,5 @@ the mean is the product.
 A bound needs noise that is calibrated to one patient and a budget, which is [DP-SGD](differential-privacy.md). It cannot be the default: each hospital has to choose its epsilon and
 supply per-patient losses.
 
-**Tests.** `tests/known_issues/test_disclosures.py` shows the templated reports and the overstated counts. The recovery over many versions needs a
-pretrained encoder, and only `benchmarks/token_recovery.py` shows it.
+**Tests.** `tests/known_issues/test_disclosures.py` shows the templated reports and the overstated counts. It also shows the accumulation, with a layer of 512 weights and a loss that is
+linear in the output: at 16,384 counted examples, least squares over five versions gives 6 of 6 words, and over the first one at most 1. `benchmarks/token_recovery.py` has a pretrained encoder.

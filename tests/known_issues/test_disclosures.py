@@ -1,5 +1,7 @@
 """What versions and uploads reveal under the default settings. See docs/known-issues.md."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -51,6 +53,45 @@ def test_templated_reports_reveal_no_word_at_the_threshold(tmp_path):
         _, recovered_counts = recover_tokens(cluster, model, sites, [8192] * 3, 40)
 
     assert recovered_counts == [0, 0]
+
+
+def test_many_versions_reveal_no_word_that_the_first_conceals(tmp_path):
+    """Each version adds linear equations in the same unknowns: each token's sum of labels."""
+    torch.manual_seed(0)
+    model = ReportClassifier()
+    model.lexicon, model.hidden = nn.Embedding(VOCABULARY_SIZE, 32), nn.Linear(32, 16)
+    model.head = nn.Linear(16, 1).requires_grad_(False)
+    nn.init.normal_(model.head.weight)
+    reports = torch.randint(COMMON_TOKEN_COUNT, (SITE_COUNT, 8192, 4))
+    reports[:, :2, 0] = torch.tensor(PLANTED_TOKENS).view(SITE_COUNT, 2)
+    labels = torch.randint(2, (SITE_COUNT, 8192, 1)) * 2 - 1
+    table, gradients, steps = model.lexicon.requires_grad_(False).weight, [], []
+
+    def train_model(site_index):
+        if site_index == 0:  # every member can compute each token's gradient at the version
+            factors = (model.hidden(table) > 0) * model.head.weight
+            gradients.append((factors[:, :, None] * table[:, None]).flatten(1).T.double())
+        model.zero_grad()
+        (-labels[site_index] * model(reports[site_index])).mean().backward()
+        torch.optim.SGD(model.hidden.parameters(), lr=100).step()
+        return 8192
+
+    def count_recovered_words(version_count):
+        matrix = torch.cat(gradients[:version_count])
+        gram_matrix = matrix.T @ matrix + 1e-6 * torch.eye(VOCABULARY_SIZE)
+        sums = torch.linalg.solve(gram_matrix, matrix.T @ torch.cat(steps[:version_count]))
+        return count_recovered(sums.abs()[CANDIDATES], CANDIDATES, PLANTED_TOKENS)
+
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        sites = enroll_sites(cluster, allowed_table=None)
+        functions = [partial(train_model, index) for index in range(SITE_COUNT)]
+        for _ in range(5):
+            step = run_round(cluster, model, sites, functions)["hidden.weight"]
+            steps.append(step.flatten().double())
+
+    if count_recovered_words(1) > 1:
+        pytest.fail("the first version alone reveals the words")  # not the expected failure
+    assert count_recovered_words(5) <= 1
 
 
 def test_overstated_example_counts_reveal_no_word(tmp_path):
