@@ -60,6 +60,8 @@ def original(tmp_path_factory):
         write_backup(operator, directory / "backup", TIMEOUT)
         operator.update_site("reader", is_read_only=True, weight_multiplier=2, timeout=TIMEOUT)
         cluster.enroll_site("newcomer")
+        cluster.enroll_site("revoked-newcomer")
+        operator.revoke_site("revoked-newcomer", TIMEOUT)
         commit_versions(cluster, site, 1)
         operator.name_version(4, "clinical", move=True, timeout=TIMEOUT)
         commit_versions(cluster, site, 1)
@@ -117,6 +119,11 @@ def test_survivor_supplies_every_action_or_the_restore_names_it(incident, caplog
     )
     assert result.sites["revoked"].state is SiteState.REVOKED
     assert any("`site add`" in line and '"newcomer"' in line for line in caplog.messages)
+
+
+def test_site_that_joined_after_the_backup_stays_revoked(incident):
+    """A roster invites each name that the registry lacks."""
+    assert incident.restore().sites["revoked-newcomer"].state is SiteState.REVOKED
 
 
 def test_survivor_supplies_the_privacy_charges(incident):

@@ -13,6 +13,7 @@ from blockfed.model.capacity import MAX_REPLACED_KEY_COUNT, MAX_SITE_COUNT
 from blockfed.model.config import MAX_BLOCK_COUNT, MAX_STALENESS_LIMIT, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.announcements import Announcement, Authorities
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.masks import Envelope, EnvelopeHeader, MaskedSection
 from blockfed.protocol.membership import SiteRecord
@@ -205,3 +206,15 @@ def test_site_renews_only_while_its_replaced_key_fits_the_state():
         _replace_key(full_state, site, "new")
     assert "old" in _replace_key(full_state, worker, "new").key_replacements
     assert _replace_key(expired_state, site, "new").key_replacements == {"old": ("new", now)}
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="docs/known-issues.md")
+def test_keys_of_a_retired_authority_do_not_stop_the_next_rotation():
+    """10,000 sites renewed in the first rotation, and 2,000 have in the second."""
+    state, expires_at = create_state_store(None).state, int(time.time()) + 86_400
+    state = add_replaced_keys(state, MAX_REPLACED_KEY_COUNT, expires_at)
+    authorities = Authorities(generation=2, certificate_pems=("second", "first"))
+    state = state.replace(announcement=Announcement(authorities=authorities))
+    site = Peer(Role.SITE, "a", "", key_id="old", expires_at=expires_at)
+
+    assert "old" in _replace_key(state, site, "new").key_replacements

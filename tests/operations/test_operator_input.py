@@ -46,6 +46,17 @@ def test_fault_after_the_first_batch_invites_nobody(cluster, monkeypatch):
     assert get_sites(cluster) == sites
 
 
+def test_error_names_the_invited_sites_whose_tokens_were_not_written(cluster, tmp_path):
+    (tmp_path / "second.token").mkdir()
+    names = "first", "second", "third"
+
+    output = apply_roster(cluster, names, "--output", tmp_path, expected_status=2)
+
+    assert "'second', 'third' are invited without a token" in " ".join(output.split())
+    run_command(cluster, "site", "invite", "third", "--modalities=xray", "--output", tmp_path)
+    assert (tmp_path / "third.token").is_file()
+
+
 def test_new_token_keeps_the_settings_of_an_expired_invitation(cluster):
     apply_roster(cluster, ["lab"], "--valid-days=1e-9")
     cluster.operator.update_site("lab", is_read_only=True, weight_multiplier=0.5)

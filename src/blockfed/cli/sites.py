@@ -23,7 +23,7 @@ from blockfed.cli.output import (
     print_json,
     print_table,
 )
-from blockfed.errors import ConfigurationError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.operator.invitation import check_valid_days, invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
@@ -66,7 +66,7 @@ def create_invitations(
     if (name is None) == (roster is None) or (roster and has_options):
         raise ConfigurationError("give either a site's name and its options, or --roster FILE")
     check_valid_days(valid_days)
-    paths = {}
+    paths: dict[str, Path] = {}
     with Operator(directory) as operator:
         registry = operator.get_registry(timeout)
         if roster:
@@ -78,8 +78,18 @@ def create_invitations(
         # A roster does not invite a site twice, so its token must be writable.
         tempfile.TemporaryFile(dir=create_directory(output_directory)).close()
         for site, token in invite_sites(operator, entries, timedelta(valid_days), timeout):
-            paths[site] = output_directory / f"{site}.token"
-            write_file_durably(paths[site], f"{token}\n".encode())
+            path = output_directory / f"{site}.token"
+            try:
+                write_file_durably(path, f"{token}\n".encode())
+            except OSError as error:
+                new_sites = set(operator.get_registry(timeout).sites) - set(registry.sites)
+                new_names = {s.name for s in new_sites} & {e.name for e in entries} - paths.keys()
+                raise BlockfedError(
+                    f"cannot write {path}: {error.strerror}. "
+                    f"{format_names(new_names, len(new_names))} are invited without a token, and "
+                    "a roster skips them; run `blockfed site invite NAME` for each"
+                ) from None
+            paths[site] = path
     if as_json:
         print_json(paths)
     elif paths:

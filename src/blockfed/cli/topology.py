@@ -16,6 +16,7 @@ from blockfed.cli.options import (
     parse_host_and_port,
 )
 from blockfed.client.connection import GATEWAY_FILE_NAME, Gateway, read_site_connection
+from blockfed.client.revocations import read_revoked_ids
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.operator.operator import Operator
@@ -76,7 +77,7 @@ def reissue_node(
             "move of every replica needs the new connection.json."
         )
         _print_uninformed_sites(directory, timeout)
-    if address:
+    if address or _is_route_missing(directory, name):
         _print_gateway_reminder(directory)
 
 
@@ -137,7 +138,11 @@ def configure_gateway(
     host, given_port = parse_host_and_port(address)
     port, connection = given_port or GATEWAY_PORT, read_site_connection(directory)
     port_counts = dict.fromkeys(connection.replicas, 1)
+    revoked_ids = read_revoked_ids(directory)
     for worker_path, config in expansion.read_worker_configs(directory).items():
+        with suppress(ConfigurationError):  # the operator may have deleted its copy of the key
+            if Credentials(worker_path.parent).peer.credential_id in revoked_ids:
+                continue
         if not (port_count := config.process_count or worker_port_count):
             raise ConfigurationError(
                 f"{worker_path} has no process_count, so pass --worker-port-count. A worker uses "
@@ -149,6 +154,12 @@ def configure_gateway(
     write_record(directory / GATEWAY_FILE_NAME, Gateway(host=host, port=port))
     print(f"Run `haproxy -f {path}` on {host}. New tokens connect to port {port} there.")
     print(f'A site with an older token sets "gateway": ["{host}", {port}] in its connection.json.')
+
+
+def _is_route_missing(directory: Path, name: str) -> bool:
+    """`blockfed gateway` omits a worker while it is revoked."""
+    path = directory / GATEWAY_CONFIG_FILE_NAME
+    return path.exists() and name not in path.read_text().split()
 
 
 def _print_gateway_reminder(directory: Path) -> None:

@@ -18,6 +18,12 @@ def read_revocations(directory: Path) -> RevocationList:
     return read_record(path, RevocationList) if path.exists() else RevocationList()
 
 
+def read_revoked_ids(directory: Path) -> set[str]:
+    """Return the IDs that an operator's `directory`, or a node's directory in it, lists."""
+    directories = directory, *directory.glob(f"{NODES_DIRECTORY_NAME}/*/")
+    return {id_ for path in directories for id_ in read_revocations(path).revoked_credentials}
+
+
 def store_revocations(directory: Path, revocations: RevocationList) -> None:
     """Add `revocations` to the file. An operator's command and the replica may both write it."""
     with (directory / LOCK_FILE_NAME).open("a") as lock_file:

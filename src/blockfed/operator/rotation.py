@@ -11,7 +11,7 @@ from blockfed.client.connection import (
     NODES_DIRECTORY_NAME,
     Connection,
 )
-from blockfed.client.revocations import read_revocations
+from blockfed.client.revocations import read_revoked_ids
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
 from blockfed.operator.invitation import is_invitation_expired
@@ -178,9 +178,7 @@ def _list_admitted_sites(operator: OperatorSession, timeout: float | None) -> li
 def _list_outdated_workers(directory: Path, generation: int) -> set[str]:
     """Return the unrevoked workers whose certificate in `nodes/` precedes `generation`."""
     paths = list(directory.glob(f"{NODES_DIRECTORY_NAME}/*/{CREDENTIAL_FILE_NAME}"))
-    revoked_ids = set(read_revocations(directory).revoked_credentials).union(
-        *(read_revocations(path.parent).revoked_credentials for path in paths)
-    )
+    revoked_ids = read_revoked_ids(directory)
     outdated_paths = (path for path in paths if read_generation(path.parent) < generation)
     peers = (parse_subject(read_certificates(path)[0].subject) for path in outdated_paths)
     return {p.name for p in peers if p.role is Role.WORKER and p.credential_id not in revoked_ids}

@@ -53,7 +53,7 @@ def check_unused_directory(directory: Path) -> None:
 def create_directory_atomically(directory: Path) -> Iterator[Path]:
     """Yield a temporary directory, which becomes `directory` unless the block raises."""
     check_unused_directory(directory)
-    directory = directory.absolute()
+    directory = directory.resolve()  # a rename cannot replace a link
     parent_directory = create_directory(directory.parent)
     draft = Path(tempfile.mkdtemp(prefix=f".{directory.name}-", dir=parent_directory))
     try:

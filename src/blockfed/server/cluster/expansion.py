@@ -81,10 +81,26 @@ def reissue_node(directory: Path, name: str, host: str | None, port: int | None)
 
 
 def _check_address(directory: Path, address: Address) -> None:
-    for config in (read_replica_configs(directory) | read_worker_configs(directory)).values():
+    """Raise if another node has a port that the node needs at `address`."""
+    configs = (read_replica_configs(directory) | read_worker_configs(directory)).values()
+    own_configs = [_move_node(c, address) for c in configs if c.address.node == address.node]
+    ports = {address.port}.union(*map(_list_ports, own_configs))
+    for config in configs:
         other = config.address
-        if other.node != address.node and (other.host, other.port) == (address.host, address.port):
-            raise ConfigurationError(f"{other} already has that address")
+        is_neighbor = other.node != address.node and other.host == address.host
+        if is_neighbor and (shared_ports := ports & _list_ports(config)):
+            raise ConfigurationError(
+                f"{other} already has port {min(shared_ports)}; to replace that node, run "
+                f"`blockfed node reissue {other.node}`"
+            )
+
+
+def _list_ports(config: ReplicaConfig | WorkerConfig) -> set[int]:
+    """A worker's further ports are unknown, because its machine may set the process count."""
+    if isinstance(config, WorkerConfig) or config.external_etcd_endpoints:
+        return {config.address.port}
+    (member,) = (member for member in config.members if member.address.node == config.name)
+    return {member.address.port, member.etcd_peer_port, member.etcd_client_port}
 
 
 def _move_node(

@@ -11,6 +11,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.security.authority import generate_credential_id
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
 from blockfed.server.coordinator.settings import apply_change
@@ -104,7 +105,10 @@ class ActionReplay:
         """Mark the sites that `command` names as revoked. Returns every revoked credential ID."""
         if command != "site revoke":
             return list(arguments.get("credential_ids") or [arguments["credential_id"]])
-        names = self.sites.keys() & (arguments.get("names") or [arguments["name"]])
+        names = arguments.get("names") or [arguments["name"]]
+        for name in set(names) - self.sites.keys():  # a roster would invite an unknown name
+            credential_id = generate_credential_id()  # the lost one belongs to no site anymore
+            self.sites[name] = SiteRecord(name=name, credential_id=credential_id, modalities=())
         self.sites |= {name: self.sites[name].replace(state=SiteState.REVOKED) for name in names}
         return [self.sites[name].credential_id for name in names]
 
