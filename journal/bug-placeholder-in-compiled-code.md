@@ -15,6 +15,8 @@ rejected by reasoning: data also gives rank 1, in one step on one example or beh
 raises if only fixed arguments reach a modality's blocks, which covers any placeholder and optimizer. It also names the
 entry layers that read data, so a zero side input no longer raises. That exposed an error in compiled code: beside a
 zero side input, a blank image was declared, because the untrained entry layer did not look fixed. Only trained ones decide now.
+The first version missed that a recurrent layer reads its weights from a list, and so raised for its data beside a fixed side input.
+Of 210 generated programs (7 encoders, 5 ways to call them), none with data raises; a placeholder is missed only in a dictionary with data.
 
 **Still open.** A patterned placeholder under SGD in a compiled function, and the other limits in `docs/pytorch.md`. No call is
 visible there, and values cannot decide: with the fixed input x, SGD changes a linear layer's weight by `g x^T` and its

@@ -147,3 +147,23 @@ def test_data_is_followed_through_mutations_in_torchscript(side_value):
     counts = declare_blocks(create_inputs, torch.optim.SGD, model_type=IndirectEncoder)
 
     assert counts == {"encoder": 1}
+
+
+class RecurrentEncoder(Encoder):
+    def __init__(self, pixel_count):
+        super().__init__(pixel_count)
+        self.image = nn.GRU(pixel_count, WIDTH)
+
+    def forward(self, images, side_inputs):
+        return self.output((self.image(images[None])[0][0] + self.side(side_inputs)).tanh())
+
+
+def test_data_of_a_recurrent_layer_is_declared_beside_a_fixed_side_input():
+    side_inputs = torch.randn(1, WIDTH).expand(8, WIDTH)
+
+    def create_inputs():
+        return torch.randn(8, WIDTH), side_inputs
+
+    counts = declare_blocks(create_inputs, torch.optim.SGD, model_type=RecurrentEncoder)
+
+    assert counts == {"encoder": 1}

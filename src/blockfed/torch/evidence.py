@@ -118,7 +118,7 @@ class RoundEvidence:
             blocks = set(self._list_modality_blocks(modality))
             if (
                 not any(log.blocks[name].modules for name in blocks)
-                and any(blocks & flow.entry_blocks for flow in self._script_flows)
+                and any(blocks & flow.input_blocks for flow in self._script_flows)
                 and not any(blocks & flow.data_blocks for flow in self._script_flows)
             ):
                 return modality

@@ -7,7 +7,11 @@ from typing import Any
 
 from torch import Tensor, nn
 
+from blockfed.torch.arguments import flatten_values
+
 PRODUCTS = {"aten::linear", "aten::_convolution", "aten::conv1d", "aten::conv2d", "aten::conv3d"}
+# Not `aten::embedding`: a table with a fixed index is a learned vector, such as a modality token.
+LAYERS = PRODUCTS | {"aten::matmul", "aten::addmm", "aten::mm", "aten::lstm", "aten::gru"}
 SHAPE_READS = {"aten::size", "aten::dim", "aten::len", "prim::device", "prim::dtype"}
 UNKNOWN = -1  # a source beside the indexes of arguments and the names of blocks
 
@@ -40,7 +44,7 @@ class ScriptFlow:
     """`owners` has the block of each tensor by ID. The order of operations is ignored."""
 
     def __init__(self, calls: ScriptCalls, owners: Mapping[int, str | None]) -> None:
-        self.entry_blocks: set[str] = set()  # with a layer that multiplies an argument
+        self.input_blocks: set[str] = set()  # with a layer that an argument reaches
         self.data_blocks: set[str] = set()  # combined with anything but a placeholder
         self.data_weight_ids: set[int] = set()  # of the entry layers that read data
         graph: Any = calls.module.inlined_graph
@@ -61,8 +65,11 @@ class ScriptFlow:
             self._attributes[key] = value = getattr(parent, node.s("name"), None)
             if isinstance(value, nn.Module):
                 self._sources[key] = {owners.get(id(x), UNKNOWN) for x in value.parameters()}
-            elif isinstance(value, Tensor) or parent is None:
-                self._sources[key] = {owners.get(id(value), UNKNOWN)}
+            elif parent is None:
+                self._sources[key] = {UNKNOWN}
+            else:  # a recurrent layer has a list of its weights
+                tensors = (x for x in flatten_values(value) if isinstance(x, Tensor))
+                self._sources[key] = {owners.get(id(x), UNKNOWN) for x in tensors}
 
     def _propagate_sources(self, nodes: list[Any]) -> None:
         edges = [edge for node in nodes for edge in _list_edges(node)]
@@ -76,17 +83,18 @@ class ScriptFlow:
     def _record_node(self, node: Any, data: set[int], owners: Mapping[int, str | None]) -> None:
         keys = [value.unique() for value in node.inputs()]
         operands = [self._sources[key] for key in keys]
-        if any(UNKNOWN in sources or sources & data for sources in operands):
-            weights = (x for x in operands if not any(isinstance(source, int) for source in x))
-            self.data_blocks.update(x for sources in weights for x in sources if isinstance(x, str))
+        indexes = {x for sources in operands for x in sources if isinstance(x, int)}
+        weights = (sources for sources in operands if sources.isdisjoint(indexes))
+        blocks = {x for sources in weights for x in sources if isinstance(x, str)}
+        if UNKNOWN in indexes or indexes & data:
+            self.data_blocks |= blocks
+        if indexes and node.kind() in LAYERS:
+            self.input_blocks |= blocks
         if node.kind() not in PRODUCTS:
             return
         block = owners.get(weight_id := id(self._attributes.get(keys[1])))
-        if block and operands[0].isdisjoint({block, UNKNOWN}):
-            if any(isinstance(source, int) for source in operands[0]):
-                self.entry_blocks.add(block)
-            if operands[0] & data:
-                self.data_weight_ids.add(weight_id)
+        if block and operands[0] & data and operands[0].isdisjoint({block, UNKNOWN}):
+            self.data_weight_ids.add(weight_id)
 
 
 def _walk_nodes(graph: Any) -> Iterator[Any]:
