@@ -121,7 +121,9 @@ def _check_cluster(workload: Workload, operator: Operator) -> None:
     )
     profile = operator.call(GET_PROFILE, Empty(), OPERATOR_TIMEOUT_SECONDS)
     schema = Schema.decode(profile.encoded_schema)
-    if (actual.rounds, actual.modalities) != (expected.rounds, expected.modalities):
+    # Only `init` of release 0.3.1 or later stores the default of `min_mixed_examples`.
+    has_expected_rounds = actual.rounds in (expected.rounds, expected.settings.rounds)
+    if not has_expected_rounds or actual.modalities != expected.modalities:
         subject = "[rounds] or [modalities] settings"
     elif profile.is_masked != workload.is_masked:
         subject = "[secure_aggregation] settings"
