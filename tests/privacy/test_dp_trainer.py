@@ -379,6 +379,24 @@ def test_optimizer_with_momentum_is_refused(directory):
         )
 
 
+def test_schedule_free_optimizer_can_switch_its_mode_but_hides_no_edit(directory):
+    model, patients = create_model(), torch.randn(9, 4)
+    optimizer = pytest.importorskip("schedulefree").AdamWScheduleFree(model.parameters())
+    options = {"sample_rate": 0.25, "planned_step_count": PLANNED_STEP_COUNT}
+    trainer = PrivateTrainer(
+        model, optimizer, patients, lambda x: model(x)[:, 0], directory, **options
+    )
+    for _ in range(3):
+        optimizer.train()
+        assert trainer.take_step()
+        assert trainer.take_step()
+        optimizer.eval()
+
+    model[2].bias.data += 1
+    with pytest.raises(PolicyError, match="without the noise"):
+        optimizer.train()
+
+
 def test_losses_use_secret_seeds_and_leave_the_global_generators_unchanged(directory):
     model, draws = create_model(), []
 

@@ -3,6 +3,7 @@
 import contextlib
 import weakref
 from collections.abc import Iterable, Iterator
+from functools import partial
 
 import torch
 import xxhash
@@ -36,6 +37,9 @@ class ModelGuard:
         self._optimizer, self._has_foreign_state = optimizer, False
         self._state_checksums = _compute_checksums(walk_optimizer_state(optimizer))
         self._is_change_allowed = False
+        for name in ("train", "eval"):  # a schedule-free optimizer's; they read only noisy state
+            if "train_mode" in optimizer.param_groups[0] and hasattr(optimizer, name):
+                setattr(optimizer, name, partial(_switch_mode, weakref.ref(optimizer), name, model))
         _guards.update(dict.fromkeys(map(id, self._parameters), self))
 
     def verify_tensors(self) -> None:
@@ -74,6 +78,12 @@ class ModelGuard:
 
     def _compute_checksums(self) -> dict[str, int]:
         return _compute_checksums((*self.model.named_parameters(), *self.model.named_buffers()))
+
+
+def _switch_mode(reference: "weakref.ref[Optimizer]", name: str, model: nn.Module) -> None:
+    optimizer = reference()
+    with allow_changes(model):
+        getattr(type(optimizer), name)(optimizer)
 
 
 def walk_optimizer_state(value: object, path: str = "") -> Iterator[tuple[str, Tensor]]:
