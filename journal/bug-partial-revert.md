@@ -32,6 +32,14 @@ normalization and an SGD step over 300 small tensors took 5.4, 4.2 and 5.8 ms of
 even if it runs once. Reading 300 tensors took 0.20, 0.27 and 0.24 ms, against 0.16, 0.15 and 0.23 ms with one view each. And a later
 edit that only scales rows, as a decay does, no longer excuses a first edit that did not.
 
+**Constraints in a small block.** An independent test, by a model, suspected more false errors if a peer ignores a constraint. In a
+block of one layer, whose weight the block's `Trajectory` samples, normalizing or centering raised in 6 to 9 of 9 runs, also with 10 steps; rounding did not.
+`ConstraintEdits` now tests each edit for an exact scaling or shift of rows or columns. A tensor with only such edits has not jumped,
+unless an earlier state is itself such an edit of the version, and a block with no other edited tensor is not judged. It costs 0.27, 0.31 and
+0.26 ms for each edit of 300 tensors. Test: `test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is`. With one step
+in each round, that test's checkpoint is missed for three of its four constraints, although the new rule does not apply to it.
+Excusing any edit that repeats at every step would also cover symmetrizing and orthogonalizing, but would hide a stale average that is copied in at every step.
+
 **What remains is undecidable.** Take any earlier checkpoint C, and a constraint set whose nearest point to the loaded version is C.
 A program that restores C and one that projects onto that set write the same values at the same time, and may continue with the same
-edits. The check must answer both alike. It raises if at most one such edit follows, and accepts otherwise.
+edits. The check must answer both alike. For a single tensor, it raises if at most one such edit follows, and accepts otherwise.

@@ -416,6 +416,39 @@ def test_normalization_before_each_step_is_not_stale(dim, step_count, server_lea
     )
 
 
+CONSTRAINTS = {
+    "normalize_rows": lambda weight: nn.functional.normalize(weight, dim=1),
+    "normalize_columns": lambda weight: nn.functional.normalize(weight, dim=0),
+    "center_rows": lambda weight: weight - weight.mean(1, keepdim=True),
+    "center_columns": lambda weight: weight - weight.mean(0, keepdim=True),
+}
+
+
+@pytest.mark.parametrize("constraint", CONSTRAINTS)
+@pytest.mark.parametrize("step_count", [1, 2, 10])
+def test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is(constraint, step_count):
+    def train_round(checkpoint=None):
+        site.load_state(version)
+        if checkpoint is not None:
+            weight.data.copy_(checkpoint)
+        for _ in range(step_count):
+            weight.data.copy_(CONSTRAINTS[constraint](weight.data))
+            site.train(optimizer, 1)
+        site.verify()
+
+    site = Site(False, nn.Sequential(nn.Linear(16, 16)))
+    optimizer = torch.optim.SGD(site.model.parameters(), lr=0.05)
+    weight, version = site.model[0].weight, site.copy_state()
+    for _ in range(4):
+        train_round()
+        state = site.copy_state()
+        version = {k: (state[k] + x + 0.02 * torch.randn_like(x)) / 2 for k, x in version.items()}
+
+    if step_count > 1:  # after one step, this checkpoint is nearly the constrained version
+        with pytest.raises(StaleWeightsError):
+            train_round(state["0.weight"])
+
+
 SINGLE_PROJECTION = pytest.mark.xfail(
     raises=StaleWeightsError, strict=True, reason="a checkpoint can have the same values"
 )

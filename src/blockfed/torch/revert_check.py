@@ -165,9 +165,15 @@ class RevertCheck:
 
     def verify(self, binding: ModelBinding) -> None:
         """Raise `StaleWeightsError` unless the module has kept the last load."""
-        reasons = {}
+        reasons, constrained_names = {}, set()
+        if self._tensor_check:
+            self._tensor_check.sampler.select_tensors(binding.tensors)
+            self._tensor_check.finish_samples()
+            constrained_names = self._tensor_check.find_constrained_tensors()
         for block, sampler in self._samplers.items():
             sampler.record_final_values(binding.tensors)
+            if constrained_names and set() < sampler.find_edited_tensors() <= constrained_names:
+                continue
             if share := sampler.trajectory.compute_reverted_share():
                 reasons[block] = f"jumped {share:.0%} of the way back to its values before a load"
             elif sampler.trajectory.is_pulled_back:
@@ -175,7 +181,6 @@ class RevertCheck:
             elif self._version_number and sampler.trajectory.is_replaced_before_training:
                 reasons[block] = "was overwritten before its first gradient"
         if self._tensor_check:
-            self._tensor_check.sampler.select_tensors(binding.tensors)
             names = self._tensor_check.find_reverted_tensors()
             for block in {binding.schema.tensors[name].block for name in names}:
                 own_names = format_names(binding.block_tensors[block].keys() & names)
@@ -250,6 +255,12 @@ class _BlockSampler:
             sample = sampler.read_elements(tensors[name])
             samples.append(sample.to(samples[0].device) if samples else sample)
         return (torch.cat(samples) if len(samples) > 1 else samples[0]).float()
+
+    def find_edited_tensors(self) -> set[str]:
+        """Return the sampled tensors that changed since the load other than by gradient steps."""
+        sizes = [len(x.read_elements(self.tensors[name])) for name, x in self._samplers.items()]
+        pairs = zip(self._samplers, self.trajectory.is_edited.split_with_sizes(sizes), strict=True)
+        return {name for name, is_edited in pairs if is_edited.any()}
 
     def record_load(
         self, tensors: Mapping[str, Tensor], version: Version, history: list[Tensor]

@@ -4,6 +4,7 @@ A `Trajectory` judges a block as a whole, from a few of its tensors. This check 
 of every tensor, in one operation. See journal/bug-partial-revert.md.
 """
 
+import itertools
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from blake3 import blake3
 from torch import Tensor
 
 from blockfed.torch.arrays import get_local_values
+from blockfed.torch.constraint_edits import ConstraintEdits
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.trajectory import (
     MAX_EXACT_RATIO,
@@ -39,6 +41,7 @@ class RunSampler:
     def __init__(self, tensors: Mapping[str, Tensor]) -> None:
         self._indexes: dict[str, tuple[Tensor, ...]] = {}
         self.column_offsets: list[int] = []  # in a run, between two elements of one column
+        self._rows: list[Tensor] = []  # of each run's elements
         for name, tensor in sorted(tensors.items()):
             values = get_local_values(get_trained_tensor(tensor))  # the first shard, under FSDP2
             if type(values) is Tensor and values.numel() >= RUN_LENGTH and values.itemsize > 1:
@@ -48,7 +51,9 @@ class RunSampler:
                 distance = max(row_length, SEGMENT_LENGTH)
                 start = (values.numel() - distance - SEGMENT_LENGTH) // 2
                 segment = start + np.arange(SEGMENT_LENGTH)
-                indexes = np.unravel_index(np.concatenate([segment, segment + distance]), shape)
+                offsets = np.concatenate([segment, segment + distance])
+                indexes = np.unravel_index(offsets, shape)
+                self._rows.append(torch.from_numpy(offsets // row_length))
                 self.column_offsets.append(min(row_length, SEGMENT_LENGTH))
                 self._indexes[name] = tuple(torch.tensor(indexes[i]) for i in np.argsort(order))
         self.names = list(self._indexes)
@@ -60,6 +65,14 @@ class RunSampler:
         self.tensors = [get_trained_tensor(tensors[name]) for name in self.names]
         self._addresses: list[int] = []
         self._runs: list[Tensor] = []  # views, which are slow to create
+
+    def list_partners(self) -> Tensor:
+        """Return the `partners` of `ConstraintEdits`."""
+        own, rows = torch.arange(RUN_LENGTH), torch.stack(self._rows)
+        following = (own + 1).clamp(max=RUN_LENGTH - 1)
+        below = own + torch.tensor(self.column_offsets)[:, None]
+        row_partners = following.where(rows[:, following] == rows, own)
+        return torch.stack([row_partners, below.where(below < RUN_LENGTH, own)])
 
     def read_values(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Return the sample of any full tensors, in host memory."""
@@ -113,6 +126,7 @@ class TensorJumpCheck:
             for state in stack[1:]
         ]
         self._states = torch.stack(states, dim=1)  # by tensor and state
+        self._constraints = ConstraintEdits(sampler.list_partners(), loaded, self._states)
         self._minimum, self._maximum, self._current = loaded.clone(), loaded.clone(), loaded
         self._step_start = self._step_end = loaded  # of the last step
         self._is_stepped = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
@@ -141,11 +155,20 @@ class TensorJumpCheck:
         if sample.is_cpu or len(self._pending) >= MAX_PENDING_SAMPLES:
             self._read_pending_samples()
 
-    def find_reverted_tensors(self) -> list[str]:
+    def finish_samples(self) -> None:
+        """Call it before the next two methods."""
         self.take_sample(follows_step=False)
         self._read_pending_samples()
-        names = []
+
+    def find_constrained_tensors(self) -> set[str]:
+        """Return the tensors that only a normalization or a centering changed between steps."""
+        return set(itertools.compress(self.sampler.names, self._constraints.is_constrained))
+
+    def find_reverted_tensors(self) -> list[str]:
+        names, is_constrained = [], self._constraints.is_constrained
         for index, jump in self._jumps.items():
+            if is_constrained[index]:
+                continue
             # A version may violate a constraint that the site's earlier states satisfy.
             if jump.may_be_projection and self._edit_counts[index] >= MIN_CONSTRAINT_EDIT_COUNT:
                 continue
@@ -172,6 +195,7 @@ class TensorJumpCheck:
             elif not is_expected:
                 self._find_jumps(previous, self._current)
                 self._count_edits(previous, self._current)
+                self._constraints.record_edit(previous, self._current)
             self._minimum.clamp_max_(self._current)
             self._maximum.clamp_min_(self._current)
         self._pending = []

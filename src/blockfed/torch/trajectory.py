@@ -73,6 +73,7 @@ class Trajectory:
         self._pull = torch.zeros_like(sample)  # the total excess of changes between steps
         self._last_step: tuple[Tensor, Range, int] | None = None  # with the index of its change
         self._discarded_states: list[Tensor] = []
+        self.is_edited = torch.zeros_like(sample, dtype=torch.bool)  # other than by gradient steps
         self._is_first_version = True
         self._change_count = 0
         self.has_other_changes = False  # than gradient steps
@@ -88,7 +89,7 @@ class Trajectory:
         self._version, self._loaded, self._current = version, after, after
         self._first_changes, self._jumps, self._range = [], [], (after.clone(), after.clone())
         self._discarded_states, self._pull = [], torch.zeros_like(after)
-        self._last_step = None
+        self._last_step, self.is_edited = None, torch.zeros_like(after, dtype=torch.bool)
 
     def stack_states(self, last_sample: Tensor) -> Tensor:
         """Return the loaded version, followed by the states that the module had with it."""
@@ -117,7 +118,9 @@ class Trajectory:
             is_replaced = changed_share >= MIN_REPLACED_SHARE and not is_descent
             self._first_changes.append((interval, is_replaced))
         self._change_count += 1
-        self.has_other_changes |= interval is not Interval.GRADIENT_STEP
+        if interval is not Interval.GRADIENT_STEP:
+            self.has_other_changes = True
+            self.is_edited |= sample != previous
         self._jumps = [
             jump
             for jump in self._jumps[-MAX_JUMP_COUNT:]

@@ -1,0 +1,55 @@
+"""Recognizes by value the edits that normalize or center a tensor's rows or columns.
+
+If a version violates such a constraint, its edit lands near the site's earlier values, as a stale
+checkpoint would. See journal/bug-partial-revert.md.
+"""
+
+from functools import cached_property
+
+import torch
+from torch import Tensor
+
+TOLERANCE = 2**-20  # a few roundings in float32
+MIN_PAIR_COUNT = 8  # of elements in one row or column
+
+
+class ConstraintEdits:
+    """Samples are indexed by tensor and element, and `states` by tensor, state and element.
+
+    `partners` has the index of another element of each one's row, and then of its column, or the
+    element's own index. It is indexed by that axis, tensor and element.
+    """
+
+    def __init__(self, partners: Tensor, loaded: Tensor, states: Tensor) -> None:
+        self._partners, self._loaded, self._states = partners, loaded, states
+        self._has_edits = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
+        self._has_other_edits = self._has_edits.clone()
+
+    @property
+    def is_constrained(self) -> Tensor:
+        """Whether each tensor has edits, all of which scaled or shifted its rows or columns."""
+        return self._has_edits & ~self._has_other_edits
+
+    def record_edit(self, previous: Tensor, sample: Tensor) -> None:
+        is_edited = (sample != previous).any(1) & ~self._has_other_edits
+        if is_edited.any():
+            is_constraint = (self._match_kinds(previous, sample) & self._is_conclusive).any(0)
+            self._has_edits |= is_edited
+            self._has_other_edits |= is_edited & ~is_constraint
+
+    @cached_property
+    def _is_conclusive(self) -> Tensor:
+        """By kind and tensor: whether it has enough pairs, and no stale state is such an edit."""
+        own_indexes = torch.arange(self._partners.shape[2])
+        result = ((self._partners != own_indexes).sum(2) >= MIN_PAIR_COUNT).repeat(2, 1)
+        for state in self._states.unbind(1):
+            result &= ~self._match_kinds(self._loaded, state) | (state == self._loaded).all(1)
+        return result
+
+    def _match_kinds(self, previous: Tensor, sample: Tensor) -> Tensor:
+        """Return by tensor whether rows were scaled, columns scaled, rows shifted, or columns."""
+        old, new = (x.expand(2, -1, -1).gather(2, self._partners) for x in (previous, sample))
+        is_scaled = (sample * old - previous * new).abs() <= TOLERANCE * (sample * old).abs()
+        magnitudes = sample.abs().maximum(previous.abs()).amax(1, keepdim=True)
+        is_shifted = (sample - previous - new + old).abs() <= TOLERANCE * magnitudes
+        return torch.cat([is_scaled, is_shifted]).all(2)
