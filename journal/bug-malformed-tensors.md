@@ -9,3 +9,6 @@
 **Fix.** Both are `schema_mismatch`, with the tensor's name.
 
 **Test.** `tests/control/test_update_delivery.py`: `test_malformed_tensor_is_named`.
+
+`float8_e4m3fn` was refused too, because NumPy gives it no floating-point kind. The dtype's name now decides
+(`test_float8_tensor_is_a_floating_point_one`).

@@ -11,6 +11,9 @@ That rule alone deleted an adapter that was merged permanently and zeroed, as a 
 The trained parameters are now sampled too, and nothing is reset if one has changed by over 10% of its norm since the step. Equality would be too
 strict, because master weights reach the module after the step's sample. Sampling 400 tensors takes 0.17 ms of CPU time.
 
+The continuous loop sampled only in `finish_step`, so a validation before that call made its step look like a reset. Both loops now also sample after each
+optimizer step (`test_sigterm_before_finish_step_resets_a_temporary_merge`).
+
 **Trained parameters.** A swapped-in average was still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
 program that will swap back already holds that copy. `StepSampleLog` samples each trained tensor and buffer after each step. After SIGTERM, it searches the heap for
 tensors with the same shape and sample, and restores them if every edited parameter has one.

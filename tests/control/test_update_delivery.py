@@ -9,6 +9,7 @@ import threading
 import uuid
 from pathlib import Path
 
+import ml_dtypes
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
@@ -24,6 +25,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.evaluation import REPORT_EVALUATION
 from blockfed.protocol.sites import GET_PROFILE, SUBMIT_UPDATE
 from blockfed.site import outbox
+from blockfed.site.masked_update_ids import assign_update_id
 from blockfed.site.policy import DEFAULT_POLICY
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.transport.client import HttpNetwork
@@ -327,6 +329,23 @@ def test_malformed_tensor_is_named(extended_cluster, name, value):
         base = client.fetch_version(timeout=TIMEOUT)
         with pytest.raises(UpdateRefusedError, match=f"tensor '{name}'"):
             client.start_update(base, base.tensors | {name: value}, {"trunk": 1, "head": 1})
+
+
+def test_float8_tensor_is_a_floating_point_one(extended_cluster):
+    tensors = {"head": np.full(8, 1.5, ml_dtypes.float8_e4m3fn), "empty": np.ones((0, 2))}
+    for _ in range(3):
+        with Client(extended_cluster.enroll_site(uuid.uuid4().hex)) as client:
+            client.submit_update(client.fetch_version(timeout=TIMEOUT), tensors, {"head": 1})
+    extended_cluster.close_round(TIMEOUT)
+
+    with Client(extended_cluster.enroll_site(uuid.uuid4().hex)) as client:
+        assert client.fetch_version(timeout=TIMEOUT).tensors["head"].tolist() == [1.5] * 8
+
+
+def test_damaged_masked_update_ids_are_replaced(tmp_path):
+    (tmp_path / "masked-updates.json").write_text("{")
+
+    assert [assign_update_id(tmp_path, "content", x) for x in ("first", "new")] == ["first"] * 2
 
 
 @pytest.fixture(scope="module")

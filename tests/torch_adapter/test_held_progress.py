@@ -7,13 +7,16 @@ import pytest
 import torch
 from prodigyopt import Prodigy
 from torch import distributed, nn
+from torch.nn.utils import prune
 
 from blockfed import Client, Operator
 from blockfed.site.client import Submission
 from blockfed.torch import join_continuously, join_federation
+from tests.support import wait_until
 from tests.torch_adapter.models import MultimodalModel, make_inputs, train_model
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_continuous_processes import join_process_group
+from tests.torch_adapter.test_termination import terminate_and_wait
 
 
 def run_held_rounds(federation, train_round, round_count=3, model=None, after_submit=None):
@@ -104,6 +107,24 @@ def train_after_own_checkpoint(model, index):
     train_step(model, index)
 
 
+def train_pruned_module(model, index):
+    """The parameter has another name during the step."""
+    prune.identity(model, "rare")
+    train_step(model, index)
+    prune.remove(model, "rare")
+
+
+def train_after_untracked_reload(model, index):
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    start = nn.utils.parameters_to_vector(model.parameters()).detach()
+    for step_index in [100, 100, 100, index]:
+        if step_index == index:
+            nn.utils.vector_to_parameters(start, model.parameters())
+        optimizer.zero_grad()
+        model(step_index).backward()
+        optimizer.step()
+
+
 def train_teacher(model, index):
     """No optimizer has `rare`, which the program updates after each step."""
     model.rare.requires_grad_(False)
@@ -122,8 +143,19 @@ def train_teacher(model, index):
         train_with_two_optimizers,
         train_after_own_checkpoint,
         train_teacher,
+        train_pruned_module,
+        train_after_untracked_reload,
     ],
-    ids=["masters", "meta-step", "rate-finder", "two-optimizers", "checkpoint", "teacher"],
+    ids=[
+        "masters",
+        "meta-step",
+        "rate-finder",
+        "two-optimizers",
+        "checkpoint",
+        "teacher",
+        "prune",
+        "data",
+    ],
 )
 def test_each_held_round_counts_once(federation, train_round):
     assert run_held_rounds(federation, train_round) == [1, 1, 1, 0]
@@ -273,14 +305,18 @@ def test_every_rank_gets_the_progress_under_fsdp2_and_with_master_weights(federa
     assert federation.fetch_values("common", 3) == [2, 2, 0]
 
 
-def train_edited_rounds(federation, edit_values):
-    """`rare` starts at 1. Return its first elements after the steps of two held rounds."""
+def set_rare_to_one(federation):
     for _ in range(2):
         with Client(federation.enroll_site()) as client:
             base = client.fetch_version(timeout=TIMEOUT)
             base.tensors["rare"][:] = 1
             client.submit_update(base, base.tensors, {"rare": 1}, timeout=TIMEOUT)
     federation.commit_updates(2)
+
+
+def train_edited_rounds(federation, edit_values):
+    """`rare` starts at 1. Return its first elements after the steps of two held rounds."""
+    set_rare_to_one(federation)
     model = StepModel()
     loop = join_federation(model, federation.enroll_site(), round_count=2, timeout=TIMEOUT)
     for index, training_round in enumerate(loop):
@@ -328,6 +364,89 @@ def test_change_that_overlaps_the_progress_is_reported(
 
         assert model.rare[:3].tolist() == expected_values
         assert message in caplog.text
+
+
+@pytest.mark.parametrize(("has_sigterm", "value"), [(False, 0), (True, 0), (True, 3)])
+def test_progress_outlasts_an_edit_without_a_step(federation, has_sigterm, value):
+    set_rare_to_one(federation)
+    site_directory = federation.enroll_site()
+    for job_index in range(3):
+        model = StepModel()
+        loop = join_federation(model, site_directory, timeout=TIMEOUT)
+        with contextlib.suppress(SystemExit), contextlib.closing(loop):
+            training_round = next(loop)
+            model.rare.data[3:40] = value
+            if job_index != 1:
+                train_step(model, job_index)
+            elif has_sigterm:
+                terminate_and_wait()
+            training_round.submit(COUNTS)
+            federation.commit_updates()
+
+    assert model.rare[:4].tolist() == [2, 1, 2, value]
+
+
+@pytest.mark.xfail(strict=True, reason="by value, it is an adapter that was merged and reset")
+def test_progress_returns_after_a_reload_of_part_of_a_block(cluster, enroll_site):
+    model, counts = MultimodalModel(), {"report": 16, "xray": 16}
+    layer = model.encoders["xray"][0]
+    cluster.close_round(TIMEOUT)
+    cluster.operator.change_settings({"modalities.xray.min_contributors": 2}, TIMEOUT)
+    with contextlib.closing(join_federation(model, enroll_site(), timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        train_model(model, make_inputs())
+        training_round.submit(counts)
+        trained_weight = layer.weight.detach().clone()
+        cluster.close_round(TIMEOUT)
+        next(loop)
+        state = copy.deepcopy(layer.state_dict())
+        train_model(model, make_inputs())
+        layer.load_state_dict(state)
+        torch.optim.SGD(model.parameters(), lr=0).step()
+
+        assert torch.equal(layer.weight, trained_weight)
+
+
+def test_rounding_of_a_16_bit_job_is_not_carried_to_another_version(federation):
+    def add_to_common(value):
+        with Client(federation.enroll_site()) as client:
+            base = client.fetch_version(timeout=TIMEOUT)
+            base.tensors["common"][9] += value
+            client.submit_update(base, base.tensors, {"common": 1}, timeout=TIMEOUT)
+        federation.commit_updates()
+
+    add_to_common(1 / 3)
+    model, site_directory = StepModel().bfloat16(), federation.enroll_site()
+    loop = join_federation(model, site_directory, timeout=TIMEOUT)
+    with contextlib.suppress(SystemExit), contextlib.closing(loop):
+        next(loop)
+        train_step(model, 0)
+        terminate_and_wait()
+    add_to_common(1 / 7)
+
+    expected_values = [0.5, *federation.fetch_values("common", 10)[1:]]
+    with join_continuously(model := StepModel(), site_directory, COUNTS, timeout=TIMEOUT):
+        assert model.common[:10].tolist() == expected_values
+
+
+@pytest.mark.parametrize("waits_for_merge", [False, True])
+def test_update_with_too_few_examples_keeps_held_progress(federation, waits_for_merge):
+    site_directory, counts = federation.enroll_site(), {"rare": 100}
+    (site_directory / "policy.toml").write_text("min_example_count = 20")
+    for index, example_count in enumerate([32, 8, 32]):
+        options = {"steps_per_round": 1, "timeout": TIMEOUT}
+        with join_continuously(model := StepModel(), site_directory, counts, **options) as site:
+            train_step(model, index)
+            site.finish_step(example_count=example_count)
+            if index == 1 and waits_for_merge:
+                number = federation.cluster.close_round(TIMEOUT)
+                wait_until(lambda: site._merger.is_merge_due, TIMEOUT)
+                site.finish_step(example_count=0)
+                assert site.base_version == number
+        if index == 0:
+            federation.commit_updates()
+
+    assert model.rare[:3].tolist() == [1, 1, 1]
 
 
 def test_lbfgs_continues_held_progress_like_uninterrupted_training(federation):

@@ -451,6 +451,20 @@ def test_sigterm_undoes_the_swap_of_an_average(
     assert model.rare[:2].tolist() == [2 * step_size, 0]
 
 
+def test_sigterm_before_finish_step_resets_a_temporary_merge(federation):
+    model, site_directory = StepModel(), federation.enroll_site()
+    model.rare.requires_grad_(False)
+    with contextlib.suppress(SystemExit), join_continuously(model, site_directory, COUNTS) as site:
+        train_steps(site, model, [MIDDLE])
+        train_step(model, MIDDLE)
+        model.rare.data += model.common.data
+        terminate_and_wait()
+    federation.commit_updates()
+
+    assert not federation.fetch_version().tensors["rare"].any()
+    assert not model.rare.any()
+
+
 def terminate_after_merge(site_directory, is_continuous, is_permanent):
     """`common` is the adapter of `rare`. Both have a value in the elements that are sampled."""
 

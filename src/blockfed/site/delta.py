@@ -20,7 +20,7 @@ from blockfed.codec.kernels import (
 )
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
-from blockfed.model.dtypes import get_dtype, is_bfloat16
+from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason
@@ -206,7 +206,7 @@ class DeltaEncoder:
         else:
             if tensor.shape != expected.shape:
                 detail = f"tensor {name!r} has shape {tensor.shape}; expected {expected.shape}"
-            elif tensor.dtype.kind != "f" and not is_bfloat16(tensor.dtype):
+            elif not tensor.dtype.name.startswith(("float", "bfloat")):
                 detail = f"tensor {name!r} has dtype {tensor.dtype}; expected a floating-point one"
             else:
                 return tensor.reshape(-1)

@@ -4,14 +4,18 @@ A masked update's ID covers the masking parameters, which a registration can cha
 still have the first ID, unless that was refused.
 """
 
+import logging
 from pathlib import Path
 
+from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
 FILE_NAME = "masked-updates.json"
 MAX_ID_COUNT = 256
+
+logger = logging.getLogger(__name__)
 
 
 class _UpdateIds(Record):
@@ -37,4 +41,8 @@ def release_update_id(site_directory: Path, update_id: str) -> None:
 
 
 def _read_ids(path: Path) -> dict[str, str]:
-    return read_record(path, _UpdateIds).by_content_id if path.exists() else {}
+    try:
+        return read_record(path, _UpdateIds).by_content_id if path.exists() else {}
+    except ConfigurationError as error:  # the servers still refuse a second update from one base
+        logger.warning("%s; the file is replaced", error)
+        return {}

@@ -8,8 +8,10 @@ master weights still equal it. See journal/bug-held-progress-restore.md.
 import logging
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from typing import NamedTuple
 from weakref import WeakKeyDictionary, WeakMethod
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.optim.optimizer import Optimizer
@@ -36,21 +38,31 @@ UNOBSERVED_TRAINING = "training that blockfed could not observe has replaced it"
 logger = logging.getLogger(__name__)
 
 
+class _Probe(NamedTuple):
+    """The element of a restored tensor with the most progress."""
+
+    tensor: Tensor
+    element_index: tuple[int, ...]
+    base_value: float
+
+
 class RestoreSchedule:
     """Calls `restore(paths)` before each step whose parameters may lack their progress.
 
     That is so at an optimizer's first steps, and after a write between steps, as when a learning
-    rate finder reloads the weights. Ranks must agree, so they cannot use `watches_writes`.
+    rate finder reloads the weights. Ranks must agree, so they cannot use `has_reset`, which also
+    finds by value a reload that version counters miss.
     """
 
     def __init__(
         self,
         tracker: StepTracker,
         restore: Callable[[frozenset[str]], object],
-        watches_writes: bool,
+        has_reset: Callable[[], bool] | None = None,
     ) -> None:
-        self._tracker, self._watches_writes = tracker, watches_writes
+        self._tracker = tracker
         self._restore = WeakMethod(restore)  # its object owns this one
+        self._has_reset = WeakMethod(has_reset) if has_reset else None
         self._step_counts: WeakKeyDictionary[Optimizer, Counter[object]] = WeakKeyDictionary()
         self._write_counts: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
         self._correction = DistanceCorrection()
@@ -64,6 +76,8 @@ class RestoreSchedule:
         step_counts = self._step_counts.setdefault(optimizer, Counter())
         step_counts[paths] += 1
         is_written = self._write_counts.get(optimizer) != self._count_writes(optimizer)
+        if not is_written and self._has_reset and (has_reset := self._has_reset()):
+            is_written = has_reset()
         if (step_counts[paths] <= CHECKED_STEP_COUNT or is_written) and (
             restore := self._restore()
         ):
@@ -76,7 +90,7 @@ class RestoreSchedule:
             self._write_counts[optimizer] = self._count_writes(optimizer)
 
     def _count_writes(self, optimizer: Optimizer) -> int:
-        return sum(x._version for x in list_parameters(optimizer)) if self._watches_writes else 0
+        return sum(x._version for x in list_parameters(optimizer)) if self._has_reset else 0
 
 
 class DeferredProgress:
@@ -104,10 +118,11 @@ class DeferredProgress:
         self._paths = {name: paths.get(id(parameters[name]), name) for name in self._values}
         self._blocks = {name: binding.schema.tensors[name].block for name in self._values}
         self._restored_names: set[str] = set()
+        self._probes: dict[str, _Probe] = {}  # by block
         self._schedule: RestoreSchedule | None = None
         self.is_ignoring_steps = False
         if self._values:
-            self._schedule = RestoreSchedule(tracker, self.restore_before_step, watches_writes=True)
+            self._schedule = RestoreSchedule(tracker, self.restore_before_step, self._has_reset)
 
     @property
     def has_values(self) -> bool:
@@ -118,7 +133,7 @@ class DeferredProgress:
         self._schedule, self.is_ignoring_steps = None, True
 
     def discard_progress(self) -> None:
-        self._values, self._base, self._schedule = {}, {}, None
+        self._values, self._base, self._probes, self._schedule = {}, {}, {}, None
 
     def close(self) -> None:
         """Free the round's base."""
@@ -147,18 +162,25 @@ class DeferredProgress:
                 due_names += new_names
         return self._write_tensors(results | self._add_progress(due_names, live), live)
 
-    def restore_remainder(self, blocks: Collection[str] | None = None) -> set[str]:
+    def restore_remainder(
+        self, blocks: Collection[str] | None = None, is_interrupted: bool = False
+    ) -> set[str]:
         """Restore what no observed step has, but never onto a changed tensor.
 
         Unobserved training from the version repeats the progress, so their sum would overshoot.
+        With `is_interrupted`, a change may also be the edit that precedes the first step.
         """
         self.claim_progress()
         live, due_names = self._find_live_tensors(), []
+        results: dict[str, Tensor] = {}
         names = [name for name in live if blocks is None or self._blocks[name] in blocks]
         for block, (new_names, undone_names) in self._group_names(names, live).items():
             changed_names = [name for name in new_names if self._has_changed(name, live[name])]
-            if changed_names and not _measure_distance(changed_names, live, self._values):
-                self._restored_names.update(changed_names)  # from the program's own checkpoint
+            if self._has_repeated_progress(changed_names, live) and (
+                is_interrupted or all(self._has_only_progress(x, live[x]) for x in changed_names)
+            ):
+                self._restored_names.update(changed_names)
+                results |= self._merge_repeated_progress(changed_names, live)
             elif changed_names:
                 log_drop([block], UNOBSERVED_TRAINING)
                 if not any(self._blocks[name] == block for name in self._restored_names):
@@ -166,7 +188,7 @@ class DeferredProgress:
                     continue
                 self._values = {k: v for k, v in self._values.items() if k not in changed_names}
             due_names += undone_names + [name for name in new_names if name not in changed_names]
-        return self._write_tensors(self._add_progress(due_names, live), live)
+        return self._write_tensors(results | self._add_progress(due_names, live), live)
 
     def record_restore(self) -> None:
         """Call it again once the written tensors have reached the shards."""
@@ -184,11 +206,15 @@ class DeferredProgress:
         return results
 
     def _find_live_tensors(self) -> dict[str, Tensor]:
-        """The program may have replaced a parameter since the load."""
+        """The program may have replaced a parameter since the load, or renamed it by pruning."""
         if not self._values:
             return {}
         binding = self._session.binding
         tensors = dict((*binding.model.named_buffers(), *binding.model.named_parameters()))
+        paths = {id(tensor): path for path, tensor in tensors.items()}
+        for name, path in self._paths.items():
+            if path not in tensors:
+                self._paths[name] = paths.get(id(binding.tensors[name]), path)
         return {
             name: tensors.get(self._paths[name], binding.tensors[name]) for name in self._values
         }
@@ -224,6 +250,23 @@ class DeferredProgress:
                 base_distance += float((current.float() - base).square().sum())
                 progress_distance += float(((current.float() - value) * is_changed).square().sum())
         return progress_distance < base_distance
+
+    def _has_only_progress(self, name: str, live: Tensor) -> bool:
+        """That is so after the program's own checkpoint, and after pruning."""
+        base, value = (tensors[name].to(live) for tensors in (self._base, self._values))
+        return bool(((live == base) | (live == value) | (live == 0)).all())
+
+    def _has_reset(self) -> bool:
+        """Reads one element of each block, so it can run before every step."""
+        return any(
+            float(tensor.detach()[index]) == value for tensor, index, value in self._probes.values()
+        )
+
+    def _add_probe(self, name: str, live: Tensor) -> None:
+        base, value = (tensors[name].to(live.dtype) for tensors in (self._base, self._values))
+        offset = int((value.float() - base.float()).abs().argmax())
+        index = tuple(map(int, np.unravel_index(offset, base.shape)))
+        self._probes[self._blocks[name]] = _Probe(live, index, float(base[index]))
 
     def _merge_repeated_progress(
         self, names: Collection[str], live: Mapping[str, Tensor]
@@ -274,6 +317,9 @@ class DeferredProgress:
         if not (names := results.keys()):
             return set()
         self._restored_names.update(names)
+        for name in names:
+            if self._blocks[name] not in self._probes:
+                self._add_probe(name, live[name])
         copy_tensors(results, live, self._session.binding.model)
         self._session.revert_check.record_progress({self._blocks[name] for name in names})
         return {self._paths[name] for name in names}
@@ -282,6 +328,7 @@ class DeferredProgress:
         self._values = {k: v for k, v in self._values.items() if self._blocks[k] not in blocks}
         for block in blocks:
             self._examples.counts.pop(block, None)
+            self._probes.pop(block, None)
         self._resumption.discard_blocks(blocks)
 
 

@@ -368,7 +368,7 @@ class TrainingRound:
         if session.privacy:
             session.privacy.guard.verify_tensors()
         self._restore_limited_blocks()
-        self._progress.restore_remainder()
+        self._progress.restore_remainder(is_interrupted=True)
         session.revert_check.verify(session.binding)
         counts = dict.fromkeys(session.trainable_blocks, 1)
         if self._example_counts:
@@ -428,7 +428,6 @@ class _PrivateStepObserver:
     def record_step(self, optimizer: object) -> None:
         if threading.get_ident() == self._thread_id and not is_capturing_graph():
             self._session.record_private_step()
-            self._session.record_frozen_values()
 
 
 def _close_when_final(client: Client, timeout: float | None) -> None:

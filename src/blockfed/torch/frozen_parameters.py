@@ -5,6 +5,7 @@ would have undone that before its next step. A permanent merge differs in that i
 adapter. See journal/bug-sigterm-in-validation.md.
 """
 
+import threading
 from collections.abc import Mapping
 
 from torch import Tensor
@@ -13,8 +14,10 @@ from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
 from blockfed.torch.arrays import convert_to_tensor, get_local_values
 from blockfed.torch.binding import ModelBinding
+from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.snapshot import select_tensors
+from blockfed.torch.steps import observe_steps
 from blockfed.torch.tensor_jumps import RUN_LENGTH, RunSampler
 
 # Of a trained tensor's norm. Master weights reach the module only after their step was sampled.
@@ -42,9 +45,15 @@ class FrozenParameterLog:
             for run, name in zip(runs, sampler.names, strict=True):
                 run.copy_(run.to(frozen[name].dtype))  # as the load has rounded it
             self._version_sample = runs
-        self.record_step()
+        self._thread_id = threading.get_ident()
+        self.finish_step()
+        observe_steps(self)
 
-    def record_step(self) -> None:
+    def record_step(self, optimizer: object) -> None:
+        if threading.get_ident() == self._thread_id and not is_capturing_graph():
+            self.finish_step()
+
+    def finish_step(self) -> None:
         if self._sampler.names:
             self._step_sample = self._sampler.read_sample()
             self._trained_samples = self._read_trained_samples()

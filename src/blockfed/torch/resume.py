@@ -128,7 +128,9 @@ class Resumption:
         record = record.replace(kept_blocks=kept, trained_blocks=frozenset(trained_blocks))
         schema = self._session.binding.schema
         if progress := select_blocks(saved._replace(record=record), self.blocks, schema):
-            values, snapshot = map(self._remove_rounding, (progress.values, progress.snapshot))
+            # A snapshot that is the base itself lacks the module's rounding.
+            snapshot = {k: x.to(progress.values[k].dtype) for k, x in progress.snapshot.items()}
+            values, snapshot = map(self._remove_rounding, (progress.values, snapshot))
             self.saved = SavedProgress(progress.record, values, snapshot)
 
     def _select_usable_blocks(self, saved: SavedProgress, candidates: set[str]) -> set[str]:

@@ -125,13 +125,10 @@ class SiteSession:
     def trainable_blocks(self) -> set[str]:
         return (self.binding.shared_blocks & self.binding.permitted_blocks) - self.frozen_blocks
 
-    def record_frozen_values(self) -> None:
-        if self._frozen_log:
-            self._frozen_log.record_step()
-
     def record_step_end(self) -> None:
         """Call it in `finish_step`, when master weights and constraints have reached the module."""
-        self.record_frozen_values()
+        if self._frozen_log:
+            self._frozen_log.finish_step()
         if self._step_log:
             self._step_log.finish_step()
 
@@ -244,7 +241,7 @@ class SiteSession:
 
     def stop_sampling(self) -> None:
         self.revert_check.close()
-        self._step_log = None
+        self._frozen_log = self._step_log = None
 
     def undo_weight_swap(self, ignored_copies: Iterable[Tensor] = ()) -> None:
         """Call it after an interruption between steps, before any tensor is saved."""

@@ -83,9 +83,7 @@ class ShardedRound:
             owner_round._steps = self._steps  # under FSDP2, no optimizer has the owner's module
             owner_round._progress.ignore_steps()
         if ranks.run_on_owner(lambda: owner_round._progress.has_values):
-            self._schedule = RestoreSchedule(
-                self._steps, self._restore_before_step, watches_writes=False
-            )
+            self._schedule = RestoreSchedule(self._steps, self._restore_before_step)
 
     @property
     def seconds_left(self) -> float:

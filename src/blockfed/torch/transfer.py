@@ -7,6 +7,7 @@ from typing import NamedTuple
 from blockfed.client.version_cache import Version
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Outcome
+from blockfed.site.policy import TooFewExamplesError
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch.background import run_in_background
 from blockfed.torch.outbox_write import OutboxWrite
@@ -58,7 +59,9 @@ class BackgroundTransfer:
                     self.upload_seconds = time.monotonic() - started_at
                     self.accepted.set()
                     outcome = wait_for_outcome(submission, None)
-                self.is_refused = outcome is None
+                # A short update never left the site, so its blocks are kept like held ones.
+                is_short = isinstance(self.write.result.exception(), TooFewExamplesError)
+                self.is_refused = outcome is None and not is_short
         except BaseException as error:
             self.error = error
             raise
