@@ -11,7 +11,12 @@ Two leads of the same test were reproduced and fixed: a block without modalities
 steps by modality, and a buffer that each step replaces was not restored.
 
 If an optimizer could not skip the block, an edit still sent the excess steps. Adding the edit to the values at the limit is wrong for a clip or a permutation, and an
-error would stop programs that 0.3.0 documents. So `finish_step` now undoes each such step, on each rank by itself, and the edit never sees one. A block that the
-program itself changes in every step, and edits at the end, still counts whole, with a warning: its frozen tensors would all need the copy.
+error would stop programs that 0.3.0 documents. So `finish_step` now undoes each such step, on each rank by itself, and the edit never sees one.
+
+The first version did that for every optimizer. Prodigy then saw the same gradient along an ever longer path: after 97 undone steps its step size was 3e15, against
+0.008, and the next round had NaN values. With master weights, each step also searched the heap, and took 70 ms against 0.3 ms. Now only the element-wise
+optimizers of `torch.optim` are undone, and the search runs once for each optimizer.
+
+**Still open.** With any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
 
 **Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.

@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 import torch
+from prodigyopt import Prodigy
 from torch import distributed, nn
 
 from blockfed import BlockfedError
@@ -412,12 +413,29 @@ def test_pause_does_not_count_as_missed_rounds(federation, set_limits, monkeypat
         assert model.common[:4].tolist() == [1, 1, 0, 0]
 
 
-def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(federation, set_limits):
+def train_step_by_hand(model, index):
+    model.common.data[index] += 1
+
+
+UNKNOWN_OPTIMIZER = pytest.mark.xfail(strict=True, reason="undoing its steps may make it diverge")
+
+
+@pytest.mark.parametrize(
+    "take_step",
+    [
+        train_unskippable_step,
+        train_masters,
+        pytest.param(train_step_by_hand, marks=UNKNOWN_OPTIMIZER),
+    ],
+)
+def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(
+    federation, set_limits, take_step
+):
     set_limits(common=1, rare=1)
     model = StepModel()
     for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
         for index in range(3):
-            train_unskippable_step(model, index)
+            take_step(model, index)
             training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
         model.common.data[3] = 7
         training_round.submit(COUNTS)
@@ -425,6 +443,20 @@ def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(federatio
     federation.commit_updates()
 
     assert federation.fetch_values("common", 4) == [1, 1, 0, 7]
+
+
+def test_steps_beyond_the_limit_do_not_raise_the_step_size_of_prodigy(federation, set_limits):
+    set_limits(common=1, rare=1)
+    optimizer = Prodigy((model := StepModel()).parameters())
+    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+        for _ in range(100):
+            optimizer.zero_grad()
+            (model.common - 1).square().mean().backward()
+            optimizer.step()
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        break
+
+    assert optimizer.param_groups[0]["d"] < 10
 
 
 def run_unskippable_rank(rank, directory, site_directories):

@@ -36,7 +36,7 @@ from blockfed.torch.held_blocks import (
     add_trained_blocks,
     log_drop,
 )
-from blockfed.torch.limits import TrainingLimiter
+from blockfed.torch.limits import IterateCopies, TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.outbox_write import OutboxWrite
 from blockfed.torch.progress import SavedProgress
@@ -159,6 +159,7 @@ class TrainingRound:
         self._example_counts: dict[str, int] = previous._example_counts if previous else {}
         self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
         self._limiter.max_epochs = self._info.status.max_local_epochs
+        self._iterates = IterateCopies(session.binding.model)
         session.prepare_load(base)
         self._resumption: Resumption = progress.resume_progress(base, self._info.status)
         self._limiter.start_round()
@@ -195,7 +196,8 @@ class TrainingRound:
             self._record_revert()
         if due_blocks := self._count_step(example_counts, example_count):
             self._progress.restore_remainder(due_blocks)  # a scaler may have skipped every step
-            self._reverter.save_values(self._limit_blocks(due_blocks))
+            self._iterates.save_iterates(paths := self._limit_blocks(due_blocks))
+            self._reverter.save_values(paths)
 
     @use_training_mode
     def submit(
@@ -222,7 +224,7 @@ class TrainingRound:
         step_count = validate_step_count(step_count) or 0
         session.client.record_training(started_at - self._training_started_at)
         self._training_started_at = started_at
-        self._reverter.restore_iterates(self._restore_limited_blocks())
+        self._iterates.restore_iterates(self._restore_limited_blocks())
         self._progress.restore_remainder()
         resumption, examples = self._resumption, self._limiter.examples
         update = session.prepare_update(

@@ -15,6 +15,7 @@ from blockfed.torch.deferred_progress import DeferredProgress, RestoreSchedule
 from blockfed.torch.evaluation_state import use_training_mode
 from blockfed.torch.examples import StepExamples
 from blockfed.torch.excess_steps import ExcessStepReverter
+from blockfed.torch.limits import IterateCopies
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
@@ -75,6 +76,7 @@ class ShardedRound:
         self._ranks, self._model = ranks, model
         self._round = owner_round  # None on the other ranks
         self._steps = StepTracker(model)
+        self._iterates = IterateCopies(model)
         self._reverter = ExcessStepReverter(model, self._steps)
         self._has_submitted = False
         self._schedule: RestoreSchedule | None = None  # while the owner has progress to restore
@@ -102,6 +104,7 @@ class ShardedRound:
             if self._schedule:
                 self._restore_progress(lambda progress: progress.restore_remainder(due))
             paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
+            self._iterates.save_iterates(paths)
             self._reverter.save_values(paths)
             self.limited_blocks = self.limited_blocks.union(due)
 
@@ -124,7 +127,7 @@ class ShardedRound:
         self._ranks.gather_state()
         if self.limited_blocks:  # first, because the check for stale weights reads the shards
             paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
-            self._reverter.restore_iterates(paths)
+            self._iterates.restore_iterates(paths)
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
         self._has_submitted, self._schedule = True, None
         return submission

@@ -61,11 +61,14 @@ def mask_steps(
         _masks.remove(list_masked_ids)
 
 
+def is_elementwise_optimizer(optimizer: Optimizer) -> bool:
+    return is_builtin_optimizer(optimizer) and not isinstance(optimizer, LBFGS)
+
+
 def can_skip_parameters(optimizer: Optimizer) -> bool:
     """Other code may need every gradient, and a captured step would skip in all its replays."""
     has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
-    is_elementwise = is_builtin_optimizer(optimizer) and not isinstance(optimizer, LBFGS)
-    return is_elementwise and not has_hooks and not is_capturing_graph()
+    return is_elementwise_optimizer(optimizer) and not has_hooks and not is_capturing_graph()
 
 
 def _start_step(
