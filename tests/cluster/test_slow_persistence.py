@@ -1,4 +1,4 @@
-"""`close()` persists an update over connections that are short-lived or slow."""
+"""An update is uploaded and persisted over connections that are short-lived or slow."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ from blockfed import Client
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PERSIST_CHUNKS
 from blockfed.site import persistence
+from blockfed.site import upload as upload_module
 from blockfed.transport.client import HttpNetwork
 from tests.cluster.federation import TIMEOUT, add_noise
 
@@ -50,3 +51,27 @@ def test_chunk_may_take_longer_than_the_outage_timeout(federation, monkeypatch, 
 
     monkeypatch.setattr(persistence, "SYNC_TIMEOUT_SECONDS", 0)
     assert_is_persisted(federation, monkeypatch, caplog, start_slow_stream)
+
+
+def test_upload_continues_if_no_connection_outlasts_the_reply_to_a_report(federation, monkeypatch):
+    call, upload, reports = HttpNetwork.call, HttpNetwork.upload, []
+
+    async def cut_reports(network, address, endpoint, request, *arguments, **options):
+        if getattr(request, "unreachable_workers", ()):
+            reports.append(request)
+            raise RequestError(ErrorCode.UNREACHABLE, "the proxy has ended the tunnel")
+        return await call(network, address, endpoint, request, *arguments, **options)
+
+    async def cut_until_reported(*arguments, **options):
+        if not reports:
+            raise RequestError(ErrorCode.UNREACHABLE, "the proxy has ended the tunnel")
+        return await upload(*arguments, **options)
+
+    monkeypatch.setattr(upload_module, "MAX_REPORT_SECONDS", 1, raising=False)
+    with Client(federation.enroll_site(["pathology"])) as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        monkeypatch.setattr(HttpNetwork, "call", cut_reports)
+        monkeypatch.setattr(HttpNetwork, "upload", cut_until_reported)
+        client.submit_update(base, add_noise(base, 0), {"encoder.pathology": 1}, timeout=TIMEOUT)
+
+    assert reports

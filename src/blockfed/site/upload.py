@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from functools import partial
 from typing import Protocol
 
 from blockfed.client.progress import Progress, ProgressCallback
@@ -36,6 +38,9 @@ from blockfed.transport.transfers import (
 
 MIN_STREAM_BYTES = 256 << 10  # a smaller upload gains nothing from a further stream
 STALL_CHECK_TIMEOUT_SECONDS = 3
+# The leader delays its reply to a report of unreachable workers, and a proxy may end the connection
+# first. So the retries after this time omit the report.
+MAX_REPORT_SECONDS = 5
 MAX_SUSPENSION_SECONDS = 100  # below the extension of a voided round of ten minutes
 
 logger = logging.getLogger(__name__)
@@ -139,7 +144,8 @@ class UpdateSender:
                 unreachable_workers=tuple(unreachable_workers),
                 telemetry=telemetry if completion else None,
             )
-            status = await self._leader.call(SUBMIT_UPDATE, request, None, self._authorize_request)
+            authorize = partial(self._authorize_request, created_at=get_monotonic_time())
+            status = await self._leader.call(SUBMIT_UPDATE, request, None, authorize)
             self.state, self._is_declared, unreachable_workers = status.state, True, []
             if status.refusal:
                 raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)
@@ -161,7 +167,11 @@ class UpdateSender:
                     await self._before_completion()
                 telemetry = self._build_telemetry() if status.plan.feature_level >= 2 else None
 
-    async def _authorize_request(self, request: SubmitRequest) -> SubmitRequest:
+    async def _authorize_request(
+        self, request: SubmitRequest, created_at: float = math.inf
+    ) -> SubmitRequest:
+        if get_monotonic_time() > created_at + MAX_REPORT_SECONDS:
+            request = request.replace(unreachable_workers=())
         if self._authorize_update and not self._is_declared:
             await self._authorize_update()
         return request if self._is_rate_allowed() else request.replace(upload_bytes_per_second=None)
