@@ -470,13 +470,13 @@ def terminate_after_merge(site_directory, is_continuous, is_permanent):
 
     def train_and_merge(finish_step):
         model.common.grad = -torch.ones_like(model.common)
-        torch.optim.SGD([model.common], lr=1).step()
+        torch.optim.SGD([model.common], lr=1 / 64).step()  # else it may be a norm outlier
         finish_step()
         model.rare.data += model.common.data
         if is_permanent:
             model.common.data.zero_()
         else:
-            model.common.data += 1 / 64  # as the copy from master weights does
+            model.common.data *= 1 + 1 / 64  # as the copy from master weights does
         terminate_and_wait()
 
     model = StepModel()
@@ -502,4 +502,6 @@ def test_sigterm_keeps_only_a_permanent_merge(
 
     model = run_job(site_directory)
 
-    assert (model.rare[0], model.common[0]) == ((1, 0) if is_permanent else (0, 1 + 1 / 64))
+    assert (64 * model.rare[0], 64 * model.common[0]) == (
+        (1, 0) if is_permanent else (0, 1 + 1 / 64)
+    )
