@@ -27,8 +27,9 @@ Two consequences were not obvious:
 - The loops start an upload 1.5 upload times before the deadline. After one int4 upload, only int4 would ever fit again.
   So the timer scales its measurement to a more exact encoding.
 
-Still open: a loop that starts from a cached version knows nothing of its link, and on a slow one it starts its first
-update too late. In `benchmarks.slow_link`, that update counts in the second round, as bfloat16.
+A loop that starts from a cached version knew nothing of its link, and on a slow one it started its first
+update too late. In `benchmarks.slow_link`, that update counted in the second round, as bfloat16. It now
+[starts from the last job's estimate](bug-first-update-late.md), if there was one.
 
 ## Changing them
 

@@ -1,5 +1,6 @@
 import random
 import time
+from unittest import mock
 
 import pytest
 
@@ -31,3 +32,13 @@ def test_uploads_spread_over_the_ingest_time(ingest_seconds, window_seconds):
     assert starts[-1] == pytest.approx(5900, abs=50)
     assert starts[2000] == pytest.approx(5900 - window_seconds / 2, abs=250)
     assert starts[0] == pytest.approx(5900 - window_seconds, abs=50)
+
+
+@pytest.mark.parametrize(("upload_seconds", "lead_seconds"), [(150, 235), (600, 310), (1, 100)])
+def test_next_job_starts_from_the_last_estimate(tmp_path, upload_seconds, lead_seconds):
+    info = mock.Mock(status=mock.Mock(duration_seconds=600))
+    UploadTimer(0, tmp_path).record_upload(upload_seconds, info)
+
+    assert UploadTimer(0, tmp_path).compute_lead_seconds(600) == lead_seconds
+    (tmp_path / "upload-seconds").write_text("")
+    assert UploadTimer(0, tmp_path).compute_lead_seconds(600) == 100

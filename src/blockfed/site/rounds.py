@@ -1,9 +1,11 @@
 """The open round on a site's own clock, and the latest safe time to start an update."""
 
+import contextlib
 import random
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
+from pathlib import Path
 
 from blockfed.protocol.rounds import GET_ROUND, RoundRequest, RoundStatus
 from blockfed.transport.leader import LeaderClient
@@ -14,6 +16,7 @@ MAX_MARGIN_SECONDS = 10
 MAX_BLOCKING_FRACTION = 1 / 3  # for a site that cannot train while it uploads
 MAX_STAGGER_FRACTION = 0.6  # of the round's duration; downloads need the rest
 ESTIMATE_DECAY = 0.7  # per update, after a slow one
+ESTIMATE_FILE_NAME = "upload-seconds"
 
 
 @dataclass(frozen=True)
@@ -41,8 +44,13 @@ class UploadTimer:
     sites' updates, so that these arrive at a rate that the workers sustain.
     """
 
-    def __init__(self, download_seconds: float) -> None:
+    def __init__(self, download_seconds: float, site_directory: Path | None = None) -> None:
+        """A file in `site_directory` gives the last estimate to the next job's first update."""
         self._download_seconds = download_seconds
+        self._path = site_directory and site_directory / ESTIMATE_FILE_NAME
+        self._stored_seconds = 0.0
+        with contextlib.suppress(OSError, ValueError):
+            self._stored_seconds = max(0, float(self._path.read_text())) if self._path else 0
         self._upload_seconds: float | None = None
         self._draw_stagger()
 
@@ -64,6 +72,9 @@ class UploadTimer:
         )
         seconds = min(seconds, info.status.duration_seconds)
         self._upload_seconds = max(seconds, ESTIMATE_DECAY * (self._upload_seconds or 0))
+        if self._path:
+            with contextlib.suppress(OSError):
+                self._path.write_text(f"{self._upload_seconds:f}")
         self._draw_stagger()
 
     def compute_seconds_left(self, info: RoundInfo, base_version: int) -> float:
@@ -78,8 +89,11 @@ class UploadTimer:
     def compute_lead_seconds(self, duration_seconds: float) -> float:
         """Return how long before the deadline of a round of `duration_seconds` an update starts."""
         margin_seconds = MARGIN_FRACTION * duration_seconds
-        # A version from the site's cache says little about its link.
-        upload_seconds = self._upload_seconds or max(self._download_seconds, margin_seconds)
+        # A version from the site's cache says little about its link. The limit leaves time to
+        # train, so that an update corrects an estimate from an outage.
+        stored_seconds = min(self._stored_seconds, MAX_BLOCKING_FRACTION * duration_seconds)
+        first_seconds = max(self._download_seconds, stored_seconds, margin_seconds)
+        upload_seconds = self._upload_seconds or first_seconds
         return UPLOAD_SAFETY_FACTOR * upload_seconds + min(margin_seconds, MAX_MARGIN_SECONDS)
 
     def _draw_stagger(self) -> None:

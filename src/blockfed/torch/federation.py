@@ -150,7 +150,9 @@ class TrainingRound:
         self._model = session.binding.model
         self._base: Version | None = base  # None once the round has ended
         self._timer: UploadTimer = (
-            previous._timer if previous else UploadTimer(time.monotonic() - started_at)
+            previous._timer
+            if previous
+            else UploadTimer(time.monotonic() - started_at, session.client.directory)
         )
         self._info = session.client.get_round_info(timeout)
         self._submission: Submission | None = None  # once accepted

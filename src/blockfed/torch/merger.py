@@ -72,7 +72,7 @@ class Merger:
         started_at = time.monotonic()
         self.base = session.fetch_version(None, session.timeout)  # B; without tensors in a transfer
         self._download_seconds = time.monotonic() - started_at
-        self._timer = UploadTimer(self._download_seconds)
+        self._timer = UploadTimer(self._download_seconds, session.client.directory)
         self._info = self._base_info = session.client.get_round_info(session.timeout)
         self._poll = session.client.start_round_poll(self._info.status.latest_version)
         self._session = session
