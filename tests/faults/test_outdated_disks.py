@@ -202,6 +202,8 @@ def test_replica_keeps_the_versions_that_its_etcd_data_lacks(tmp_path):
 
         wait_until(lambda: "proves that version 1" in read_health(cluster), 30)
         assert digests <= {path.name for path in (replica.data_directory / "chunks").iterdir()}
+        with pytest.raises(RequestError, match=f"{replica.name} still have .* --survivor"):
+            cluster.operator.accept_loss(1, 60)
 
 
 def test_edited_attestation_has_no_effect(tmp_path):
@@ -259,3 +261,45 @@ def test_witness_of_an_accepted_loss_does_not_stop_a_majority(tmp_path):
             node.start()
 
         assert cluster.close_round(timeout=120) == latest_number + 1
+
+
+def test_member_that_misses_an_accepted_loss_loses_its_vote(tmp_path):
+    """No witness has blocked a start, so no disk has a new ID."""
+    with create_cluster(tmp_path) as cluster:
+        first, second, absent = cluster.replicas
+        cluster.close_round()
+        absent.kill()
+        number = cluster.operator.accept_loss(3, 120)
+
+        absent.start()
+        wait_until(lambda: "rejoining" in absent.read_log(), 60)
+
+        assert "rejoining" not in first.read_log() + second.read_log()
+        run_command(cluster, "health", "--wait=120")
+        second.kill()
+        assert cluster.close_round(timeout=120) == number + 1
+
+
+def test_disk_from_before_a_restore_suspends_the_service(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        (replica,), (worker,) = cluster.replicas, cluster.workers
+        commit_round(cluster, sites)
+        run_command(cluster, "backup", tmp_path / "backup")
+        replica.kill()
+        replica.data_directory.rename(replica.directory / "disk-copy")
+        run_blockfed(
+            "restore", tmp_path / "backup", replica.directory, "--highest-version=1"
+        ).check_returncode()
+        replica.start()
+        assert commit_round(cluster, sites) == 4
+        path = next(worker.data_directory.rglob("attestation.json")).parent
+        wait_until(lambda: read_worker_attestation(path).claims.version.number == 4, 60)
+
+        restore_disk(replica)
+        replica.start()
+
+        wait_until(lambda: "proves that version 4" in read_health(cluster), 60)
+        assert cluster.operator.accept_loss(4, 120) == 6
+        assert commit_round(cluster, sites) == 7  # the running worker has seen the restored epoch
+        assert fetch_trunk_value(sites[0]) == (7, 2)

@@ -1,12 +1,13 @@
 """The commands that ask each replica directly, and so need no quorum."""
 
+import contextlib
 import math
 import time
 
 from blockfed.errors import BlockfedError
 from blockfed.operator.session import OperatorSession
-from blockfed.protocol.errors import RequestError
-from blockfed.protocol.replicas import GET_REPLICA_STATUS
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty
 from blockfed.protocol.witnesses import ACCEPT_LOSS, LossAcceptance
 
@@ -17,7 +18,7 @@ POLL_INTERVAL_SECONDS = 0.5
 
 def list_replica_faults(operator: OperatorSession, address: Address) -> list[str]:
     try:
-        status = operator.call_replica(address, GET_REPLICA_STATUS, Empty(), HEALTH_TIMEOUT_SECONDS)
+        status = _fetch_status(operator, address)
     except (BlockfedError, TimeoutError) as error:
         return [str(error)]
     return status.list_faults()
@@ -33,8 +34,28 @@ def accept_loss(operator: OperatorSession, highest_number: int, timeout: float |
     return number
 
 
+def _fetch_status(operator: OperatorSession, address: Address) -> ReplicaStatus:
+    return operator.call_replica(address, GET_REPLICA_STATUS, Empty(), HEALTH_TIMEOUT_SECONDS)
+
+
+def _check_voters(operator: OperatorSession) -> None:
+    """Raise if the disks that are ahead of etcd, which cannot vote, leave no majority."""
+    replicas, statuses = operator.connection.replicas, []
+    for address in replicas:
+        with contextlib.suppress(BlockfedError, TimeoutError):
+            statuses.append(_fetch_status(operator, address))
+    names = [status.name for status in statuses if status.is_ahead_of_etcd]
+    if names and len(statuses) - len(names) <= len(replicas) // 2:
+        detail = (
+            f"the disks of {', '.join(names)} still have versions that etcd has lost; "
+            "recover them with `blockfed restore --survivor`"
+        )
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
 def _send_acceptance(operator: OperatorSession, request: LossAcceptance) -> int | None:
     """Send `request` to each replica. Returns the latest version's number once one serves it."""
+    _check_voters(operator)
     for address in operator.connection.replicas:
         try:
             status = operator.call_replica(address, ACCEPT_LOSS, request, REPLICA_TIMEOUT_SECONDS)

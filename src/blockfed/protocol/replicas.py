@@ -70,6 +70,7 @@ class ReplicaStatus(Record):
     corrupt_chunk_count: int  # found since the process started
     alerts: tuple[str, ...]
     is_term_starting: bool = False  # it is the leader, but does not serve yet
+    is_ahead_of_etcd: bool = False  # its disk has a version above `latest_version`
     release: str = RELEASE  # of the replica, which builds this record
     protocol_version: int = PROTOCOL_VERSION
 

@@ -21,6 +21,7 @@ class AttestationClaims(Record):
     disk_generations: Annotated[dict[Name, Count], Field(max_length=MAX_ATTESTED_DISK_COUNT)]
     action_count: Count = 0  # of the audit log, with the entries that no ledger has yet
     action_digest: Digest | None = None  # of the last one, unless the ledger of `version` has it
+    first_valid_number: Count = 0  # above the numbers that a restore or an accepted loss gave up
 
     @property
     def position(self) -> tuple[int, int]:
@@ -39,11 +40,10 @@ class Attestation(SignedRecord):
 
     def supersedes(self, other: "Attestation | None") -> bool:
         """Return whether a witness that holds `other` should keep this one instead."""
-        return (
-            other is None
-            or other.claims.cluster_id != self.claims.cluster_id
-            or other.claims.position <= self.claims.position
-        )
+        if other is None or other.claims.position <= self.claims.position:
+            return True
+        is_before_restore = self.claims.first_valid_number < other.claims.first_valid_number
+        return other.claims.cluster_id != self.claims.cluster_id and not is_before_restore
 
 
 class WitnessReport(Record):

@@ -35,7 +35,7 @@ from blockfed.server.coordinator.restore import load_restore_point
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
 from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.coordinator.state_store import StateStore, encode_votes
-from blockfed.server.coordinator.version_loss import LossGuard, VersionLoss
+from blockfed.server.coordinator.version_loss import LossGuard, MemberRemover, VersionLoss
 from blockfed.server.coordinator.votes import collect_votes
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.coordinator.worker_probes import WorkerProber
@@ -64,6 +64,7 @@ class Coordinator:
         history: VersionHistory,
         witnesses: WitnessTable,
         throttle: ReaderThrottle,
+        remove_members: MemberRemover | None = None,
     ) -> None:
         self.context: LeaderContext | None = None
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
@@ -79,6 +80,7 @@ class Coordinator:
         self._history = history
         self._witnesses = witnesses
         self._throttle = throttle
+        self._remove_members = remove_members  # None with an external etcd
         self._loss_guard: LossGuard | None = None  # while this replica leads
         self._acceptance: tuple[Peer, int, float] | None = None  # with its monotonic time
         self._term_started = Signal()
@@ -221,7 +223,7 @@ class Coordinator:
         if self._acceptance and get_monotonic_time() - self._acceptance[2] < ACCEPTANCE_SECONDS:
             with contextlib.suppress(RequestError):  # the operator's next request gets this error
                 guard.accept_loss(*self._acceptance[:2])
-        await guard.resolve_loss(self._store, self._network, self._replicas)
+        await guard.resolve_loss(self._store, self._network, self._replicas, self._remove_members)
         self.context = LeaderContext(
             self._federation,
             self._replicas,

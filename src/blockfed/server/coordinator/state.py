@@ -175,8 +175,12 @@ class ClusterState(_StateHeader):
             versions_before_loss=tuple(sorted(self.recent_versions)),
         )
 
+    @property
+    def first_valid_number(self) -> int:
+        return max((last + 1 for _, last in self.lost_versions), default=0)
+
     def is_loss_accepted(self, number: int) -> bool:
-        return any(number <= last for _, last in self.lost_versions)
+        return number < self.first_valid_number
 
     def apply_commit(
         self, version: VersionId, manifest: Manifest, now: float, live_leases: Container[str] = ()

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+import time
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import run_until_first
@@ -27,6 +28,8 @@ MAX_EXTRA_VERSION_COUNT = 10_000
 ACTION_CHECK_INTERVAL_SECONDS = 0.5
 # Workers refuse the epochs of the lost history, and sites hold grants with their stamps.
 SKIPPED_EPOCH_COUNT = 1_000_000
+
+MemberRemover = Callable[[int, int], Awaitable[None]]  # `remove_divergent_members` of a supervisor
 
 logger = logging.getLogger(__name__)
 
@@ -97,7 +100,11 @@ class LossGuard:
             await asyncio.sleep(ACTION_CHECK_INTERVAL_SECONDS)
 
     async def resolve_loss(
-        self, store: MetadataStore, network: Network, replicas: Sequence[Address]
+        self,
+        store: MetadataStore,
+        network: Network,
+        replicas: Sequence[Address],
+        remove_members: MemberRemover | None,
     ) -> None:
         """Return if no version is missing. Otherwise, end the term once an operator accepts it."""
         if value := await store.get(VERSION_LOSS_KEY):
@@ -106,9 +113,13 @@ class LossGuard:
             if loss != self.loss:
                 await self._store_loss()
             elif self._is_accepted(loss):
+                state = self._state_store.state
+                if remove_members:
+                    await remove_members(state.lost_versions[-1][1], state.feature_level)
                 await self._skip_lost_numbers(network, replicas)
-                transaction = Transaction(deletes=[VERSION_LOSS_KEY])
-                await self._leadership.end_term(transaction, SKIPPED_EPOCH_COUNT)
+                # The lost history may have had a restore or an accepted loss, with the same skip.
+                count = max(SKIPPED_EPOCH_COUNT, time.time_ns() // 1000 - self._leadership.epoch)
+                await self._leadership.end_term(Transaction(deletes=[VERSION_LOSS_KEY]), count)
             elif self._acceptance:
                 await self._store_acceptance(*self._acceptance)
                 self._acceptance = None

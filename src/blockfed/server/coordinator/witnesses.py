@@ -55,6 +55,7 @@ class WitnessTable:
             disk_generations=self.disk_evidence.member_generations,
             action_count=action_count,
             action_digest=action_digest,
+            first_valid_number=state.first_valid_number,
         )
         return Attestation.sign_claims(claims, self._keys[0])
 
@@ -144,8 +145,10 @@ def _is_missing(claims: AttestationClaims, state_store: StateStore) -> bool:
 
 def _is_binding(claims: AttestationClaims, state: ClusterState) -> bool:
     """Return whether `claims` is from after the last restore and the last accepted loss."""
-    is_accepted = state.is_loss_accepted(claims.version.number)
-    return not is_accepted and claims.cluster_id == _compute_cluster_id(state)
+    return not state.is_loss_accepted(claims.version.number) and (
+        claims.cluster_id == _compute_cluster_id(state)
+        or claims.first_valid_number > state.first_valid_number  # `state` precedes a restore
+    )
 
 
 def _compute_cluster_id(state: ClusterState) -> Digest:

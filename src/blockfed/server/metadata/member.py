@@ -12,6 +12,7 @@ from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty, Network, Router
 from blockfed.server.metadata.binary import EtcdVersion
+from blockfed.server.metadata.divergence import remove_unconfirmed_members
 from blockfed.server.metadata.evidence import DiskEvidence
 from blockfed.server.metadata.gateway import EtcdGateway, create_session
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
@@ -108,6 +109,15 @@ class MemberSupervisor:
     def reload_trust(self) -> None:
         if self.has_outdated_trust():
             self._restart_requested.set()
+
+    async def remove_divergent_members(self, highest_number: int, feature_level: int) -> None:
+        """Remove each member that has not read the accepted loss up to `highest_number`.
+
+        Below `feature_level` 3, a peer's generation need not show that, so any answer counts.
+        """
+        self.disk_evidence.record_accepted_loss(highest_number)
+        min_generation = self.disk_evidence.min_generation if feature_level >= 3 else 0
+        await remove_unconfirmed_members(self._name, self._peers, min_generation)
 
     def _read_trust(self) -> bytes:
         return (self._launcher.credentials_directory / CA_FILE_NAME).read_bytes()

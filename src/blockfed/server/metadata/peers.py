@@ -88,6 +88,10 @@ class PeerGroup:
         self._learner_deadlines: dict[int, float] = {}  # by member ID
         self._error_codes: dict[str, ErrorCode] = {}
 
+    @property
+    def member_count(self) -> int:
+        return len(self._members)
+
     def add_routes(self, router: Router) -> None:
         router.add_call(EXCHANGE_IDENTITY, self._handle_exchange)
         router.add_call(ADMIT_LEARNER, self._handle_admission)

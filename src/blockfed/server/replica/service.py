@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from blockfed.codec.steps import recompute_step
 from blockfed.concurrency import Signal, cancel_tasks, get_monotonic_time, run_until_first
+from blockfed.model.manifest import VersionId
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import (
@@ -110,7 +111,15 @@ class Replica:
         )
         self.router = router = Router(self._check_peer)
         self.coordinator = Coordinator(
-            name, federation, replicas, network, store, self.history, witnesses, router.throttle
+            name,
+            federation,
+            replicas,
+            network,
+            store,
+            self.history,
+            witnesses,
+            router.throttle,
+            supervisor.remove_divergent_members if supervisor else None,
         )
 
         router.record_request = self.coordinator.reachability.record_request
@@ -228,12 +237,15 @@ class Replica:
 
     async def _check_state_not_outdated(self, state: ClusterState) -> None:
         """Raise if this disk has versions that etcd has lost, so that they are not deleted."""
-        version = self._version_before_read
-        if version and version.number > state.latest.number:
+        if version := self._find_version_above(state):
             attestation = self._witnesses.issue_attestation(state, version)
             await report_attestation(self._network, self._replicas, attestation)
             detail = f"this disk has version {version.number}, etcd only {state.latest.number}"
             raise RequestError(ErrorCode.FORKED_HISTORY, detail)
+
+    def _find_version_above(self, state: ClusterState) -> VersionId | None:
+        version = self._version_before_read
+        return version if version and version.number > state.latest.number else None
 
     async def _scrub_disk(self) -> NoReturn:
         """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
@@ -355,6 +367,7 @@ class Replica:
             and self.state is not None
             and self._version_store.has_retained_versions(self.state)
             and self.history.has_old_records,
+            is_ahead_of_etcd=bool(self.state and self._find_version_above(self.state)),
             is_term_starting=self.coordinator.is_term_starting,
             free_disk_bytes=disk_usage.free,
             total_disk_bytes=disk_usage.total,

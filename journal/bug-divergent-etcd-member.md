@@ -1,0 +1,15 @@
+# An absent replica voted with the log of a lost history
+
+**Found by** an independent test of the operator's tools, by a model. Two replicas started from snapshots, and a late witness suspended them. After `accept-loss`, the third returned on its old disk. With one other replica down, `config set` was confirmed and later lost. If the lost history had a higher Raft term, the healthy majority lost its quorum.
+
+**Cause.** Only a disk whose start a witness had blocked abandoned the absent ones. Otherwise the absent member stayed a voter, and acknowledged indexes that both histories use. The generations that an accepted loss raises hid the conflict from both sides.
+
+**Fix.** Before it skips the lost numbers, the leader removes each etcd member that does not answer with the raised generation, which proves that its replica has read the acceptance. The stored loss makes a later term repeat that step. A removed member rejoins as a learner.
+
+**Rejected, by reasoning.**
+- Rejoining whenever a peer has a raised generation: a crash of all replicas after only one has raised it would leave no quorum to join.
+- Marking the absent disks as abandoned: a member that was cut off, not stopped, could vote before its next exchange of identities.
+
+**Cost.** A healthy replica that is absent during the command rejoins too. With two of five members removed, etcd's quorum is two until one has rejoined. Below feature level 3, every member that answers is kept.
+
+**Test.** `test_member_that_misses_an_accepted_loss_loses_its_vote`. The two cases as found pass, but take four minutes each and are not in the suite.
