@@ -10,4 +10,10 @@ that could not read its chunks changed nothing.
 suspends one process, because a killed process must not move its whole machine's chunks. A source with the only copy of
 an accumulator or a persisted chunk is kept, and its receiver is suspended.
 
-**Test.** `tests/deterministic/test_partial_faults.py`: the two `test_broken_link_*`.
+**What failed.** Another independent test, by a model, cut a machine of 8 processes off from four others. Its failures
+spread over its processes and partners, so healthy machines were suspended, and the fifth failed assignment voided the
+round. The leader now suspends the machine that has failed with more other machines, if two of its running processes
+were involved. Each machine also adds one attempt before a void, which delays one that cannot be avoided by a timeout each.
+
+**Test.** `tests/deterministic/test_partial_faults.py`: the two `test_broken_link_*`, and
+`test_machine_that_reaches_no_other_worker_is_suspended_without_a_void`.

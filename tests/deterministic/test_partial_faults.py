@@ -63,6 +63,46 @@ def test_broken_link_between_machines_with_many_processes_suspends_one_machine(m
     run_until_checked(scenario, worker_count=12)
 
 
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(("healthy_process_count", "is_joining"), [(1, True), (4, False)])
+def test_machine_that_reaches_no_other_worker_is_suspended_without_a_void(
+    monkeypatch, healthy_process_count, is_joining, seed
+):
+    healthy_count = 4 * healthy_process_count
+
+    def create_info(**fields):
+        index = int(fields["machine"].removeprefix("worker-"))
+        machine = f"machine-{min(index // healthy_process_count, 4)}"
+        return workers.WorkerInfo(**fields | {"machine": machine})
+
+    monkeypatch.setattr(cluster, "WorkerInfo", create_info)
+
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster.workers
+        void_count, context = simulation.auditor.void_count, get_context(simulation)
+        for _ in range(8):
+            simulation.cluster.add_worker()
+            if is_joining:
+                block_links(simulation, nodes[-1], nodes[:healthy_count])
+        await asyncio.sleep(5)
+        for node in nodes[healthy_count:]:
+            block_links(simulation, node, nodes[:healthy_count])
+        await close_round(simulation, number)
+        await simulation.wait_until(
+            lambda: context.state_store.round.updates.keys() == SITES, "every site is accepted"
+        )
+
+        await asyncio.sleep(200)
+
+        machines = {worker.machine for worker in context.state_store.placement.workers}
+        assert machines >= {f"machine-{index}" for index in range(4)}
+        assert await list_counted_sites(simulation, number + 1) == SITES
+        assert simulation.auditor.void_count == void_count
+        await set_paused(simulation, False)
+
+    run_scenario(scenario, worker_count=healthy_count, seed=seed)
+
+
 @pytest.mark.parametrize("is_voided", [False, True])
 def test_broken_link_keeps_the_only_holder_of_accumulators_and_persisted_chunks(is_voided):
     async def scenario(simulation):

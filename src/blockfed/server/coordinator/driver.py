@@ -42,7 +42,9 @@ from blockfed.transport.leader import Backoff
 
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
-MAX_ASSIGNMENT_ATTEMPTS = 5  # before accumulators that cannot be copied count as lost
+# Before accumulators that cannot be copied count as lost. Each machine adds one, as each attempt
+# may suspend only one.
+MAX_ASSIGNMENT_ATTEMPTS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -259,7 +261,8 @@ class Driver:
         if worker_ids:
             self._workers_seen_at = get_monotonic_time()
             self._assignment_attempt_count += 1
-            may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS
+            machine_count = len({member.info.machine for member in context.pool.members.values()})
+            may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS + machine_count
             context.set_activity("the workers to take over chunks and their accumulators")
             manifest = context.state_store.round.parent.manifest
             new = await assign_chunks(context, manifest, weights, may_copy=may_copy)

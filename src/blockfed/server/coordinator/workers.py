@@ -10,6 +10,7 @@ from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.workers import RECONCILE, AnyCommand, Reconcile, WorkerInfo, WorkerReport
+from blockfed.server.coordinator.link_history import LinkHistory
 from blockfed.server.coordinator.stragglers import StragglerDetector
 
 RECONCILE_INTERVAL_SECONDS = 1
@@ -85,6 +86,7 @@ class WorkerPool:
         self._generation_changed = Signal()
         self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
         self._link_failures: dict[frozenset[str], _LinkFailure] = {}  # by pair of machines
+        self._link_history = LinkHistory(2 * MAX_SUSPENSION_SECONDS)
         self._process_starts: dict[Address, _ProcessStart] = {}
         self._stragglers = StragglerDetector()
 
@@ -200,7 +202,8 @@ class WorkerPool:
         """Suspend one end of a broken link: the one that has been part of more of them.
 
         A callee that has the only copy of some state stays. Once the suspension of one process has
-        not repaired the link between two machines, each failure suspends a whole machine.
+        not repaired the link between two machines, each failure suspends a whole machine. So does
+        one at a machine whose processes have failed with several others.
         """
         caller, callee = self.members.get(caller_id), self.members.get(callee_id)
         if caller is None or callee is None:
@@ -209,11 +212,18 @@ class WorkerPool:
         callee.link_failure_count += 1
         is_callee_needed = is_callee_needed or callee_id in self.sole_holder_ids
         ends = [caller] if is_callee_needed else [callee, caller]
-        eligible_workers = self.list_eligible_workers()
+        now, eligible_workers = get_monotonic_time(), self.list_eligible_workers()
+        self._link_history.record_failure(caller.info, callee.info, now, self.members)
+        for end in ends:
+            other_end = callee if end is caller else caller
+            if self._link_history.is_isolated(end.info.machine, other_end.info.machine):
+                if any(worker.machine == end.info.machine for worker in eligible_workers):
+                    self.suspend_machine(end.info.worker_id, cause, min_seconds)
+                return
         if any(end.info not in eligible_workers for end in ends):
             return  # a concurrent failure has removed this link
         member = max(ends, key=lambda end: end.link_failure_count)
-        now, worker_id = get_monotonic_time(), member.info.worker_id
+        worker_id = member.info.worker_id
         machines = frozenset({caller.info.machine, callee.info.machine})
         last = self._link_failures.get(machines)
         is_repeated = (
