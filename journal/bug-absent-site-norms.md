@@ -15,6 +15,10 @@ idle rounds then removed every sample, and a 1,000-fold fault was committed. The
 ever beside one or two active sites. A ledger now counts the rounds in which such sites report, and the old samples
 expire after 24 of those. Idle rounds do not count, so a fault after a break still meets the old median.
 
+A third independent test, by a model, sent two faults and one honest update after 26 idle rounds. The refused samples
+expired seven honest ones, and the next round committed the faults. Refused samples now count toward the three only
+if no recent update was accepted, and a round reviews its norms if a quarter of its samples are new.
+
 **Still open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
 them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample
 may be a refused one. The old samples therefore stay. They admit no fault that their removal would refuse.

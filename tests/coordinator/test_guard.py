@@ -308,6 +308,14 @@ def test_update_is_reviewed_if_zero_deltas_had_removed_the_median():
     assert run_round(updates, sites, ledger)[0] == {"a": NORM}
 
 
+@pytest.mark.parametrize("new_site_count", [1, 7])
+def test_norms_are_reviewed_if_many_sites_are_new_to_the_block(new_site_count):
+    updates = [*create_updates(2, "faulty", norm=1000), *create_updates(1 + new_site_count)]
+    _, ledger = run_round(updates[:3])
+
+    assert run_round(updates, parent=ledger)[0] == {"faulty-0": NORM, "faulty-1": NORM}
+
+
 def test_accepted_update_is_reviewed_after_its_site_has_lost_the_modality():
     guard, sites, settings = Guard(LAYOUT, Ledger()), create_sites("abcd"), Settings()
     updates = {name: create_update(name, norm=1e5 if name == "a" else 1) for name in sites}

@@ -9,7 +9,9 @@ SITES = {"absent", "other_blocks", *ACTIVE_SITES}
 IDLE_ROUNDS = [set()] * (2 * MIN_SAMPLE_LIFETIME_ROUNDS)
 
 
-def commit_rounds(reporters_by_round, max_staleness=12, zero_delta_sites=(), min_contributors=2):
+def commit_rounds(
+    reporters_by_round, max_staleness=12, zero_delta_sites=(), min_contributors=2, refused_sites=()
+):
     """All sites were counted with base 0. Since then, only the reporters have trained the block."""
     samples = dict.fromkeys(SITES, 1.0)
     ledger = Ledger(
@@ -19,8 +21,9 @@ def commit_rounds(reporters_by_round, max_staleness=12, zero_delta_sites=(), min
         latest_samples={Quantity.EXAMPLE_COUNT: {"encoder": dict.fromkeys(SITES, 1000.0)}},
     )
     for base, reporters in enumerate(reporters_by_round, 1):
-        bases = ledger.last_counted_bases | dict.fromkeys({"other_blocks", *reporters}, base)
-        updates = tuple(map(create_update, reporters))
+        counted_sites = reporters.difference(refused_sites)
+        bases = ledger.last_counted_bases | dict.fromkeys({"other_blocks", *counted_sites}, base)
+        updates = tuple(map(create_update, counted_sites))
         child = ledger.replace(updates=updates, last_counted_bases=bases)
         child = expire_samples(
             child, ledger, {"encoder": reporters}, base, max_staleness, lambda _: min_contributors
@@ -58,6 +61,17 @@ def test_fault_after_idle_rounds_is_refused(faulty_sites):
 
 def test_old_samples_expire_as_soon_as_three_sites_have_newer_ones():
     assert list_sampled_sites([*IDLE_ROUNDS, {"a"}, {"b"}, {"c"}]) == ACTIVE_SITES
+
+
+@pytest.mark.parametrize(
+    ("refused_sites", "is_expired"), [("a", False), ("ab", False), ("abc", True)]
+)
+def test_refused_samples_replace_old_ones_at_once_only_if_none_is_accepted(
+    refused_sites, is_expired
+):
+    sites = list_sampled_sites([*IDLE_ROUNDS, {"a"}, {"b"}, {"c"}], refused_sites=refused_sites)
+
+    assert sites == (ACTIVE_SITES if is_expired else SITES)
 
 
 def test_zero_deltas_do_not_replace_old_norms():

@@ -22,6 +22,9 @@ _Limits = tuple[float, ...]  # of the norm, the buffer norm and the example coun
 
 NORM_SUBJECTS = {Quantity.NORM: "delta", Quantity.BUFFER_NORM: "buffer section"}
 LIMITED_COUNTS_FEATURE_LEVEL = 2  # below it, a ledger cannot record a limit, so the guard refuses
+MAX_UNSETTLED_FRACTION = (
+    0.75  # of a block's samples in the parent; more make a norm's verdict final
+)
 REVIEW_LIMIT_FRACTION = 0.5  # a median must fall to this before all updates are reviewed again
 
 
@@ -312,7 +315,7 @@ class Guard:
         return maxima
 
     def _list_unsettled(self, site: str, block: str) -> list[Quantity]:
-        """Return the quantities that had too few samples at some time in this round."""
+        """Return the quantities that had too few samples in this round, or have many new ones."""
         quantities = [
             quantity
             for quantity in (*NORM_SUBJECTS, Quantity.EXAMPLE_COUNT)
@@ -320,9 +323,14 @@ class Guard:
             and (
                 len(self._parent_samples[quantity][block]) < MIN_SAMPLE_COUNT
                 or (block, quantity) in self._depleted
+                or (quantity in NORM_SUBJECTS and self._has_many_new_samples(quantity, block))
             )
         ]
         return [*quantities, Quantity.EXAMPLE_COUNT] if self._is_new(site, block) else quantities
+
+    def _has_many_new_samples(self, quantity: Quantity, block: str) -> bool:
+        parent_count = len(self._parent_samples[quantity][block])
+        return parent_count <= MAX_UNSETTLED_FRACTION * len(self._samples[quantity][block])
 
     def _is_new(self, site: str, block: str) -> bool:
         return site not in self._parent_samples[Quantity.EXAMPLE_COUNT][block]

@@ -22,7 +22,7 @@ def expire_samples(
 
     A sample's age is relative to the block's newest samples, so idle rounds do not add to it.
     A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
-    Fewer than three sites replace the old samples only after a second lifetime of their reports.
+    Fewer than three accepted sites replace the old samples only after a second lifetime of reports.
     """
     lifetime = max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
     default_base = parent_number - lifetime - 1  # of a sample without a recorded base
@@ -40,8 +40,16 @@ def expire_samples(
         refused_sites = sampled_sites.intersection(reporters).difference(ledger.updates_by_site)
         bases |= dict.fromkeys(refused_sites, parent_number)
         all_bases = dict.fromkeys(reporters, parent_number) | bases
-        oldest_base = _compute_reference_base(ledger, block, all_bases) - lifetime
         recent_base = max(all_bases.values(), default=0) - lifetime
+        accepted_bases = {
+            site: base
+            for site, base in all_bases.items()
+            if site not in bases or base <= ledger.last_counted_bases.get(site, -1)
+        }
+        # If every recent update is refused, the old samples are the likely cause.
+        has_accepted = any(base >= recent_base for base in accepted_bases.values())
+        reference_bases = accepted_bases if has_accepted else all_bases
+        oldest_base = _compute_reference_base(ledger, block, reference_bases) - lifetime
         if any(oldest_base <= base < recent_base for base in bases.values()):
             round_count = parent.old_sample_round_counts.get(block, 0) + bool(reporters)
             recent_sites = {site for site, base in all_bases.items() if base >= recent_base}
