@@ -9,8 +9,11 @@ never saw the new routing.
 
 **Fix.** The plan that answers a report of unreachable workers routes their chunks to the others, which stage them as
 alternates do. The leader stores nothing, so a full alternate costs only one more attempt. A request that does not poll
-waits up to 0.25 s for its grant. Both also serve sites of earlier releases. Such a site still cannot persist, and its
-`close()` waits for the commit.
+waits up to 0.25 s for its grant. Both also serve sites of earlier releases.
 
-**Test.** `tests/deterministic/test_partial_faults.py`: `test_site_that_alone_cannot_reach_a_worker_is_counted`. The
+An independent test, by a model, showed that such a site could not persist, so its `close()` waited for the commit. From
+feature level 3, its persistence plan avoids the same workers as its last upload, and a worker persists any chunk. A
+site whose link fails after its upload, or whose leader has changed since, still waits for the commit.
+
+**Test.** `tests/deterministic/test_partial_faults.py`: `test_site_that_alone_cannot_reach_a_worker_is_counted_and_persists`. The
 other test now runs 24 seeds, and passed on seeds 0 to 99.

@@ -14,4 +14,6 @@ Found by an independent test of the servers, by a model.
 rolling restarts alone. The same test found that a suspension of one of two machines left a persisted update with
 [one copy](bug-persisted-copies.md).
 
+A suspended worker exited before it had reported its drain, so that counted as a crash. It now waits for that report.
+
 **Test.** `test_worker_in_a_crash_loop_is_suspended`.

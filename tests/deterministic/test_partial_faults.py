@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from blockfed.protocol import workers
-from blockfed.protocol.sites import SubmitRequest, UpdateState
+from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api.updates import _advance_upload
 from blockfed.server.coordinator.uploads import PendingUpload
 from tests.deterministic import cluster
@@ -124,7 +124,7 @@ def test_broken_link_keeps_the_only_holder_of_accumulators_and_persisted_chunks(
 
 
 @pytest.mark.parametrize("is_masked", [False, True])
-def test_site_that_alone_cannot_reach_a_worker_is_counted(is_masked):
+def test_site_that_alone_cannot_reach_a_worker_is_counted_and_persists(is_masked):
     async def scenario(simulation):
         number = await accept_all_sites(simulation)
         block_links(simulation, simulation.workload.sites[0].node, simulation.cluster.workers[:1])
@@ -134,6 +134,8 @@ def test_site_that_alone_cannot_reach_a_worker_is_counted(is_masked):
         await simulation.wait_until(lambda: state_store.round.updates.keys() == SITES, "all count")
 
         assert len(state_store.placement.workers) == len(simulation.cluster.workers)
+        await asyncio.sleep(2 * POLL_SECONDS)  # every site learns of its acceptance
+        await assert_sites_persist(simulation)
         simulation.cluster.fabric.blocked_until.clear()
         await set_paused(simulation, False)
 
@@ -367,6 +369,25 @@ def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
         assert await list_counted_sites(simulation, number) == SITES
 
     run_until_checked(scenario, worker_count=2)
+
+
+def test_leader_learns_of_the_drain_of_a_suspended_worker():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        context, node = get_context(simulation), simulation.cluster.workers[0]
+        member = context.pool.members[node.service.info.worker_id]
+        context.pool.suspend_machine(member.info.worker_id, "a crash loop", min_seconds=600)
+        await asyncio.sleep(10)
+        report = member.report
+        while member.report is report:  # the next reconcile is then a second away
+            await asyncio.sleep(0.01)
+
+        simulation.injector.drain_worker(node, 1)
+
+        await simulation.wait_until(member.lost.is_set, "the process ends")
+        assert member.report.is_draining
+
+    run_until_checked(scenario)
 
 
 @pytest.mark.parametrize("role", ["worker", "leader"])

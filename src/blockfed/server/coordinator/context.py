@@ -98,6 +98,7 @@ class LeaderContext:
         self.uploads = UploadTable()
         # By site: the update that a later one waits for, and the last round in which it did.
         self.awaited_updates: dict[str, tuple[str, int]] = {}
+        self.avoided_workers: dict[str, tuple[Address, ...]] = {}  # by site, in its last upload
         self.completion_limiter = RateLimiter(
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
         )
@@ -303,14 +304,13 @@ class LeaderContext:
             return False
         if placement and worker.worker_id in placement.worker_ids:
             return True
+        member = self.pool.members.get(worker.worker_id)
+        if member and member.report and not member.report.is_draining:
+            return True  # its drain may have begun since that report
         if not table.updates:
             return False
-        holder_ids = self.get_holder_ids()
-        return (
-            worker.worker_id in holder_ids[1]  # its drain may have begun since its last report
-            or holder_ids != table.checked_holder_ids
-            or bool(table.list_unchecked_updates())
-        )
+        is_checked = self.get_holder_ids() == table.checked_holder_ids
+        return not is_checked or bool(table.list_unchecked_updates())
 
     def _record_lost_worker(self, worker: WorkerInfo) -> None:
         node = worker.address.node

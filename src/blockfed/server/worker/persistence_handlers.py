@@ -42,8 +42,11 @@ class PersistenceHandlers:
         async def read_frames() -> AsyncIterator[Frame]:
             while header := await frames.read_header():
                 chunk, _ = self._uploads.validate_header(grant, header)
-                is_owned = peer.role is Role.WORKER or (shard and chunk.index in shard.chunks)
-                if not is_owned or self._state.is_persisted_obsolete(grant.upload_id):
+                # A site that cannot reach a chunk's owner sends it to another worker.
+                is_assigned = peer.role is Role.WORKER or (
+                    shard and (shard.chunks or self._state.mirror)
+                )
+                if not is_assigned or self._state.is_persisted_obsolete(grant.upload_id):
                     raise RequestError(ErrorCode.STALE_GRANT, "the plan has ended")
                 yield Frame(chunk.index, await frames.read_payload(), header.encoding)
 

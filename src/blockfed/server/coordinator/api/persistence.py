@@ -8,6 +8,7 @@ from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
+from blockfed.server.coordinator.api.updates import avoid_workers
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.copies import restore_copies
 from blockfed.server.coordinator.inventory import locate_chunks
@@ -90,9 +91,11 @@ def _build_status(context: LeaderContext, transfer: Transfer) -> PersistStatus:
         declaration=update.declaration,
         encrypt_files=state.feature_level >= 2,
     )
+    # Below feature level 3, a worker may persist only its own chunks.
+    addresses = context.avoided_workers.get(update.site, ()) if state.feature_level >= 3 else ()
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
-        routing=context.routing,
+        routing=avoid_workers(context, context.routing, addresses),
         is_resumed=False,
         feature_level=state.feature_level,
     )

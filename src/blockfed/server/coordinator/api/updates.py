@@ -138,10 +138,10 @@ def _advance_upload(
         return UpdateStatus(state=UpdateState.COMPLETE)
     # A stall check sets neither field. A different routing would make it abort the upload.
     if request.wait_while or request.unreachable_workers:
-        upload.avoided_workers = request.unreachable_workers
+        upload.avoided_workers = context.avoided_workers[upload.site] = request.unreachable_workers
     plan = UploadPlan(
         grant=upload.grant,
-        routing=_avoid_workers(context, context.routing, upload.avoided_workers),
+        routing=avoid_workers(context, context.routing, upload.avoided_workers),
         is_resumed=upload.is_resumed,
         feature_level=context.state_store.state.feature_level,
     )
@@ -149,7 +149,7 @@ def _advance_upload(
     return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
 
 
-def _avoid_workers(
+def avoid_workers(
     context: LeaderContext, routing: Routing, addresses: Collection[Address]
 ) -> Routing:
     """Spread the chunks of workers that only this site cannot reach over the others.
