@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 
 from blockfed.model.config import RetentionConfig, Settings
@@ -98,3 +100,14 @@ def test_copies_that_skip_lost_numbers_are_not_retained():
         state = commit_version(state)
 
     assert state.retained_versions == [0, 1, 6]
+
+
+def test_round_after_an_extension_has_its_full_duration_although_the_last_was_overdue():
+    state, duration = build_state(5), SETTINGS.rounds.duration_seconds
+    manifest = SimpleNamespace(rollback_of=None, new_extension=object())
+    now = state.deadline + 0.4 * duration
+
+    assert (
+        state.apply_commit(state.latest.replace(number=6), manifest, now).deadline == now + duration
+    )
+    assert commit_version(state, now).deadline == state.deadline + duration

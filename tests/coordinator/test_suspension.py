@@ -131,6 +131,26 @@ def test_straggler_is_suspended_and_not_the_worker_that_waits_for_it(
     assert run_in_virtual_time(send_commands()) == ({"b"} if is_suspended else set())
 
 
+@pytest.mark.parametrize(("slow_names", "expected"), [("abc", "abc"), ("ab", "a")])
+def test_machine_is_suspended_whole_if_all_of_its_processes_are_slow(slow_names, expected):
+    class Network:
+        async def call(self, address, endpoint, command, timeout):
+            await asyncio.sleep(10 if address.node in slow_names else 1)
+
+    async def send_commands():
+        pool, _ = create_pool(timeout=6, names="abcdefghi")
+        pool._network = Network()
+        pool.members["a"].reconcile_seconds = 1
+        for index, member in enumerate(pool.members.values()):
+            member.info = member.info.replace(machine=f"machine-{index // 3}")
+        commands = [Command.model_construct(worker_id=name) for name in pool.members]
+        for _ in range(4):
+            await pool.send_commands(None, commands, 60)
+        return pool.members.keys() - {worker.worker_id for worker in pool.list_eligible_workers()}
+
+    assert run_in_virtual_time(send_commands()) == set(expected)
+
+
 def test_slow_one_of_two_workers_is_a_suspect():
     detector = StragglerDetector()
 

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from blockfed.protocol import control, membership, replicas, sites, workers
+from blockfed.protocol.membership import SiteBatch
+from blockfed.server.coordinator.api.membership import add_sites
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 
@@ -161,5 +163,22 @@ def test_site_is_not_offered_a_candidate_that_a_revocation_then_replaces():
         await simulation.wait_until(lambda: offered_digests, "the site is offered a version")
         assert revoked_site.name not in record.ledger.updates_by_site
         assert offered_digests == [record.digest]
+
+    run_until_checked(scenario)
+
+
+def test_leader_without_a_majority_does_not_refuse_an_enrollment():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        leader = simulation.cluster.find_leader()
+        context = leader.service.coordinator.context
+        site = context.state_store.sites["site-0"].replace(credential_id="0" * 32)
+        context.leadership.is_lost = True  # its successor may have revoked the site
+
+        request = SiteBatch(sites=(site,))
+        task = leader.loop.create_task(add_sites(context, simulation.node.peer, request))
+        await simulation.wait_until(task.done, "the request ends")
+
+        assert task.exception().code == "no_quorum"
 
     run_until_checked(scenario)

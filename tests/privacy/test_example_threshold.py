@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 
 from blockfed.model.config import ClusterConfig, Settings, parse_config
+from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.thresholds import compute_thresholds
 from blockfed.protocol.sites import Declaration
 from blockfed.server.coordinator.example_threshold import find_smallest_cohorts
+from blockfed.server.coordinator.metrics import average_training_metrics
 from blockfed.site.counts import validate_trained_counts
 from tests.privacy.test_table_detection import build_file_schema
 from tests.support import run_blockfed, write_init_inputs
@@ -119,6 +121,37 @@ def test_model_without_modalities_has_the_smallest_count(report_count, expected)
     updates = [build_update({"all": 10**5}, trained_counts=counts)] * 3
 
     assert find_held_blocks(updates, schema) == expected
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected"),
+    [
+        ({"text": 10, "trunk": 20_000}, {"text", "trunk"}),
+        ({"text": 20_000, "trunk": 20_000, "slide": 10}, set()),
+    ],
+)
+def test_weight_of_a_table_without_modalities_stands_in_for_its_examples(counts, expected):
+    schema = build_file_schema(SHAPES, CONFIG.replace(', modalities = ["report"]', ""))
+
+    assert find_held_blocks([build_update(counts)] * 3, schema) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger lacks the modalities at the acceptance")
+def test_accepted_update_keeps_its_reports_after_its_site_has_lost_the_modality():
+    schema, updates = build_file_schema(SHAPES, CONFIG), [build_update({"trunk": 10})] * 3
+    sites = {"both": SimpleNamespace(modalities=("pathology",))}
+
+    assert "trunk" in find_smallest_cohorts(schema, Settings(), updates, sites)
+
+
+def test_metric_of_a_frozen_encoder_has_the_weight_of_its_modality():
+    updates = [
+        build_trained_update(["trunk"], report=count).replace(metrics={"report_loss": loss})
+        for count, loss in [(10, 1.0), (30, 5.0)]
+    ]
+    layout = Layout(build_file_schema(SHAPES, CONFIG))
+
+    assert average_training_metrics(layout, updates) == {"report_loss": 4.0}
 
 
 def test_head_counts_no_more_than_its_labeled_examples():

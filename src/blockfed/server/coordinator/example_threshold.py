@@ -44,6 +44,11 @@ def find_smallest_cohorts(
     for index, (name, tensor) in enumerate(schema.tensors.items()):
         if tensor.kind is TensorKind.PARAMETER:
             tensor_bits[tensor.block][name] = index
+    table_blocks = {schema.tensors[name].block for name in schema.token_tables}
+    table_blocks.intersection_update(b.name for b in schema.blocks if not b.modalities)
+    for _, totals in contributors:  # without a modality, the tables' blocks have its count
+        if table_counts := [totals[name] for name in table_blocks if totals.get(name)]:
+            totals.setdefault(WHOLE_MODEL, min(table_counts))
     cohorts = defaultdict(list)
     for block in (block for block in schema.blocks if block.name in thresholds):
         minimum, sources = thresholds[block.name]

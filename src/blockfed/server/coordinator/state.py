@@ -191,6 +191,8 @@ class ClusterState(_StateHeader):
         overdue_seconds = max(0, now - self.deadline) % rounds.duration_seconds
         if overdue_seconds > (1 - MIN_ROUND_FRACTION) * rounds.duration_seconds:
             overdue_seconds -= rounds.duration_seconds
+        if manifest.new_extension:  # the updates in flight get a whole round
+            overdue_seconds = 0
         is_rollback = manifest.rollback_of is not None
         new_pins = [version.number] if manifest.new_extension else []  # for a rollback across it
         # A copy that only skips a lost number must not be served in place of the lost version.

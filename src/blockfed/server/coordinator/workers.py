@@ -327,8 +327,12 @@ class WorkerPool:
         worker_ids = self._stragglers.find_suspects(latencies, get_monotonic_time())
         if suspects := list(filter(None, map(self.members.get, worker_ids))):
             member = max(suspects, key=lambda suspect: suspect.reconcile_seconds)
+            commanded = filter(None, map(self.members.get, latencies))
+            members = [other for other in commanded if other.info.machine == member.info.machine]
+            if not set(members).issubset(suspects):  # else its whole machine is slow
+                members = [member]
             cause = "it is much slower than the other workers"
-            self._suspend_members([member], cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
+            self._suspend_members(members, cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
 
     def _suspend_members(
         self, members: Sequence[Member], cause: str, min_seconds: float = MIN_SUSPENSION_SECONDS

@@ -59,6 +59,7 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
     action = build_action(
         peer, "site add", sites=[s.model_dump(include=fields) for s in request.sites]
     )
+    await context.confirm_leadership()
     await state_store.save_sites(select_new_sites, action)
     return Empty()
 
