@@ -48,3 +48,15 @@ CPU s per GB of values for `mask_values` on one cached 2 MiB chunk, in three alt
 | 0.16, 0.11, 0.11 | 0.14, 0.15, 0.16 | 0.36, 0.32, 0.36 |
 
 A wide chunk has twice the bytes on the network, in the outbox, in staging, in accumulators and in mask sums. No full-size round was timed.
+
+`blockfed simulate tuvara --sites 100 --scale 0.05 --rounds 3 --encoding float32 --workers 8 --site-processes 8` ran on an idle machine with 32 EPYC cores,
+with and without `--secure-aggregation`. 0.3.0 alternated with 806b5f7. The table has the p99 turnaround of three runs, in seconds.
+
+| | 0.3.0 | 806b5f7 | Uploaded by 806b5f7, of 5.6 GB before |
+|---|---|---|---|
+| Masked, round 1 | 5.73, 3.80, 3.84 | 6.09, 5.89, 5.98 | 11.1 GB |
+| Masked, rounds 2 and 3 | 3.37 to 4.10 | 3.55 to 3.90 | 5.8 GB |
+| Float32, round 1 | 3.55, 3.53, 3.29 | 3.57, 3.37, 3.33 | 5.6 GB |
+| Float32, rounds 2 and 3 | 2.79 to 3.20 | 2.69 to 3.15 | 5.6 GB |
+
+So only the first masked round is measurably slower. The other fixes on the path of a chunk cost less than the runs differ.
