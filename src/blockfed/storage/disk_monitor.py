@@ -45,6 +45,10 @@ class DiskMonitor:
         self._busy_seconds = 0.0
         self._completed_bytes = 0
 
+    @property
+    def pending_probe_seconds(self) -> float:
+        return max(0.0, get_monotonic_time() - self._probe_started_at)
+
     async def run_access(self, access: Callable[[], Result], size: int) -> Result:
         """Run `access`, which reads or writes `size` bytes, in a thread, and measure it."""
         self._measure_throughput()
@@ -94,7 +98,7 @@ class DiskMonitor:
         return None
 
     def _is_probe_overdue(self) -> bool:
-        return get_monotonic_time() - self._probe_started_at > SLOW_PROBE_SECONDS
+        return self.pending_probe_seconds > SLOW_PROBE_SECONDS
 
     def _write_probe(self) -> None:
         with tempfile.TemporaryFile(dir=self.directory) as file:

@@ -24,6 +24,7 @@ from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_versio
 from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
+from blockfed.server.coordinator.blocked_disk import end_blocked_term
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.driver import Driver
 from blockfed.server.coordinator.feature_level import maintain_feature_level
@@ -43,6 +44,7 @@ from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.leader import Backoff
 
 TERM_START_TIMEOUT_SECONDS = 1
@@ -171,7 +173,7 @@ class Coordinator:
             self._loss_guard.accept_loss(operator, highest_number)
         self._acceptance = operator, highest_number, get_monotonic_time()
 
-    async def run(self) -> NoReturn:
+    async def run(self, disk: DiskMonitor) -> NoReturn:
         prefer_others, failed_start_count = False, 0
         while True:
             await self.reachability.wait_until_reachable()
@@ -182,6 +184,7 @@ class Coordinator:
                     leadership.keep_alive(),
                     self._run_term(leadership),
                     self.reachability.end_unreachable_term(),
+                    end_blocked_term(disk, self._network, self._replicas),
                 )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)

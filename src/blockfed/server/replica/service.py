@@ -141,7 +141,7 @@ class Replica:
                 self._maintain_disk(),
                 self._copy_old_records(),
                 self._scrub_disk(),
-                self.coordinator.run(),
+                self.coordinator.run(self.disk),
                 self.coordinator.reachability.run_probes(),
             )
         finally:
