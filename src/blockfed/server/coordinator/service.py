@@ -8,6 +8,7 @@ from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
+from blockfed.model.record import compute_digest
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.activity import GET_SITE_ACTIVITY
 from blockfed.protocol.budget import MERGE_CHARGES
@@ -301,10 +302,14 @@ async def _get_attested_version(
     offer = await api.versions.get_version(context, peer, request)
     state = context.state_store.state
     attestation = context.witnesses.attest_state(context.state_store)
+    digest = state.announcement.digest
+    if digest and state.lost_versions:  # a new digest makes a site repeat its lost adoption report
+        cluster_id = attestation.claims.cluster_id
+        digest = compute_digest(f"{digest} {cluster_id} {state.first_valid_number}".encode())
     return offer.replace(
         attestation=attestation,
         feature_level=state.feature_level,
-        announcement_digest=state.announcement.digest,
+        announcement_digest=digest,
     )
 
 
