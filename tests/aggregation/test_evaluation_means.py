@@ -43,3 +43,15 @@ def test_report_of_a_large_site_counts_with_a_limited_weight(count, weight):
 
     assert (summary.site_count, summary.example_count) == (4, 60 + weight)
     assert summary.mean == pytest.approx(0.604, abs=1e-3)
+
+
+@pytest.mark.parametrize("feature_level", [2, 3])
+def test_omitted_reports_are_stored_only_from_feature_level_3(feature_level):
+    reports = [
+        EvaluationReport(site=str(i), version_number=0, example_count=count, metrics={"auc": 0.5})
+        for i, count in enumerate([20, 20, 20, 50_000])
+    ]
+
+    fields = summarize_reports(reports, 200, feature_level)["auc"].model_dump()
+
+    assert fields.get("omitted_site_count") == (1 if feature_level == 3 else None)

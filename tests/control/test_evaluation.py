@@ -194,7 +194,9 @@ def test_inflated_example_count_decides_neither_a_mean_nor_the_best_version(tmp_
 
         for _ in range(2):  # before and after the commit
             expected = {"mean": pytest.approx(0.5), "example_count": 1000, "site_count": 3}
-            assert show_evaluation(cluster, 1) == {"auc": expected}
+            assert show_evaluation(cluster, 1) == {"auc": expected | {"omitted_site_count": 1}}
             assert list_counts(cluster, 2) == {"auc": (1000, 3), "dice": (5, 1)}
             cluster.close_round()
+        assert "'auc' omit a report" in run_command(cluster, "version", "show", 2)
+        assert "1 omitted" in run_command(cluster, "version", "compare", "auc")
         assert cluster.operator.get_status(60).best_versions == (2,)

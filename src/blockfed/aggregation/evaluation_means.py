@@ -27,7 +27,9 @@ def _compute_count_limit(counts: Collection[int], max_count_ratio: float) -> flo
     return CountLimit(counts, median, max_count_ratio).compute_limit() if median else math.inf
 
 
-def summarize_reports(reports: Iterable[EvaluationReport], max_count_ratio: float) -> Summaries:
+def summarize_reports(
+    reports: Iterable[EvaluationReport], max_count_ratio: float, feature_level: int = 1
+) -> Summaries:
     """Return the means of all `reports` on one version, for the metrics with the most sites."""
     groups, summaries = group_by_metric(reports), {}
     for name in sorted(groups, key=lambda name: -len(groups[name]))[:MAX_METRICS_PER_VERSION]:
@@ -39,6 +41,8 @@ def summarize_reports(reports: Iterable[EvaluationReport], max_count_ratio: floa
             count = report.example_count
             if not is_count_implausible(count, largest_count, 1, max_count_ratio):
                 summary = summary.add_value(report.metrics[name], int(min(count, limit)))
+        if feature_level >= 3:
+            summary = summary.replace(omitted_site_count=len(counts) - summary.site_count)
         summaries[name] = summary
     return summaries
 
@@ -48,6 +52,7 @@ def add_reports(
     new_reports: Collection[EvaluationReport],
     committed_reports: Iterable[EvaluationReport],
     max_count_ratio: float,
+    feature_level: int,
 ) -> Evaluations:
     """Return `evaluations` with `new_reports`, and with new means of the versions that they name.
 
@@ -57,7 +62,7 @@ def add_reports(
     for report in (*committed_reports, *new_reports):
         reports_by_version[report.version_number].append(report)
     summaries = {
-        number: summarize_reports(reports_by_version[number], max_count_ratio)
+        number: summarize_reports(reports_by_version[number], max_count_ratio, feature_level)
         for number in sorted({report.version_number for report in new_reports})
     }
     return Evaluations(reports=tuple(new_reports), summaries=evaluations.summaries | summaries)

@@ -25,6 +25,7 @@ from blockfed.cli.output import (
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import Direction
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
 from blockfed.operator.evaluations import EvaluationRow
 from blockfed.operator.operator import Operator
@@ -128,6 +129,11 @@ def show_version(
                 (name, f"{metric.mean:.6g}", metric.site_count, metric.example_count)
                 for name, metric in evaluation.items()
             ),
+        )
+    if names := [name for name, metric in evaluation.items() if metric.omitted_site_count]:
+        console.print(
+            f"The means of {format_names(names)} omit a report with an implausible example count. "
+            "If a site is that large, raise rounds.max_count_ratio."
         )
 
 
@@ -240,6 +246,7 @@ def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
     notes = {
         "best": row.is_best,
         "few sites": not row.is_comparable,
+        f"{row.omitted_site_count} omitted for the example count": row.omitted_site_count,
         "deleted": not row.is_retained,
     }
     text = ", ".join(note for note, applies in notes.items() if applies)

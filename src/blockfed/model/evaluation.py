@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable
 from functools import cached_property
-from typing import Self
+from typing import Annotated, Self
 
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 
 EVALUATION_WINDOW = 32  # only this many of the latest versions accept reports
 # A report can arrive after the next ledger was built, and then waits for the one after it.
@@ -34,6 +34,8 @@ class MetricSummary(Record):
     mean: float = 0  # weighted by example count; an inflated count is limited
     example_count: int = 0
     site_count: int = 0
+    # Reports with an implausible count, which are not in the other fields. From feature level 3.
+    omitted_site_count: Annotated[int, OMIT_IF_EMPTY] = 0
 
     def add_value(self, value: float, example_count: int) -> Self:
         total_count = self.example_count + example_count

@@ -28,6 +28,7 @@ class EvaluationRow:
     is_comparable: bool  # False: too few of the metric's sites evaluated this version
     is_retained: bool
     is_best: bool  # `find_best_version` returns it
+    omitted_site_count: int = 0  # reports with an implausible example count
 
 
 @dataclass(frozen=True)

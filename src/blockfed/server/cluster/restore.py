@@ -206,4 +206,5 @@ def _build_evaluations(
         reports,
         committed_reports,
         state.settings.rounds.max_count_ratio,
+        state.feature_level,
     )

@@ -64,6 +64,7 @@ class EvaluationHistory:
             new_reports,
             committed_reports,
             state.settings.rounds.max_count_ratio,
+            state.feature_level,
         )
         summaries = {  # the parent's means include the reports of the missing ledger
             n: extend_summaries(
