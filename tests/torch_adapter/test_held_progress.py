@@ -102,6 +102,18 @@ def train_with_two_optimizers(model, index):
     torch.optim.SGD([model.rare], lr=1).step()
 
 
+def train_with_toggled_parameter(model, index):
+    optimizer = torch.optim.SGD([model.rare], lr=1)
+    model.zero_grad()
+    loss = 0 * model.rare.square().sum() - model.rare[index]
+    model.rare.requires_grad_(False)
+    (-model.common[index]).backward()
+    torch.optim.SGD([model.common], lr=1).step()
+    model.rare.requires_grad_(True)
+    loss.backward()
+    optimizer.step()
+
+
 def train_after_own_checkpoint(model, index):
     model.rare.data[:index] = 1
     train_step(model, index)
@@ -145,6 +157,7 @@ def train_teacher(model, index):
         train_teacher,
         train_pruned_module,
         train_after_untracked_reload,
+        train_with_toggled_parameter,
     ],
     ids=[
         "masters",
@@ -155,6 +168,7 @@ def train_teacher(model, index):
         "teacher",
         "prune",
         "data",
+        "toggle",
     ],
 )
 def test_each_held_round_counts_once(federation, train_round):

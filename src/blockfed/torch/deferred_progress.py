@@ -24,6 +24,8 @@ from blockfed.torch.distance_estimate import DistanceCorrection
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
+from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.optimizers import find_optimized_ids
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import add_change, select_tensors
@@ -118,6 +120,8 @@ class DeferredProgress:
         self._paths = {name: paths.get(id(parameters[name]), name) for name in self._values}
         self._blocks = {name: binding.schema.tensors[name].block for name in self._values}
         self._restored_names: set[str] = set()
+        self._unfrozen_names = {name for name in self._values if parameters[name].requires_grad}
+        self._toggled_names: set[str] = set()  # frozen since the load, but in an optimizer
         self._probes: dict[str, _Probe] = {}  # by block
         self._schedule: RestoreSchedule | None = None
         self.is_ignoring_steps = False
@@ -150,9 +154,8 @@ class DeferredProgress:
         self.claim_progress()
         live, due_names = self._find_live_tensors(), []
         results: dict[str, Tensor] = {}
-        names = [
-            name for name in live if self._paths[name] in paths or not live[name].requires_grad
-        ]
+        frozen_names = self._list_frozen_names(live)
+        names = [name for name in live if self._paths[name] in paths or name in frozen_names]
         for new_names, undone_names in self._group_names(names, live).values():
             due_names += undone_names
             if self._has_repeated_progress(new_names, live):
@@ -218,6 +221,15 @@ class DeferredProgress:
         return {
             name: tensors.get(self._paths[name], binding.tensors[name]) for name in self._values
         }
+
+    def _list_frozen_names(self, live: Mapping[str, Tensor]) -> set[str]:
+        """Omit those that are frozen only for another optimizer's step: a graph may need them."""
+        names = {name for name, tensor in live.items() if not tensor.requires_grad}
+        if new_names := (names & self._unfrozen_names) - self._restored_names:
+            ids = find_optimized_ids()
+            self._toggled_names |= {x for x in new_names if id(get_trained_tensor(live[x])) in ids}
+            self._unfrozen_names -= new_names
+        return names - self._toggled_names
 
     def _group_names(
         self, names: Collection[str], live: Mapping[str, Tensor]
