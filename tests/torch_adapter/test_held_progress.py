@@ -328,14 +328,14 @@ def set_rare_to_one(federation):
     federation.commit_updates(2)
 
 
-def train_edited_rounds(federation, edit_values):
+def train_edited_rounds(federation, edit_values, train_round=train_step):
     """`rare` starts at 1. Return its first elements after the steps of two held rounds."""
     set_rare_to_one(federation)
     model = StepModel()
     loop = join_federation(model, federation.enroll_site(), round_count=2, timeout=TIMEOUT)
     for index, training_round in enumerate(loop):
         edit_values(model.rare.data)
-        train_step(model, index)
+        train_round(model, index)
         values = model.rare[:4].tolist()
         training_round.submit(COUNTS)
         federation.commit_updates()
@@ -352,6 +352,14 @@ def train_edited_rounds(federation, edit_values):
 )
 def test_progress_outlasts_an_edit_before_the_first_step(federation, edit_values, expected_values):
     assert train_edited_rounds(federation, edit_values) == expected_values
+
+
+def test_progress_returns_after_a_reload_of_a_pruned_copy(federation):
+    values = train_edited_rounds(
+        federation, lambda x: x[3:40].zero_(), train_after_untracked_reload
+    )
+
+    assert values == [2, 2, 1, 0]
 
 
 @pytest.mark.parametrize(

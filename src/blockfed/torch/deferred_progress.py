@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary, WeakMethod
 
 import numpy as np
 import torch
+from blake3 import blake3
 from torch import Tensor
 from torch.optim.optimizer import Optimizer
 
@@ -45,7 +46,7 @@ class _Probe(NamedTuple):
 
     tensor: Tensor
     element_index: tuple[int, ...]
-    base_value: float
+    value: float  # before the restore
 
 
 class RestoreSchedule:
@@ -122,6 +123,7 @@ class DeferredProgress:
         self._restored_names: set[str] = set()
         self._unfrozen_names = {name for name in self._values if parameters[name].requires_grad}
         self._toggled_names: set[str] = set()  # frozen since the load, but in an optimizer
+        self._edit_digests: dict[str, bytes] = {}  # if edited before their restore
         self._probes: dict[str, _Probe] = {}  # by block
         self._schedule: RestoreSchedule | None = None
         self.is_ignoring_steps = False
@@ -156,8 +158,7 @@ class DeferredProgress:
         results: dict[str, Tensor] = {}
         frozen_names = self._list_frozen_names(live)
         names = [name for name in live if self._paths[name] in paths or name in frozen_names]
-        for new_names, undone_names in self._group_names(names, live).values():
-            due_names += undone_names
+        for new_names in self._group_due_names(names, live).values():
             if self._has_repeated_progress(new_names, live):
                 self._restored_names.update(new_names)
                 results |= self._merge_repeated_progress(new_names, live)
@@ -177,7 +178,7 @@ class DeferredProgress:
         live, due_names = self._find_live_tensors(), []
         results: dict[str, Tensor] = {}
         names = [name for name in live if blocks is None or self._blocks[name] in blocks]
-        for block, (new_names, undone_names) in self._group_names(names, live).items():
+        for block, new_names in self._group_due_names(names, live).items():
             changed_names = [name for name in new_names if self._has_changed(name, live[name])]
             if self._has_repeated_progress(changed_names, live) and (
                 is_interrupted or all(self._has_only_progress(x, live[x]) for x in changed_names)
@@ -190,7 +191,7 @@ class DeferredProgress:
                     self._discard_blocks([block])
                     continue
                 self._values = {k: v for k, v in self._values.items() if k not in changed_names}
-            due_names += undone_names + [name for name in new_names if name not in changed_names]
+            due_names += [name for name in new_names if name not in changed_names]
         return self._write_tensors(results | self._add_progress(due_names, live), live)
 
     def record_restore(self) -> None:
@@ -231,19 +232,23 @@ class DeferredProgress:
             self._unfrozen_names -= new_names
         return names - self._toggled_names
 
-    def _group_names(
+    def _group_due_names(
         self, names: Collection[str], live: Mapping[str, Tensor]
-    ) -> dict[str, tuple[list[str], list[str]]]:
-        """Return, by block, the names that were never restored, and those that were reset since."""
-        groups: dict[str, tuple[list[str], list[str]]] = {}
+    ) -> dict[str, list[str]]:
+        """Return, by block, the names that were never restored, or were all reset since."""
+        groups: dict[str, list[str]] = {}
         for name in names:
-            groups.setdefault(self._blocks[name], ([], []))[name in self._restored_names].append(
-                name
-            )
-        for _, restored_names in groups.values():
-            if not all(torch.equal(live[x], self._base[x].to(live[x])) for x in restored_names):
-                restored_names.clear()
-        return groups
+            groups.setdefault(self._blocks[name], []).append(name)
+        for group in groups.values():
+            if all(self._is_reset(x, live[x]) for x in group if x in self._restored_names):
+                self._restored_names.difference_update(group)
+        return {k: [x for x in v if x not in self._restored_names] for k, v in groups.items()}
+
+    def _is_reset(self, name: str, live: Tensor) -> bool:
+        """Return whether it equals the version, or its edited values from before the restore."""
+        if torch.equal(live, self._base[name].to(live)):
+            return True
+        return name in self._edit_digests and self._edit_digests[name] == _compute_digest(live)
 
     def _has_changed(self, name: str, live: Tensor) -> bool:
         arrays = map(convert_to_array, (self._base[name], live))
@@ -274,11 +279,11 @@ class DeferredProgress:
             float(tensor.detach()[index]) == value for tensor, index, value in self._probes.values()
         )
 
-    def _add_probe(self, name: str, live: Tensor) -> None:
-        base, value = (tensors[name].to(live.dtype) for tensors in (self._base, self._values))
-        offset = int((value.float() - base.float()).abs().argmax())
-        index = tuple(map(int, np.unravel_index(offset, base.shape)))
-        self._probes[self._blocks[name]] = _Probe(live, index, float(base[index]))
+    def _add_probe(self, name: str, live: Tensor, result: Tensor) -> None:
+        current = live.detach().cpu()
+        offset = int((result.float() - current.float()).abs().argmax())
+        index = tuple(map(int, np.unravel_index(offset, current.shape)))
+        self._probes[self._blocks[name]] = _Probe(live, index, float(current[index]))
 
     def _merge_repeated_progress(
         self, names: Collection[str], live: Mapping[str, Tensor]
@@ -331,7 +336,9 @@ class DeferredProgress:
         self._restored_names.update(names)
         for name in names:
             if self._blocks[name] not in self._probes:
-                self._add_probe(name, live[name])
+                self._add_probe(name, live[name], results[name])
+            if not torch.equal(live[name], self._base[name].to(live[name])):
+                self._edit_digests[name] = _compute_digest(live[name])
         copy_tensors(results, live, self._session.binding.model)
         self._session.revert_check.record_progress({self._blocks[name] for name in names})
         return {self._paths[name] for name in names}
@@ -350,3 +357,8 @@ def _measure_distance(
     """`values` are rounded as a load would round them."""
     pairs = ((live[name].detach().cpu(), values[name].to(live[name].dtype)) for name in names)
     return sum(float((first.float() - second.float()).square().sum()) for first, second in pairs)
+
+
+def _compute_digest(tensor: Tensor) -> bytes:
+    content = tensor.detach().cpu().contiguous().view(-1).view(torch.uint8)
+    return blake3(content.numpy().data).digest()
