@@ -44,6 +44,18 @@ def remove_attributes(monkeypatch):
     monkeypatch.setattr(SSL, "Connection", create_public_connection)
 
 
+def change_pointer_type(monkeypatch):
+    connection_type = SSL.Connection
+
+    def create_changed_connection(context):
+        connection = connection_type(context)
+        names = [name for name in dir(connection) if not name.startswith("__")]
+        attributes = {name: getattr(connection, name) for name in names}
+        return SimpleNamespace(**attributes | {"_from_ssl": connection._ssl})
+
+    monkeypatch.setattr(SSL, "Connection", create_changed_connection)
+
+
 def change_behavior(monkeypatch):
     functions = vars(direct_session.lib) | {"SSL_do_handshake": lambda handle: 1}
     monkeypatch.setattr(direct_session, "lib", SimpleNamespace(**functions))
@@ -53,7 +65,9 @@ def test_installed_bindings_are_used():
     assert select_session_type() is direct_session.DirectTlsSession
 
 
-@pytest.mark.parametrize("change_bindings", [remove_module, remove_attributes, change_behavior])
+@pytest.mark.parametrize(
+    "change_bindings", [remove_module, remove_attributes, change_pointer_type, change_behavior]
+)
 def test_requests_succeed_with_one_warning(tmp_path, monkeypatch, caplog, change_bindings):
     async def send_requests():
         async with start_pair(tmp_path) as pair:

@@ -46,6 +46,13 @@ _get_verify_result = lib.SSL_get_verify_result
 _describe_verify_result = lib.X509_verify_cert_error_string
 
 
+def _get_address(pointer: Any, type_name: str) -> int:
+    """Native code would crash on another type, whereas this error selects the fallback."""
+    if ffi.typeof(pointer) is not ffi.typeof(type_name) or pointer == ffi.NULL:
+        raise TypeError(f"pyOpenSSL has {pointer!r} in place of a valid {type_name}")
+    return int(ffi.cast("uintptr_t", pointer))
+
+
 class DirectTlsSession(TlsSession):
     _connection: Any
 
@@ -53,7 +60,10 @@ class DirectTlsSession(TlsSession):
         super().__init__(context, server_name)
         self._handle = self._connection._ssl
         self._outgoing_bio = self._connection._from_ssl
-        self._pointers = [int(ffi.cast("uintptr_t", p)) for p in (self._handle, self._outgoing_bio)]
+        self._pointers = (
+            _get_address(self._handle, "SSL *"),
+            _get_address(self._outgoing_bio, "BIO *"),
+        )
         self._ciphertext = None  # keeps the memory of the incoming BIO alive
         lib.SSL_clear_mode(self._handle, lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
 
