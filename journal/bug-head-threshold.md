@@ -31,4 +31,6 @@ The demo sets 512, and says so; at the default its prognosis head would never tr
 **Rejected.** A new field for the default keeps the link in both directions, but servers of 0.3.0 refuse the directory. Lowering `min_mixed_examples` along with
 `min_table_examples` cannot tell a stored default from an operator's explicit 8,192, and would silently remove the latter.
 
+**A regression,** found by running the simulator, by a model. `blockfed simulate` compares the cluster's settings with its own configuration, and refused the stored value. It now accepts both forms.
+
 **Tests.** `tests/privacy/test_mixed_threshold.py`.

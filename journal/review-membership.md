@@ -59,3 +59,12 @@ An independent reading, by a model, listed 26. The question for each was whether
 | `site join` of 0.2.0 refuses its directory after a rotation. | Released code; later ones compare the first authority. |
 | `accept-loss` revives tokens; `site list --csv` invites revoked sites; nodes call a revoked key; `site log` prints escapes | Fixed earlier: [tokens](bug-restore-tokens.md), [rosters](bug-partial-roster.md), [keys](bug-revoked-server-key.md), [escapes](bug-terminal-escapes.md) |
 | A move loses settings that were made on one machine only. | Read: true, except for the etcd endpoints. The command and the runbook say so. |
+| A rotation under running sites stalls the rounds. | Not with 100 sites: every round of 20 s counted all of them, and `retire` succeeded after 38 s. A run with 400 showed nothing, because the machine had a load average above 140 and the leader lost its majority before the rotation. |
+| Five replicas, and the gateway under load | Not examined |
+
+## The dashboard in Chromium
+
+None of the ten reports of [wrong states](bug-dashboard-wrong-states.md) and [silent replicas](bug-dashboard-silent-replica.md) repeats. `tests/dashboard/test_states.py` opens five in the browser, and a script opened the other five once.
+
+- With both followers paused, the page reported the outage after 7.9 s, and no longer after 22 s. The cards keep their last values, dimmed, under that banner.
+- A site whose first request came within seconds of the leader's death is "absent", with "no record" of a contact, until its next request. That is the checkpoint's documented lag.
