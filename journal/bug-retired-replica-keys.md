@@ -23,6 +23,6 @@ reused without an authority for etcd, so the rotation silently kept the old one.
 lists its certificate. The signing key stays, because a replica may already sign with it if a restore has lost the announcement.
 
 **A return to 0.3.0.** The same test found that a replica reissued by 0.3.0 after a rotation could not join, because that release signs with etcd's initial authority.
-`docs/upgrading.md` now has the operator copy the current one over it. One run with real processes confirmed the reissue, and a later upgrade of that replica; the suite has only an expected failure. Doing that copy automatically would not be complete: until the retirement, the members present certificates of both authorities, and 0.3.0 gives a reissued member only one to trust.
+`docs/upgrading.md` now has the operator copy the current one over it. One run with real processes confirmed the reissue, and a later upgrade of that replica; the suite has only an expected failure. An automatic copy was not attempted. Until the retirement, this release reads the same two files as the initial authority, and they would have to change together on every replica and in each operator's directory.
 
 **Tests.** `tests/operations/test_retired_keys.py`.

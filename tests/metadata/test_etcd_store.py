@@ -164,3 +164,21 @@ def test_transaction_on_a_single_member_returns_only_after_a_later_read(tmp_path
                 await store.transact(Transaction(puts={"key": b"v3"}))
 
     run_scenario(tmp_path, "a", scenario)
+
+
+def test_get_prefix_shrinks_a_page_that_times_out(tmp_path, monkeypatch):
+    """Without a limit on the size of a reply, a page of large values exceeds the timeout."""
+    values, read_range = {f"p/{index:03}": b"v" for index in range(100)}, EtcdStore._read_range
+
+    async def read_small_range(store, request):
+        if request.get("limit", 0) > etcd.FIRST_PAGE_KEY_COUNT:
+            raise StoreUnavailableError("no reply within 2.0 s")
+        return await read_range(store, request)
+
+    async def scenario(store):
+        await put_values(store, values, batch_size=100)
+        monkeypatch.setattr(EtcdStore, "_read_range", read_small_range)
+
+        assert await store.get_prefix("p/") == values
+
+    run_with_store(tmp_path, scenario)

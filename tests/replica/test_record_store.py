@@ -1,4 +1,5 @@
 import errno
+import os
 import sys
 from unittest import mock
 
@@ -37,3 +38,19 @@ def test_records_of_a_killed_process_are_durable_before_they_count_as_saved(tmp_
         RecordStore(tmp_path)
 
     assert mock.call(tmp_path / "versions") in sync_directory.call_args_list
+
+
+def test_commit_succeeds_if_a_cancelled_vote_moves_the_candidate_first(tmp_path):
+    store, replace = RecordStore(tmp_path), os.replace
+    store.write_candidate(RECORD)
+
+    def replace_after_another_thread(source, destination):
+        if os.path.dirname(source) == str(tmp_path / "candidates"):
+            replace(source, destination)
+        replace(source, destination)
+
+    with mock.patch("os.replace", replace_after_another_thread):
+        store.commit_record(RECORD)
+
+    assert store.list_committed_versions() == [RECORD.id]
+    assert store.read_record(RECORD.id).digest == RECORD.digest

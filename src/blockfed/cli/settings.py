@@ -75,7 +75,7 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
         print_json(settings)
         return
     rounds = settings.rounds.replace(min_mixed_examples=settings.rounds.get_min_mixed_examples())
-    tables = {"rounds": rounds, "retention": settings.retention} | {
+    tables = {"rounds": rounds, "training": settings.training, "retention": settings.retention} | {
         f"modalities.{name}": config for name, config in settings.modalities.items()
     }
     for prefix, table in tables.items():

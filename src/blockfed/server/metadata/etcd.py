@@ -74,8 +74,8 @@ class EtcdStore:
             request = build_page_request(prefix, start_key, limit, revision)
             try:
                 page = await self._read_range(request)
-            except ReplyTooLargeError:
-                if limit == 1:
+            except StoreUnavailableError as error:  # without a size limit, a large page times out
+                if limit <= (1 if isinstance(error, ReplyTooLargeError) else FIRST_PAGE_KEY_COUNT):
                     raise
                 limit = max(1, limit // 16)
                 continue

@@ -86,9 +86,10 @@ class RecordStore:
         """Store `record` as committed. It is durable after the next `sync_records`."""
         if _read_record(self._candidate_directory, record.id):
             candidate_path = _get_path(self._candidate_directory, record.id)
-            os.replace(candidate_path, _get_path(self._committed_directory, record.id))
-        else:
-            _write_record(self._committed_directory, record)
+            with contextlib.suppress(FileNotFoundError):  # a cancelled vote's thread has moved it
+                os.replace(candidate_path, _get_path(self._committed_directory, record.id))
+                return
+        _write_record(self._committed_directory, record)
 
     def mark_lost(self, version: VersionId) -> None:
         """Keep the digest of a version without a record, as the name of an empty file."""
