@@ -21,3 +21,11 @@ def frequent_thread_switches():
     sys.setswitchinterval(1e-6)
     yield
     sys.setswitchinterval(interval_seconds)
+
+
+@pytest.fixture(autouse=True)
+def reset_termination():
+    """While an abandoned loop is open, a SIGTERM that one test caught would end later loops."""
+    yield
+    if module := sys.modules.get("blockfed.torch.termination"):
+        module.termination.reset_state()
