@@ -17,7 +17,7 @@ Independent tests, by models, left these leads.
 | A retry is persisted under its first mask's envelope | Already fixed: the envelopes are compared. |
 | PEFT's merge and unmerge; a sampler of a subset; an extension's `lora_alpha`; steps of master weights; charges of private blocks | Already fixed, each with a test |
 | DeepSpeed's layout in `optim_fragment`, snapshots and private loads; a process group that appears in the continuous loop | Ruled out by reading: every `TensorWriter` validates the layout, and every update checks the group. |
-| A constraint that a peer ignores raises `StaleWeightsError` | Reproduced. [Fixed](bug-partial-revert.md) for normalizing and centering, open for symmetrizing and orthogonalizing, and not reproduced for rounding. |
+| A constraint that a peer ignores raises `StaleWeightsError` | Reproduced. [Fixed](bug-partial-revert.md) for normalizing and centering, and open for symmetrizing, orthogonalizing, and rounding to a grid in the continuous loop. Each of those does return a peer's change to the site's earlier values. |
 | A schedule-free optimizer's `eval` raises under differential privacy | Reproduced and [fixed](bug-dp-schedule-free.md) |
 | A `WeightedRandomSampler` gives a rare modality 0 examples | True by reading, if it draws fewer rows than the data set has. It is the documented lower bound, with a warning; a Hugging Face callback sees no batch to count. |
 | The accountant takes 11 s for 60 mechanisms | Not run. It costs time only. |
