@@ -18,6 +18,9 @@ warn in each job with a random initialization.
 the private parameters is fingerprinted before and after. A step counts if it starts from the previous result, so a restored
 checkpoint ends the chain, and so does another process's save. Under differential privacy nothing is recorded, because those steps may lack noise.
 
+**Regression.** A later independent test, by a model, used one module at two sites in turn, and the first site kept the second one's
+training. A loop now discards the chains of other directories that have its parameters.
+
 Across processes it is undecidable. Let the file hold F and the module M. One site trained F into M in another program. Another
 warms up a new head to M before every job, and F has all of its federated training. The directory and the module can have the same
 bytes at both, and need opposite answers. The file still wins, and M is preserved.

@@ -16,6 +16,7 @@ raises if only fixed arguments reach a modality's blocks, which covers any place
 entry layers that read data, so a zero side input no longer raises. That exposed an error in compiled code: beside a
 zero side input, a blank image was declared, because the untrained entry layer did not look fixed. Only trained ones decide now.
 The first version missed that a recurrent layer reads its weights from a list, and so raised for its data beside a fixed side input.
+A later independent test, by a model, found an `AttributeError` for a `ScriptModule` with a Python `forward`, which is now skipped.
 Of 210 generated programs (7 encoders, 5 ways to call them), none with data raises; a placeholder is missed only in a dictionary with data.
 
 **Still open.** A patterned placeholder under SGD in a compiled function, and the other limits in `docs/pytorch.md`. No call is

@@ -134,10 +134,10 @@ def test_break_keeps_private_training(enroll_site):
     assert_close(restarted_model.heads["local"].weight, model.heads["local"].weight, rtol=0, atol=0)
 
 
-@pytest.mark.parametrize("event", [None, "checkpoint", "other_process"])
+@pytest.mark.parametrize("event", [None, "checkpoint", "other_process", "other_site"])
 def test_steps_between_two_jobs_are_kept_if_they_continue_the_file(enroll_site, event):
-    def run_job(model):
-        for _ in join_federation(model, site_directory, timeout=TIMEOUT):
+    def run_job(model, directory=None):
+        for _ in join_federation(model, directory or site_directory, timeout=TIMEOUT):
             entry_weight = model.heads["local"].weight.detach().clone()
             train_model(model)
             break
@@ -149,6 +149,8 @@ def test_steps_between_two_jobs_are_kept_if_they_continue_the_file(enroll_site, 
     if event == "checkpoint":
         model.load_state_dict(checkpoint)
     train_model(model)
+    if event == "other_site":
+        run_job(model, enroll_site())
     next_model = copy.deepcopy(model)
     if event == "other_process":
         tensors, store = load_file(site_directory / PRIVATE_FILE_NAME), PrivateStore(site_directory)

@@ -33,7 +33,7 @@ from blockfed.torch.binding import ModelBinding
 from blockfed.torch.calls import observe_calls, replay_call
 from blockfed.torch.data_flow import DataFlow
 from blockfed.torch.gradients import is_capturing_graph, is_nonzero
-from blockfed.torch.script_flow import ScriptCalls
+from blockfed.torch.script_flow import ScriptCalls, has_script_forward
 from blockfed.torch.steps import observe_steps
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
@@ -221,7 +221,7 @@ class InputLog:
             self._stepped_ids = set() if key in self._modules else None
         if COMPILED_COMPONENT in module._modules:
             self._record_compiled_call(key, args, kwargs)
-        elif isinstance(module, torch.jit.ScriptModule) and key in self._modules:
+        elif key in self._modules and has_script_forward(module):
             self._record_script_call(key, args, kwargs)
         if calls is None:
             return

@@ -57,6 +57,13 @@ class PrivateHistory:
         self._has_steps = any(_compute_fingerprint(x) in lines for x in candidates if lines)
         return self._has_steps or bool(later_steps and later_steps.has_step(parameters))
 
+    def claim_parameters(self, parameters: Iterable[Tensor]) -> None:
+        """Call it when a loop starts. Steps of these parameters are then no other site's."""
+        ids = {id(get_trained_tensor(value)) for value in parameters}
+        for path, steps in list(_later_steps.items()):
+            if path != self._store_path and not ids.isdisjoint(map(id, steps.get_parameters())):
+                _later_steps.pop(path, None)
+
     def record_step(self, parameters: Iterable[Tensor]) -> None:
         values = _list_local_values(parameters)
         previous, self._fingerprint = self._fingerprint, _compute_fingerprint(values)
@@ -102,6 +109,9 @@ class _LaterSteps:
         is_current = _read_identity(self._store_path) == self._file_identity
         return is_current and fingerprint is not None and fingerprint in self._fingerprints
 
+    def get_parameters(self) -> list[Tensor]:
+        return [value for reference in self._references if (value := reference()) is not None]
+
     def record_step_start(self, optimizer: Optimizer) -> None:
         if fingerprint := self._read_fingerprint(optimizer):
             self._is_continued = fingerprint == self._last_fingerprint
@@ -113,7 +123,7 @@ class _LaterSteps:
 
     def _read_fingerprint(self, optimizer: Optimizer) -> bytes | None:
         """Return None unless `optimizer` trains a private parameter."""
-        parameters = [value for reference in self._references if (value := reference()) is not None]
+        parameters = self.get_parameters()
         if not parameters or is_capturing_graph():
             return None
         if set(map(id, parameters)).isdisjoint(map(id, list_parameters(optimizer))):

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from torch import Tensor, nn
+from torch import ScriptMethod, Tensor, jit, nn
 
 from blockfed.torch.arguments import flatten_values
 
@@ -30,8 +30,8 @@ class ScriptCalls:
 
     def index_arguments(self, args: Any, kwargs: Any) -> dict[int, Any]:
         """Omit options, such as a temperature."""
-        schema: Any = getattr(self.module.forward, "schema", None)
-        names = [argument.name for argument in schema.arguments[1:]] if schema else []
+        forward: Any = self.module.forward
+        names = [argument.name for argument in forward.schema.arguments[1:]]
         values = dict(zip(names, args, strict=False)) | kwargs
         return {
             index: values[name]
@@ -95,6 +95,11 @@ class ScriptFlow:
         block = owners.get(weight_id := id(self._attributes.get(keys[1])))
         if block and operands[0] & data and operands[0].isdisjoint({block, UNKNOWN}):
             self.data_weight_ids.add(weight_id)
+
+
+def has_script_forward(module: nn.Module) -> bool:
+    """A subclass of `ScriptModule` may have a `forward` in Python, and then has no graph."""
+    return isinstance(module, jit.ScriptModule) and isinstance(module.forward, ScriptMethod)
 
 
 def _walk_nodes(graph: Any) -> Iterator[Any]:

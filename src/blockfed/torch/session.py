@@ -350,6 +350,7 @@ class SiteSession:
 
     def _restore_private_blocks(self) -> None:
         tensors, history = self.binding.private_tensors, self._private_history
+        history.claim_parameters(tensors.values())
         are_newer = history.has_step(tensors.values())
         if tensors and history.has_unsaved_steps():
             logger.warning(
