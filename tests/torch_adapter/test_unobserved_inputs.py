@@ -149,17 +149,20 @@ def test_data_is_followed_through_mutations_in_torchscript(side_value):
     assert counts == {"encoder": 1}
 
 
-class PythonForwardEncoder(torch.jit.ScriptModule):
-    def __init__(self, pixel_count):
-        super().__init__()
-        self.image, self.side = nn.Linear(pixel_count, WIDTH), nn.Linear(WIDTH, WIDTH)
-        self.output = nn.Linear(WIDTH, 1)
-
-    def forward(self, images):
-        return self.output(self.side(self.image(images)).tanh())
-
-
 def test_script_module_with_a_python_forward_is_declared():
+    class PythonForwardEncoder(torch.jit.ScriptModule):
+        def __init__(self, pixel_count):
+            super().__init__()
+            self.image, self.side = nn.Linear(pixel_count, WIDTH), nn.Linear(WIDTH, WIDTH)
+            self.output = nn.Linear(WIDTH, 1)
+
+        @torch.jit.script_method
+        def encode_images(self, images):
+            return self.side(self.image(images))
+
+        def forward(self, images):
+            return self.output(self.encode_images(images).tanh())
+
     counts = declare_blocks(
         lambda: [torch.randn(8, WIDTH)], torch.optim.SGD, model_type=PythonForwardEncoder
     )
