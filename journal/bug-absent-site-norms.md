@@ -7,8 +7,7 @@ rounds, a 1,000-fold fault was counted, or all 20 honest updates were refused.
 
 **Fix.** A commit drops the samples whose base is over 24 rounds, or 2 S, older than the block's third newest.
 The site's last counted base dates them.
-`sample_bases` has the exceptions, such as a site that still trains other blocks; below feature level 3, that site's
-samples stay.
+`sample_bases` has the exceptions, such as a site that still trains other blocks. Below feature level 3, all samples stay.
 
 **What failed.** The first fix measured the age from the current round. An independent review, by a model, showed that 26
 idle rounds then removed every sample, and a 1,000-fold fault was committed. The second fix kept the samples for
@@ -18,6 +17,11 @@ expire after 24 of those. Idle rounds do not count, so a fault after a break sti
 A third independent test, by a model, sent two faults and one honest update after 26 idle rounds. The refused samples
 expired seven honest ones, and the next round committed the faults. Refused samples now count toward the three only
 if no recent update was accepted, and a round reviews its norms if a quarter of its samples are new.
+
+A fourth such test showed that the first three reporters after a night still expired everyone else: limited sites got
+99.9% of the weight, and honest ones were refused. An old sample now also has to miss four rounds with reports, which
+the ledger counts for each site. With 24, honest sites would be refused for that long after a change of their learning
+rate. If most sites stay away for more than four such rounds, the median is that of the others.
 
 **Still open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
 them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample

@@ -1,7 +1,11 @@
 import pytest
 
 from blockfed.model.ledger import BlockHealth, Ledger, Quantity
-from blockfed.server.coordinator.sample_expiry import MIN_SAMPLE_LIFETIME_ROUNDS, expire_samples
+from blockfed.server.coordinator.sample_expiry import (
+    MIN_MISSED_ROUNDS,
+    MIN_SAMPLE_LIFETIME_ROUNDS,
+    expire_samples,
+)
 from tests.coordinator.test_guard import NORM, create_sites, create_update, run_round
 
 ACTIVE_SITES = {"a", "b", "c"}
@@ -45,8 +49,10 @@ def list_sampled_sites(*arguments, **options):
 def test_samples_expire_once_their_site_has_long_stopped_training_the_block(
     max_staleness, lifetime
 ):
-    assert list_sampled_sites([ACTIVE_SITES] * lifetime, max_staleness) == SITES
-    assert list_sampled_sites([ACTIVE_SITES] * (lifetime + 1), max_staleness) == ACTIVE_SITES
+    rounds = [ACTIVE_SITES] * (lifetime + MIN_MISSED_ROUNDS)
+
+    assert list_sampled_sites(rounds[1:], max_staleness) == SITES
+    assert list_sampled_sites(rounds, max_staleness) == ACTIVE_SITES
 
 
 @pytest.mark.parametrize("faulty_sites", ["a", "ab"])
@@ -59,23 +65,31 @@ def test_fault_after_idle_rounds_is_refused(faulty_sites):
     assert verdicts == dict.fromkeys(faulty_sites, NORM)
 
 
-def test_old_samples_expire_as_soon_as_three_sites_have_newer_ones():
-    assert list_sampled_sites([*IDLE_ROUNDS, {"a"}, {"b"}, {"c"}]) == ACTIVE_SITES
+def test_old_samples_expire_once_three_sites_have_newer_ones_and_they_have_missed_four_rounds():
+    assert list_sampled_sites([*IDLE_ROUNDS, {"a"}, {"b"}, {"c"}, {"a"}]) == ACTIVE_SITES
+
+
+def test_sites_that_return_late_after_each_idle_period_keep_their_samples():
+    session = [*IDLE_ROUNDS, *[ACTIVE_SITES] * (MIN_MISSED_ROUNDS - 1)]
+
+    assert list_sampled_sites([*session, SITES, *session, SITES, *session]) == SITES
 
 
 @pytest.mark.parametrize(
     ("refused_sites", "is_expired"), [("a", False), ("ab", False), ("abc", True)]
 )
-def test_refused_samples_replace_old_ones_at_once_only_if_none_is_accepted(
-    refused_sites, is_expired
-):
-    sites = list_sampled_sites([*IDLE_ROUNDS, {"a"}, {"b"}, {"c"}], refused_sites=refused_sites)
+def test_refused_samples_replace_old_ones_early_only_if_none_is_accepted(refused_sites, is_expired):
+    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MIN_MISSED_ROUNDS]
+
+    sites = list_sampled_sites(rounds, refused_sites=refused_sites)
 
     assert sites == (ACTIVE_SITES if is_expired else SITES)
 
 
 def test_zero_deltas_do_not_replace_old_norms():
-    assert list_sampled_sites([*IDLE_ROUNDS, ACTIVE_SITES], zero_delta_sites="a") == SITES
+    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MIN_MISSED_ROUNDS]
+
+    assert list_sampled_sites(rounds, zero_delta_sites="a") == SITES
 
 
 def judge_active_sites(norms, previous_norm, min_contributors):

@@ -113,9 +113,9 @@ class Ledger(Record):
     # By block, then by site: the base version of the samples, unless that is the site's last
     # counted base. Needs feature level 3.
     sample_bases: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
-    # By block: the rounds with a report in which old samples stayed, for want of three newer ones.
-    # Needs feature level 3.
-    old_sample_round_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
+    # By block, then by site: the rounds with reports that the site has missed since its samples
+    # became old. Needs feature level 3.
+    old_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
 
     @property
     def last_round_health(self) -> dict[str, BlockHealth]:

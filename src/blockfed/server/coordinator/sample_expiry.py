@@ -8,6 +8,7 @@ from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.guard import Samples
 
 MIN_SAMPLE_LIFETIME_ROUNDS = 24
+MIN_MISSED_ROUNDS = 4  # with reports, so that sites can return one by one after idle rounds
 
 
 def expire_samples(
@@ -20,7 +21,8 @@ def expire_samples(
 ) -> Ledger:
     """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
 
-    A sample's age is relative to the block's newest samples, so idle rounds do not add to it.
+    A sample's age is relative to the block's newest samples, and an old one expires only after
+    its site has missed several rounds with reports.
     A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
     Fewer than three accepted sites replace the old samples only after a second lifetime of reports.
     """
@@ -29,7 +31,7 @@ def expire_samples(
     counts = ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {})
     expired_sites: dict[str, set[str]] = {}
     sample_bases: dict[str, dict[str, int]] = {}
-    round_counts: dict[str, int] = {}
+    round_counts: dict[str, dict[str, int]] = {}
     for block in ledger.blocks:
         reporters, old_bases = reporting_sites.get(block, ()), parent.sample_bases.get(block, {})
         sampled_sites = {*counts.get(block, ()), *ledger.latest_norms.get(block, ())}
@@ -50,21 +52,29 @@ def expire_samples(
         has_accepted = any(base >= recent_base for base in accepted_bases.values())
         reference_bases = accepted_bases if has_accepted else all_bases
         oldest_base = _compute_reference_base(ledger, block, reference_bases) - lifetime
-        if any(oldest_base <= base < recent_base for base in bases.values()):
-            round_count = parent.old_sample_round_counts.get(block, 0) + bool(reporters)
-            recent_sites = {site for site, base in all_bases.items() if base >= recent_base}
-            if round_count >= lifetime and (
-                len(recent_sites) < get_min_contributors(block)  # they cannot advance the block
-                or _has_sample_pairs(ledger, block, recent_sites)
-            ):
-                oldest_base = recent_base
-            elif round_count:
-                round_counts[block] = min(round_count, lifetime)
-        expired_sites[block] = {site for site, base in bases.items() if base < oldest_base}
+        old_counts = parent.old_sample_round_counts.get(block, {})
+        missed_counts = {
+            site: min(old_counts.get(site, 0) + bool(reporters), lifetime)
+            for site, base in sorted(bases.items())
+            if base < recent_base
+        }
+        recent_sites = all_bases.keys() - missed_counts.keys()
+        may_lose_median = lifetime in missed_counts.values() and (
+            len(recent_sites) < get_min_contributors(block)  # they cannot advance the block
+            or _has_sample_pairs(ledger, block, recent_sites)
+        )
+        expired_sites[block] = expired = {
+            site
+            for site, count in missed_counts.items()
+            if (count >= MIN_MISSED_ROUNDS and bases[site] < oldest_base)
+            or (count == lifetime and may_lose_median)
+        }
+        if kept_counts := {s: n for s, n in missed_counts.items() if n and s not in expired}:
+            round_counts[block] = kept_counts
         if other_bases := {
             site: base
             for site, base in sorted(bases.items())
-            if oldest_base <= base != ledger.last_counted_bases.get(site)
+            if site not in expired and base != ledger.last_counted_bases.get(site)
         }:
             sample_bases[block] = other_bases
 
