@@ -14,6 +14,8 @@ examples although two equally large sites reported later. A wrong weight is wors
 
 **Second fix.** Such a count is limited on arrival, but provisionally: the review at the deadline computes the limit
 again, and voids the round only if it is lifted, or if a third site has changed it. The ledger's parent identifies these
-updates, so a new leader reviews them too. No refusal is provisional.
+updates, so a new leader reviews them too. No refusal is provisional. Another independent test, by a model, found that a leader
+of 0.3.0 committed such a limit, and that a changed count of the smaller site left it at 44% or 95%. It now needs feature
+level 3, and an error of over 20% is corrected too.
 
 **Test.** `tests/coordinator/test_guard.py`.

@@ -15,5 +15,9 @@ spread over its processes and partners, so healthy machines were suspended, and 
 round. The leader now suspends the machine that has failed with more other machines, if two of its running processes
 were involved. Each machine also adds one attempt before a void, which delays one that cannot be avoided by a timeout each.
 
+A further test isolated a second machine after the first was repaired. The old failures blamed the first, and the isolated
+machine alone stayed eligible. A successful fold now clears its workers' failures, and the last eligible machine is
+suspended if it cannot copy from a suspended one.
+
 **Test.** `tests/deterministic/test_partial_faults.py`: the two `test_broken_link_*`, and
 `test_machine_that_reaches_no_other_worker_is_suspended_without_a_void`.

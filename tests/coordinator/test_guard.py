@@ -347,7 +347,7 @@ def test_one_of_two_earlier_reporters_is_judged_by_the_median_of_the_round(
     for round_fields in (first_fields, second_fields):
         updates = {s: create_update(s, **f) for s, f in zip(sites, round_fields, strict=False)}
         ordered_updates = [updates[site] for site in "acdb" if site in updates]
-        verdicts, ledger = run_round(ordered_updates, sites, ledger, min_contributors=2)
+        verdicts, ledger = run_round(ordered_updates, sites, ledger, 3, min_contributors=2)
 
     assert verdicts == {}
 
@@ -360,7 +360,7 @@ def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enr
     guard.add_update(updates[0])
 
     verdicts = guard.judge_updates(
-        {"a": updates[0]}, Settings(rounds=RoundConfig(min_contributors=2)), 2
+        {"a": updates[0]}, Settings(rounds=RoundConfig(min_contributors=2)), 3
     )
 
     assert verdicts.limited_updates["a"].limited_counts == {BLOCK.name: limits["a"]}
@@ -372,6 +372,7 @@ def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enr
     [
         ({}, False, {"a": 400}),
         ({"b": 120}, False, {"a": 400}),
+        ({"b": 20}, True, {"a": 80}),
         ({"b": 20_000}, True, {}),
         ({"b": 100, "c": 100}, True, {"a": 800}),
         ({"b": 100, "c": 30_000}, True, {}),
@@ -387,7 +388,7 @@ def test_provisional_limit_voids_the_round_only_if_later_reports_change_it(
     guard = Guard(LAYOUT, ledger)
     guard.set_sites(sites)
     guard.add_update(large)
-    accepted = guard.judge_updates({"a": large}, settings, 2).limited_updates
+    accepted = guard.judge_updates({"a": large}, settings, 3).limited_updates
     accepted |= {update.site: update for update in later_updates}
     if has_failover:
         guard = Guard(LAYOUT, ledger)
@@ -395,19 +396,19 @@ def test_provisional_limit_voids_the_round_only_if_later_reports_change_it(
     for update in accepted.values():
         guard.add_update(update)
 
-    verdicts = guard.review_updates(accepted, settings, 2, is_closing=True)
+    verdicts = guard.review_updates(accepted, settings, 3, is_closing=True)
 
     assert verdicts.sites == ({"a"} if is_voided else set())
-    limits, _ = run_round([large, *later_updates], sites, ledger, min_contributors=2)
+    limits, _ = run_round([large, *later_updates], sites, ledger, 3, min_contributors=2)
     assert limits == expected_limits
 
 
 @pytest.mark.parametrize(
     ("fields", "feature_level"),
     [
-        ({"example_counts": {BLOCK.name: 10**9}}, 2),
-        ({"applied_weights": {BLOCK.name: 30_000}}, 2),
-        ({}, 1),
+        ({"example_counts": {BLOCK.name: 10**9}}, 3),
+        ({"applied_weights": {BLOCK.name: 30_000}}, 3),
+        ({}, 2),
     ],
     ids=["implausible", "masked", "feature_level"],
 )

@@ -6,7 +6,7 @@ import pytest
 
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
-from blockfed.protocol.workers import Command, WorkerInfo, WorkerReport
+from blockfed.protocol.workers import Command, Fold, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.stragglers import StragglerDetector
 from blockfed.server.coordinator.workers import WorkerPool
 from tests.virtual_time import run_in_virtual_time
@@ -149,6 +149,44 @@ def test_machine_is_suspended_whole_if_all_of_its_processes_are_slow(slow_names,
         return pool.members.keys() - {worker.worker_id for worker in pool.list_eligible_workers()}
 
     assert run_in_virtual_time(send_commands()) == set(expected)
+
+
+def test_last_machine_is_suspended_if_it_cannot_copy_from_a_suspended_one():
+    async def fail_copy():
+        pool, workers = create_pool(timeout=6)
+        for name in "bc":
+            pool.suspend_machine(name, "a broken link", min_seconds=300)
+        await asyncio.sleep(6)
+
+        pool.report_link_failure("a", "b", "a broken link")
+
+        assert pool.list_eligible_workers() == workers[1:]
+
+    run_in_virtual_time(fail_copy())
+
+
+def test_fold_clears_the_link_failures_of_a_repaired_machine():
+    class Network:
+        async def call(self, address, endpoint, command, timeout):
+            pass
+
+    async def isolate_second_machine():
+        pool, _ = create_pool(timeout=6, names="abcdef")
+        pool._network = Network()
+        for index, member in enumerate(pool.members.values()):
+            member.info = member.info.replace(machine=f"machine-{index // 2}")
+        pool.report_link_failure("c", "a", "a broken link")
+        pool.report_link_failure("e", "b", "a broken link")
+        await asyncio.sleep(100)
+        await pool.send_commands(
+            None, [Fold.model_construct(worker_id=n) for n in pool.members], 60
+        )
+
+        pool.report_link_failure("a", "c", "a broken link")
+
+        return {worker.worker_id for worker in pool.list_eligible_workers()}
+
+    assert "b" in run_in_virtual_time(isolate_second_machine())
 
 
 def test_slow_one_of_two_workers_is_a_suspect():

@@ -25,6 +25,8 @@ LIMITED_COUNTS_FEATURE_LEVEL = 2  # below it, a ledger cannot record a limit, so
 MAX_UNSETTLED_FRACTION = (
     0.75  # of a block's samples in the parent; more make a norm's verdict final
 )
+PROVISIONAL_LIMITS_FEATURE_LEVEL = 3  # an earlier release's leader would not correct them
+MAX_PROVISIONAL_ERROR = 0.2  # of a pair's limited count, which leaves it 76-83% of the weight
 REVIEW_LIMIT_FRACTION = 0.5  # a median must fall to this before all updates are reviewed again
 
 
@@ -131,7 +133,7 @@ class Guard:
         verdicts = self._check_updates(
             updates, settings, feature_level, is_closing=False, is_review=False
         )
-        if feature_level >= LIMITED_COUNTS_FEATURE_LEVEL:
+        if feature_level >= PROVISIONAL_LIMITS_FEATURE_LEVEL:
             self._add_provisional_limits(updates, settings, verdicts)
         return verdicts
 
@@ -182,14 +184,18 @@ class Guard:
     def _correct_provisional_limits(
         self, updates: Mapping[str, AcceptedUpdate], settings: Settings, verdicts: Verdicts
     ) -> None:
-        """Add a verdict for each limit that later reports have lifted, or a third site changed."""
+        """Add a verdict for each limit that later reports have lifted or changed."""
         for site, block in self._list_sites_without_parent_median(updates):
             update = updates[site]
             if block not in update.limited_counts or site in verdicts.sites:
                 continue
             final_count = self._compute_final_count(update, block, settings)
-            has_third_site = len(self._samples[Quantity.EXAMPLE_COUNT][block]) >= MIN_SAMPLE_COUNT
-            if not final_count or (has_third_site and final_count != update.limited_counts[block]):
+            max_error = MAX_PROVISIONAL_ERROR
+            if len(self._samples[Quantity.EXAMPLE_COUNT][block]) >= MIN_SAMPLE_COUNT:
+                max_error = 0
+            elif self._site_counts[block] < MIN_SAMPLE_COUNT:  # it was judged on arrival
+                max_error = math.inf
+            if not final_count or abs(update.limited_counts[block] / final_count - 1) > max_error:
                 verdicts.limited_updates[site] = update  # the resend gets its final weight
 
     def _list_sites_without_parent_median(

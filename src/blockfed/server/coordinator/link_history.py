@@ -23,6 +23,14 @@ class LinkHistory:
             and all(worker.worker_id in member_ids for worker in link)
         }
 
+    def record_success(self, worker_ids: Container[str]) -> None:
+        """Forget the failures between `worker_ids`, which have all exchanged data since."""
+        self._failed_at = {
+            link: failed_at
+            for link, failed_at in self._failed_at.items()
+            if not all(worker.worker_id in worker_ids for worker in link)
+        }
+
     def is_isolated(self, machine: str, other_machine: str) -> bool:
         """Return whether several processes of `machine` fail, with more machines than the other."""
         links = [link for link in self._failed_at if link[0].machine == machine]

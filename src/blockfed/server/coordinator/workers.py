@@ -9,7 +9,14 @@ from typing import NamedTuple, NoReturn
 from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
-from blockfed.protocol.workers import RECONCILE, AnyCommand, Reconcile, WorkerInfo, WorkerReport
+from blockfed.protocol.workers import (
+    RECONCILE,
+    AnyCommand,
+    Fold,
+    Reconcile,
+    WorkerInfo,
+    WorkerReport,
+)
 from blockfed.server.coordinator.link_history import LinkHistory
 from blockfed.server.coordinator.stragglers import StragglerDetector
 
@@ -154,6 +161,8 @@ class WorkerPool:
         replies = await run_until_first(
             run_all(map(send_timed_command, commands)), *map(self._raise_when_lost, members)
         )
+        if any(isinstance(command, Fold) for command in commands):  # each has reached its backup
+            self._link_history.record_success(latencies)
         self._suspend_straggler(latencies)
         return replies
 
@@ -220,6 +229,12 @@ class WorkerPool:
                 if any(worker.machine == end.info.machine for worker in eligible_workers):
                     self.suspend_machine(end.info.worker_id, cause, min_seconds)
                 return
+        ends_at, duration = self._suspensions.get(callee_id, (now, 0))
+        is_source_suspended = ends_at - duration + self._timeout / 2 < now < ends_at
+        is_last_machine = {worker.machine for worker in eligible_workers} == {caller.info.machine}
+        if is_source_suspended and is_last_machine and callee.info.machine != caller.info.machine:
+            self.suspend_machine(caller_id, cause, min_seconds)  # the others then serve again
+            return
         if any(end.info not in eligible_workers for end in ends):
             return  # a concurrent failure has removed this link
         member = max(ends, key=lambda end: end.link_failure_count)
