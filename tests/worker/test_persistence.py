@@ -144,3 +144,32 @@ def test_file_of_a_stream_that_is_cancelled_during_its_creation_is_removed(
     assert list(tmp_path.iterdir())
     asyncio.run(persisted.scan_files(lambda _: True))
     assert not list(tmp_path.iterdir())
+
+
+def test_stream_may_end_while_its_obsolete_files_are_removed(persisted, frame, tmp_path):
+    write_frames(persisted, [frame])
+    is_removing, is_written = threading.Event(), threading.Event()
+
+    class BlockingDirectory(type(tmp_path)):
+        def unlink(self):
+            is_removing.set()
+            is_written.wait(60)
+            super().unlink()
+
+    async def generate_frames():
+        yield frame
+
+    async def end_stream_during_scan():
+        stream = persisted.write_frames(PERSISTED_ID, generate_frames(), encrypt=False)
+        await anext(stream)
+        scan = asyncio.create_task(persisted.scan_files(lambda _: True))
+        await asyncio.to_thread(is_removing.wait, 60)
+        await anext(stream, None)
+        is_written.set()
+        await scan
+
+    persisted._directory = BlockingDirectory(tmp_path)
+    asyncio.run(end_stream_during_scan())
+
+    assert is_removing.is_set()
+    assert not list(tmp_path.iterdir())

@@ -109,7 +109,8 @@ class PersistedChunks:
         self._scanned.set()
         for persisted_id in list(filter(is_obsolete, self._file_names)):
             self._write_counts.pop(persisted_id, None)
-            await asyncio.to_thread(self._remove_files, self._file_names.pop(persisted_id))
+            names = list(self._file_names.pop(persisted_id))  # a running stream adds to the set
+            await asyncio.to_thread(self._remove_files, names)
         self._space_fault = (
             await asyncio.to_thread(self._find_space_fault, files) if files else None
         )
