@@ -14,7 +14,7 @@ level 2.
 
 A suspended worker was no candidate for a copy, so with two machines `close()` confirmed one copy although both ran. An
 independent test, by a model, lost an update that way. Such a worker now gets each chunk that would be on one machine. If
-the link between the two is broken, that attempt costs `close()` one worker timeout.
+the link between the two is broken, that attempt delays `close()`: by 12 s in one run with six processes on each.
 
 **Test.** `tests/deterministic/test_partial_faults.py`: the three tests of persisted copies;
 `tests/deterministic/test_persistence.py`: `test_second_close_replaces_corrupt_copies_during_an_upgrade`.

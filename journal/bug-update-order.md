@@ -15,6 +15,11 @@ only offline. No server can tell that from a lost outbox, so the bound was remov
 the outbox entry and of any persisted copy: the site then contributes nothing for up to S rounds, and a waiting update from
 the same base becomes stale too. The leader logs the wait in each round, and a new enrollment ends it.
 
+Another independent test, by a model, showed that this also locked out a running site that had withdrawn the update, or
+found it corrupt. A `waiting` reply now names the awaited update, and a site that has dropped it returns that ID. A
+`fault` for it was rejected: that would also refuse a persisted update, and resend a declaration that the policy withholds.
+`tests/cluster/test_dropped_update.py` covers this.
+
 **Test.** `tests/deterministic/test_accepted_updates.py`:
 `test_second_update_waits_for_a_voided_one_until_that_is_counted_or_stale` and
 `test_update_from_a_copy_of_the_directory_does_not_overtake_an_accepted_one`.

@@ -292,3 +292,20 @@ def test_new_leader_ignores_a_staged_upload_with_a_block_that_the_history_has_lo
         await simulation.wait_for_progress()
 
     run_until_checked(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may only be offline")
+def test_second_update_does_not_wait_for_one_that_is_lost_everywhere():
+    states = []
+
+    async def scenario(simulation):
+        number, site, _, second = await persist_stale_update(simulation)
+        for node in simulation.cluster.workers:
+            simulation.injector.crash_node(node, 1, image={})
+        await asyncio.sleep(15)
+        await close_round(simulation, number)
+        states.append(await poll_update(simulation, site, second))
+
+    run_until_checked(scenario)
+
+    assert states == ["uploading"]

@@ -142,6 +142,22 @@ def test_site_that_alone_cannot_reach_a_worker_is_counted_and_persists(is_masked
     run_scenario(scenario, is_masked=is_masked)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an upload reports the link")
+def test_site_persists_although_a_link_fails_after_its_upload():
+    persisted_counts = []
+
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        block_links(simulation, simulation.workload.sites[0].node, simulation.cluster.workers[:1])
+        start_persisting(simulation)
+        await asyncio.sleep(60)
+        persisted_counts.append(len(get_context(simulation).persisted.updates))
+
+    run_until_checked(scenario)
+
+    assert persisted_counts == [len(SITES)]
+
+
 def test_stall_check_returns_the_routing_that_avoids_an_unreachable_worker():
     async def scenario(simulation):
         await simulation.wait_for_progress()

@@ -207,6 +207,8 @@ class SubmitRequest(WitnessReport):
     upload_bytes_per_second: PositiveNumber | None = None
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
     telemetry: Annotated[Telemetry | None, OMIT_IF_EMPTY] = None  # with `completion`, from level 2
+    # The last reply's `awaited_update_id`, if the site has removed that update from its outbox.
+    dropped_update_id: Annotated[str, Field(max_length=32), OMIT_IF_EMPTY] = ""
 
 
 class UploadPlan(Record):
@@ -233,6 +235,8 @@ class UpdateStatus(RoutingReply):
     plan: UploadPlan | None = None  # if uploading
     outcome: Outcome | None = None  # if committed
     refusal: Refusal | None = None  # if refused
+    # If waiting, from level 3: the site's earlier update that this one may be waiting for.
+    awaited_update_id: Annotated[str, OMIT_IF_EMPTY] = ""
 
     @field_validator("state", mode="before")
     @classmethod

@@ -35,7 +35,11 @@ from blockfed.site.persistence import UpdatePersister
 from blockfed.site.pinned_profile import SchemaChangeError
 from blockfed.site.policy import PolicyError
 from blockfed.site.precision import PrecisionSelector, RateSample
-from blockfed.site.refused_updates import record_refused_update
+from blockfed.site.refused_updates import (
+    DROPPED_FILE_NAME,
+    list_refused_updates,
+    record_refused_update,
+)
 from blockfed.site.upload import UpdateSender
 from blockfed.transport.leader import Backoff, LeaderClient
 
@@ -200,6 +204,10 @@ class UpdateDelivery:
             update_id = update.declaration.update_id
             if isinstance(error, UpdateRefusedError):
                 await asyncio.to_thread(record_refused_update, self._directory, update_id)
+            else:  # the leader may still expect a resend
+                await asyncio.to_thread(
+                    record_refused_update, self._directory, update_id, DROPPED_FILE_NAME
+                )
             if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._outbox.remove_entry(
@@ -329,6 +337,7 @@ class UpdateDelivery:
             partial(self._authorize_update, update),
             build_telemetry,
             self._egress.is_rate_allowed,
+            partial(list_refused_updates, self._directory, DROPPED_FILE_NAME),
         )
         await sender.wait_until_accepted()
         self._selector.sample = get_measured_sample() or self._selector.sample

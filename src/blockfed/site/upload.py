@@ -81,6 +81,7 @@ class UpdateSender:
         authorize_update: Callable[[], Awaitable[object]] | None = None,
         build_telemetry: Callable[[], Telemetry | None] = lambda: None,
         is_rate_allowed: Callable[[], bool] = lambda: True,
+        list_dropped_updates: Callable[[], list[str]] = list,
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -90,6 +91,7 @@ class UpdateSender:
         self._before_completion = before_completion
         self._authorize_update = authorize_update
         self._is_rate_allowed = is_rate_allowed
+        self._list_dropped_updates = list_dropped_updates
         self._is_declared = False
         self._build_telemetry = build_telemetry
         self._chunks = layout.get_trainable_chunks(
@@ -134,6 +136,7 @@ class UpdateSender:
         completion: Completion | None = None
         telemetry: Telemetry | None = None
         unreachable_workers: list[Address] = []
+        dropped_id = ""
         while True:
             request = SubmitRequest(
                 declaration=self._source.declaration,
@@ -143,10 +146,14 @@ class UpdateSender:
                 upload_bytes_per_second=self.bytes_per_second,
                 unreachable_workers=tuple(unreachable_workers),
                 telemetry=telemetry if completion else None,
+                dropped_update_id=dropped_id,
             )
             authorize = partial(self._authorize_request, created_at=get_monotonic_time())
             status = await self._leader.call(SUBMIT_UPDATE, request, None, authorize)
             self.state, self._is_declared, unreachable_workers = status.state, True, []
+            dropped_id = status.awaited_update_id
+            if dropped_id and dropped_id not in await asyncio.to_thread(self._list_dropped_updates):
+                dropped_id = ""
             if status.refusal:
                 raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)
             if status.outcome or status.state is UpdateState.ACCEPTED:

@@ -98,6 +98,7 @@ class LeaderContext:
         self.uploads = UploadTable()
         # By site: the update that a later one waits for, and the last round in which it did.
         self.awaited_updates: dict[str, tuple[str, int]] = {}
+        self.dropped_update_ids: dict[str, str] = {}  # by site: one that it will not resend
         self.avoided_workers: dict[str, tuple[Address, ...]] = {}  # by site, in its last upload
         self.completion_limiter = RateLimiter(
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND

@@ -13,7 +13,7 @@ def has_earlier_update(context: LeaderContext, site: SiteRecord, declaration: De
     """Return whether `declaration` must wait, or else displace a voided or persisted update.
 
     No server can tell a lost update from one on a machine that will return, so the wait lasts
-    until that update is final or stale.
+    until that update is final or stale, or its site reports that it has dropped it.
     """
     if (update_id := _find_earlier_update(context, site, declaration)) is None:
         return False
@@ -46,5 +46,11 @@ def _find_earlier_update(
         and acceptance.update.update_id != declaration.update_id
         and state_store.is_acceptance_pending(acceptance)
     ):
-        return acceptance.update.update_id
+        update_id, persisted = (
+            acceptance.update.update_id,
+            context.persisted.list_site_updates(site.name),
+        )
+        is_persisted = any(update.declaration.update_id == update_id for update in persisted)
+        if is_persisted or context.dropped_update_ids.get(site.name) != update_id:
+            return update_id
     return None

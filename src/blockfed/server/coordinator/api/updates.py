@@ -28,6 +28,8 @@ ADMISSION_TIMEOUT_SECONDS = 0.25
 async def submit_update(context: LeaderContext, peer: Peer, request: SubmitRequest) -> UpdateStatus:
     """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
     site = await context.get_enrolled_site(peer)
+    if request.dropped_update_id:
+        context.dropped_update_ids[site.name] = request.dropped_update_id
     if request.completion:
         context.observations.sites[site.name].telemetry = request.telemetry
     deadline = get_monotonic_time() + request.poll_seconds
@@ -78,7 +80,9 @@ async def advance_update(
             if upload and upload.declaration == declaration:
                 return _advance_upload(context, upload, request)
             if not _can_start_upload(context, site, declaration):
-                return UpdateStatus(state=UpdateState.WAITING)
+                awaited_id, _ = context.awaited_updates.get(site.name, ("", 0))
+                awaited_id = awaited_id if state_store.state.feature_level >= 3 else ""
+                return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
             if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
                 upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
                 context.uploads.add_upload(upload)
