@@ -44,7 +44,8 @@ async def run_repairs(context: LeaderContext) -> NoReturn:
                 logger.warning("the update of site %s lacks a copy: %s", update.site, error)
                 if error.code is not ErrorCode.MISSING_STATE:  # else no worker has some chunk
                     return
-            table.checked_ids.add(update.persisted_id)
+            if table.updates.get(update.key) is update:  # else nothing would remove the ID
+                table.checked_ids.add(update.persisted_id)
 
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
