@@ -9,6 +9,10 @@ An independent test of masking, by a model, left these leads.
 | No alert when a sealed member is revoked | Fixed earlier: `sealed_site_revoked` raises one at once. |
 | A wrong mask holds its blocks, and nobody can tell whose it is | Reproduced, and open; see below. |
 | A registration refuses an update that is not accepted yet | Reproduced. Fixed for `submit_update`, and otherwise open; see below. |
+| Before the first placement, the selection of wide chunks assumes unlimited budgets | True by reading, and now harmless: workers [stage such an update alone](bug-wide-update-size.md). Narrow chunks would cost a first round its precision. |
+| The upload stagger ignores wide chunks | Reproduced and fixed: `test_upload_stagger_counts_wide_chunks`. |
+| A second client's retry compares its draft's scale, not the stored one, and does not mask again | Reproduced and fixed: `test_retry_of_a_stored_update_masks_again_after_a_registration`. |
+| The history checker permitted any power of two as a weight after one hold | Fixed. It needs two holds, a last count that still dominates, and the power of two that the others' weights give. |
 
 ## A wrong mask
 
@@ -34,5 +38,5 @@ cannot have a sum of its own. Only the site can mask again, and `Client.submit_u
 A masked fault run timed out: the 17th site's update had the new scale, and waited for a round that was paused. `submit_update` now takes that round's scale. The total
 weight may then exceed the capacity. Up to three times the capacity, a sum is right or fails the range check, and cannot wrap into the range; the leader offers the old scale only
 within that bound, and workers hold a block beyond it. A hold needs both more real weight than the capacity and a mean above a third of its bound.
-`start_update` keeps waiting, because an update with the old scale is refused once the round closes, and a delay costs less than that.
+An update with the old scale is refused once the round closes, so it has a [fallback](bug-paused-round-scale.md). `start_update` keeps waiting, and is encoded once.
 The test is `test_paused_round_accepts_updates_after_a_registration`.

@@ -15,7 +15,10 @@ from blockfed.codec.masked import (
     unmask_sum,
 )
 from blockfed.model.capacity import MAX_SITE_COUNT
-from blockfed.model.config import EncodingSettings
+from blockfed.model.config import EncodingSettings, SecureAggregationConfig
+from blockfed.model.schema import TensorKind
+from blockfed.server.worker.aggregators import MaskedAggregator
+from tests.coordinator.test_wide_chunks import build_layout
 
 CHUNK_INDEX = 7
 SEEDS = [index.to_bytes(32) for index in range(400)]
@@ -165,3 +168,16 @@ def test_sum_beyond_its_capacity_is_right_or_invalid(value):
         assert result is None
     else:
         np.testing.assert_allclose(result, 100 * value, rtol=1e-6)
+
+
+@pytest.mark.parametrize(("weight_ratio", "is_valid"), [(2.9, True), (4, False)])
+def test_worker_holds_a_sum_whose_weight_can_wrap_it_into_the_range(weight_ratio, is_valid):
+    chunk = next(c for c in build_layout().chunks if c.kind is TensorKind.PARAMETER)
+    aggregator = MaskedAggregator(SecureAggregationConfig(enabled=True), None, 0)
+    words, capacity = np.zeros(chunk.value_count, np.float32), 1024
+
+    result = aggregator._decode_sum(
+        chunk, words, weight_ratio * capacity, kernels.view_bytes(words), compute_scale(1, capacity)
+    )
+
+    assert (result is not None) == is_valid

@@ -1,7 +1,9 @@
 """Masked rounds on real processes, with real clients."""
 
 import asyncio
+import dataclasses
 import secrets
+import threading
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from unittest import mock
 
@@ -9,6 +11,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
+from blockfed.client.fetch import fetch_profile
 from blockfed.codec.masked import FRACTIONS_PER_UNIT, compute_scale, mask_values
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
@@ -16,10 +19,13 @@ from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import GET_MASKING_PARAMETERS
+from blockfed.protocol.sites import GET_MASKING_PARAMETERS, SUBMIT_UPDATE
 from blockfed.security.envelopes import build_envelope, read_signing_key
-from blockfed.site import masking
+from blockfed.site import diagnosis, masking
+from blockfed.site.delivery import UpdateDelivery
+from blockfed.site.upload import UpdateSender
 from blockfed.testing import LocalCluster
+from blockfed.transport.leader import LeaderClient
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise, assert_is_mean, write_inputs
 
 MAX_DELTA = 0.25
@@ -255,6 +261,115 @@ def test_paused_round_accepts_updates_after_a_registration(unshared_federation, 
     assert masked.close_round() == [None, None]
     assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in range(3)])
     submission.wait_until_accepted(TIMEOUT)
+
+
+@contextmanager
+def resume_update(directory):
+    """Yield a new client and its submission, which is not sent before it is listed."""
+    is_listed = threading.Event()
+
+    async def wait_until_listed(*_):
+        await asyncio.to_thread(is_listed.wait, TIMEOUT)
+
+    with (
+        mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_listed),
+        Client(directory) as client,
+    ):
+        submissions = client.pending_submissions
+        is_listed.set()
+        yield client, *submissions
+
+
+@pytest.mark.parametrize("is_counted_in_pause", [False, True])
+def test_update_with_the_scale_of_a_paused_round_counts_once_after_its_process_ends(
+    unshared_federation, is_counted_in_pause
+):
+    masked, directory = unshared_federation, unshared_federation.directories[3]
+    base = masked.fetch_version()
+    masked.cluster.operator.pause_rounds(TIMEOUT)
+    masked.submit_update(0)
+    register_site(masked, 2 * masked.parameters.weight_limit)
+    with mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError("no link")):
+        with pytest.raises(OSError, match="no link"):
+            masked.submit_update(3)
+        masked.clients[3].close(persist=False)
+    if not is_counted_in_pause:
+        masked.close_round()
+        masked.submit_update(0, tensors=add_noise(base, 0))
+
+    with resume_update(directory) as (client, submission):
+        submission.wait_until_accepted(TIMEOUT)
+        retry = client.submit_update(
+            client.reopen_version(base.id), add_noise(base, 3), dict.fromkeys(BLOCKS, 100)
+        )
+        masked.submit_update(1)
+
+        assert masked.close_round() == [None, None]
+        assert retry.wait(TIMEOUT) == submission.wait(TIMEOUT)
+    tensor_sets = [add_noise(base, index) for index in (0, 1, 3)]
+    assert_is_mean(masked.fetch_version(), "fusion.weight", tensor_sets)
+    assert not [*directory.glob("outbox/*.json"), *directory.glob("fallback-outbox/[!.]*")]
+
+
+def store_unsent_update(directory, *arguments):
+    with (
+        mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError),
+        Client(directory) as client,
+    ):
+        submission = client.start_update(*arguments, timeout=TIMEOUT)
+        client.close(persist=False)
+    return submission
+
+
+def test_retry_of_a_stored_update_masks_again_after_a_registration(unshared_federation):
+    masked, directory = unshared_federation, unshared_federation.directories[0]
+    base, counts = masked.fetch_version(), dict.fromkeys(BLOCKS, 100)
+    first = store_unsent_update(directory, base, add_noise(base, 0), counts)
+    register_site(masked, 2 * masked.parameters.weight_limit)
+
+    assert masked.submit_update(0).update_id != first.update_id
+
+
+def test_wide_update_is_refused_and_removed_below_feature_level_3(unshared_federation, monkeypatch):
+    masked, declarations, call = unshared_federation, [], LeaderClient.call
+
+    async def call_older_leader(leader, endpoint, request, *arguments):
+        if endpoint is SUBMIT_UPDATE:
+            declarations.append(request.declaration)
+        return await call(leader, endpoint, request, *arguments)
+
+    async def fetch_older_profile(leader):
+        return dataclasses.replace(await fetch_profile(leader), feature_level=2)
+
+    base, directory = masked.fetch_version(), masked.directories[0]
+    store_unsent_update(directory, base, add_noise(base, 77), {"fusion": 100})
+    monkeypatch.setattr(LeaderClient, "call", call_older_leader)
+    monkeypatch.setattr("blockfed.site.site.fetch_profile", fetch_older_profile)
+
+    with (
+        resume_update(directory) as (_, submission),
+        pytest.raises(UpdateRefusedError, match="level 3"),
+    ):
+        submission.wait_until_accepted(TIMEOUT)
+
+    assert {declaration.wide_chunks for declaration in declarations} == {""}
+    assert not list(directory.glob("outbox/*.json"))
+
+
+def test_site_check_counts_wide_chunks(masked, monkeypatch):
+    sizes, assess_link = [], diagnosis.assess_link
+
+    def record_size(requirements, *rates):
+        sizes.append(requirements.upload_bytes)
+        return assess_link(requirements, *rates)
+
+    monkeypatch.setattr(diagnosis, "assess_link", record_size)
+    layout = masked.raw_site.layout
+
+    asyncio.run(diagnosis.Diagnosis(masked.directories[0]).run_checks())
+
+    blocks = layout.get_permitted_blocks(["xray"])
+    assert sizes == [2 * layout.compute_transfer_size(blocks, Encoding.MASKED)]
 
 
 def test_submit_update_masks_again_after_a_registration(unshared_federation, monkeypatch):

@@ -122,3 +122,20 @@ def test_round_bytes_include_the_sites_that_enroll_later():
     site_counts["report"] = 400
 
     assert admission.round_bytes == 400 * first_bytes
+
+
+@pytest.mark.parametrize(
+    ("memory_count", "disk_count", "expected_count"), [(4, 0, 2), (1, 0, 1), (0.5, 1, 1)]
+)
+def test_wide_upload_reserves_twice_its_size_or_all_budgets(
+    memory_count, disk_count, expected_count
+):
+    uploads = [build_upload(f"site-{index}", "report", None) for index in range(5)]
+    for upload in uploads:
+        upload.declaration = upload.declaration.replace(
+            encoding=Encoding.MASKED, wide_chunks="f" * 256
+        )
+
+    selected = build_admission(memory_count, disk_count).select_uploads(uploads, 0, 600, [])
+
+    assert len(selected) == expected_count

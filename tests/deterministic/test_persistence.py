@@ -1,12 +1,13 @@
 """An accepted update counts after its site has exited, whatever voids the round."""
 
 import asyncio
+import dataclasses
 import itertools
 import math
 
 import pytest
 
-from blockfed.protocol import control, membership, persistence, sites, workers
+from blockfed.protocol import control, membership, persistence, rounds, sites, workers
 from blockfed.server.coordinator import persisted, service
 from blockfed.server.coordinator.api import persistence as handler
 from blockfed.server.coordinator.api import versions
@@ -409,5 +410,51 @@ def test_retry_with_another_mask_is_not_persisted_under_the_first_envelope():
             plans.append(task.result().plan)
 
         assert plans[-1].grant.declaration.envelope.encrypted_seed == "0" * 160
+
+    run_until_checked(scenario, is_masked=True)
+
+
+def test_wide_updates_count_after_a_restart_with_budgets_for_a_narrow_one():
+    async def scenario(simulation):
+        number, cluster = await accept_all_sites(simulation), simulation.cluster
+        await exit_sites(simulation)
+
+        size = cluster.federation.layout.size
+        cluster.config = dataclasses.replace(
+            cluster.config, staging_memory_bytes=size // 2, staging_disk_bytes=size // 2
+        )
+        await kill_workers(simulation)
+        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
+
+        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
+
+    run_until_checked(scenario, is_masked=True, worker_count=1)
+
+
+def test_copies_of_wide_updates_replace_the_original_files():
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster.workers
+        await exit_sites(simulation)
+
+        for node in nodes:
+            simulation.injector.crash_node(node, 1, image={})
+            await asyncio.sleep(30)
+        await kill_workers(simulation)
+        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
+
+        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
+
+    run_until_checked(scenario, is_masked=True)
+
+
+def test_upload_stagger_counts_wide_chunks():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        assignment = get_context(simulation).assignment
+
+        status = await connect_operator(simulation).call(rounds.GET_ROUND, rounds.RoundRequest())
+
+        size = status.ingest_seconds * assignment.balancer.ingest_bytes_per_second
+        assert size == pytest.approx(2 * assignment.admission.round_bytes)
 
     run_until_checked(scenario, is_masked=True)

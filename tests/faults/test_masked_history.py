@@ -157,23 +157,41 @@ def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts,
     assert {violation.promise for violation in violations} == promises
 
 
+DOMINATED = [100, 10, 10]
+
+
 @pytest.mark.parametrize(
-    ("held_count", "weight", "promises"),
-    [(100, 64, set()), (100, 60, {"P3"}), (100, 16, {"P3"}), (10, 64, {"P3", "P4"})],
+    ("held_counts", "later_counts", "weight", "promises"),
+    [
+        pytest.param([DOMINATED] * 2, [], 64, set(), id="limit"),
+        pytest.param([DOMINATED] * 2, [], 60, {"P3"}, id="no_power_of_two"),
+        pytest.param([DOMINATED] * 2, [], 32, {"P3"}, id="lower_power_of_two"),
+        pytest.param([DOMINATED] * 2, [], 16, {"P3"}, id="below_the_policy"),
+        pytest.param([DOMINATED], [], 64, {"P3"}, id="one_hold"),
+        pytest.param([[10, 10, 10]] * 2, [], 64, {"P3", "P4"}, id="never_dominant"),
+        pytest.param([DOMINATED] * 2, [7, 7, 7], 64, set(), id="absent_and_dominant"),
+        pytest.param([DOMINATED] * 2, [9, 9, 9], 64, {"P3"}, id="absent_and_not_dominant"),
+    ],
 )
-def test_only_a_site_that_has_held_a_block_may_have_a_limit(held_count, weight, promises):
+def test_only_a_site_that_keeps_dominating_may_have_a_limit(
+    held_counts, later_counts, weight, promises
+):
     server = ModelServer()
 
-    def submit_updates(counts):
+    def submit_updates(counts, first_index=0):
         fields = {"sequence": len(server.events), "base_version": server.latest}
         return [
             server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
-            for i, n in enumerate(counts)
+            for i, n in enumerate(counts, first_index)
         ]
 
-    server.commit_version(submit_updates([held_count, 10, 10]), lambda *_: [])
-    first, *others = submit_updates([100, 10, 10])
+    for counts in held_counts:
+        server.commit_version(submit_updates(counts), lambda *_: [])
+    if later_counts:
+        server.commit_version(submit_updates(later_counts, 1))
+    first, *others = submit_updates(DOMINATED)
     server.commit_version([first.replace(example_counts={"trunk": weight}), *others])
+    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
 
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 

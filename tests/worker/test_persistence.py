@@ -162,6 +162,7 @@ def test_stream_may_end_while_its_obsolete_files_are_removed(persisted, frame, t
     async def end_stream_during_scan():
         stream = persisted.write_frames(PERSISTED_ID, generate_frames(), encrypt=False)
         await anext(stream)
+        persisted._has_files = False  # as if the listing had preceded the file's creation
         scan = asyncio.create_task(persisted.scan_files(lambda _: True))
         await asyncio.to_thread(is_removing.wait, 60)
         await anext(stream, None)
@@ -172,4 +173,4 @@ def test_stream_may_end_while_its_obsolete_files_are_removed(persisted, frame, t
     asyncio.run(end_stream_during_scan())
 
     assert is_removing.is_set()
-    assert not list(tmp_path.iterdir())
+    assert len(list(tmp_path.iterdir())) == 1  # of the second stream

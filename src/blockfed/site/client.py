@@ -259,7 +259,7 @@ class Client(VersionReader):
                 if (
                     may_mask_again
                     and error.reason is RefusalReason.INVALID_ENVELOPE
-                    and await self._site.has_outdated_scales(update.declaration)
+                    and await self._site.has_outdated_scales(update.entry.declaration)
                 ):
                     return await submit_and_wait(may_mask_again=False)
                 raise

@@ -18,18 +18,19 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.layout import Layout
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
-from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
+from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     SUBMIT_UPDATE,
     Outcome,
+    Refusal,
     SubmitRequest,
     Telemetry,
 )
 from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.egress import EgressGuard
 from blockfed.site.egress_log import EgressLogError
-from blockfed.site.masked_update_ids import release_update_id
+from blockfed.site.masked_update_ids import release_update_id, replace_update_id
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
 from blockfed.site.persistence import UpdatePersister
 from blockfed.site.pinned_profile import SchemaChangeError
@@ -45,6 +46,10 @@ from blockfed.transport.leader import Backoff, LeaderClient
 
 RESEND_TIMEOUT_SECONDS = 5
 MAX_RETRY_SECONDS = 2
+WIDE_UPDATE_FAULT = Refusal(
+    reason=RefusalReason.INVALID_ENVELOPE,
+    detail="the update has wide_chunks, but the servers are below feature level 3; submit it again",
+)
 
 logger = logging.getLogger(__name__)
 
@@ -142,7 +147,7 @@ class UpdateDelivery:
         update = self.pending_updates[update_id] = PendingUpdate(entry, is_resumed=storing is None)
 
         def finish_update(task: asyncio.Task[Outcome]) -> None:
-            del self.pending_updates[update_id]
+            del self.pending_updates[update.declaration.update_id]
             update.accepted_or_done.set()
             if storing is None or storing.done():  # a `Submission` must not keep disk space
                 update.entry.replace_file(None)
@@ -164,6 +169,7 @@ class UpdateDelivery:
             return True
         accepted, authorize = update.accepted_or_done, partial(self._authorize_update, update)
         persister = UpdatePersister(self._leader, authorize, update.entry, accepted)
+        update_id = update.declaration.update_id
         async with contextlib.AsyncExitStack() as stack:
             # A second connection from each of thousands of exiting sites would overload the leader.
             if update.sender and self._leader.poll_seconds > POLL_SECONDS:
@@ -172,7 +178,7 @@ class UpdateDelivery:
                 return update.task.done()
         with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
             await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
-        return True
+        return update.declaration.update_id == update_id or await self._persist_update(update)
 
     async def _authorize_update(self, update: PendingUpdate) -> Profile:
         profile, entry = await self._get_profile(), update.entry
@@ -261,14 +267,24 @@ class UpdateDelivery:
             feature_level = 0
             try:
                 feature_level = (profile := await self._authorize_update(update)).feature_level
-                if update.entry.matches_layout(profile.layout):
+                if update.entry.declaration.wide_chunks and feature_level < 3:
+                    # The profile may precede an upgrade, or a restore may have undone one.
+                    if (await self._refresh_profile()).feature_level >= 3:
+                        continue
+                    if outcome := await self._query_outcome(update, WIDE_UPDATE_FAULT):
+                        return outcome
+                elif update.entry.matches_layout(profile.layout):
                     update.wait_cause = None
                     return await self._attempt_update(
                         update, profile.layout, report_progress, wait_until_stored, duty_cycle
                     )
-                if outcome := await self._query_outcome(update):
+                elif outcome := await self._query_outcome(update):
                     return outcome
                 await self._refresh_profile()
+            except UpdateRefusedError as error:
+                is_envelope_refusal = error.reason is RefusalReason.INVALID_ENVELOPE
+                if not (is_envelope_refusal and await self._adopt_fallback(update)):
+                    raise
             except RequestError as error:
                 is_invalid = error.code is ErrorCode.BAD_REQUEST
                 if not is_invalid or (await self._refresh_profile()).feature_level >= feature_level:
@@ -291,9 +307,29 @@ class UpdateDelivery:
                 update.entry = entry or update.entry
             await backoff.sleep()
 
-    async def _query_outcome(self, update: PendingUpdate) -> Outcome | None:
-        """Let the leader judge an update whose blocks the profile lacks, as after a restore."""
-        request = SubmitRequest(declaration=update.entry.declaration)
+    async def _adopt_fallback(self, update: PendingUpdate) -> bool:
+        """Replace a refused update with its second masking. Returns False if it has none."""
+        old_entry, old_id = update.entry, update.declaration.update_id
+        if (entry := await asyncio.to_thread(self._outbox.promote_fallback, old_entry)) is None:
+            return False
+        new_id = entry.declaration.update_id
+        await asyncio.to_thread(replace_update_id, self._directory, old_id, new_id)
+        if new_id in self.pending_updates:  # an earlier process promoted it, and then crashed
+            return False
+        self.pending_updates[new_id] = self.pending_updates.pop(old_id)
+        update.entry, update.declaration, update.sender = entry, entry.declaration, None
+        await asyncio.to_thread(self._outbox.remove_entry, old_entry)
+        logger.info("update %s missed its round, and is sent as %s", old_id, new_id)
+        return True
+
+    async def _query_outcome(
+        self, update: PendingUpdate, fault: Refusal | None = None
+    ) -> Outcome | None:
+        """Let the leader judge an update that it cannot receive, as after a restore."""
+        declaration = update.entry.declaration
+        if fault:
+            declaration = declaration.replace(wide_chunks="")
+        request = SubmitRequest(declaration=declaration, fault=fault)
         status = await self._leader.call(SUBMIT_UPDATE, request)
         if status.refusal:
             raise UpdateRefusedError(status.refusal.reason, status.refusal.detail)

@@ -17,6 +17,7 @@ from blockfed.model.record import Record
 from blockfed.model.schema import format_names
 from blockfed.protocol import membership
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.membership import RoundRequirements
 from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.site.directory_check import check_site_directory
@@ -199,7 +200,8 @@ class Diagnosis:
             self._add_finding("workers", "none is running", "Tell the operator.")
         await self._check_nodes("workers", requirements.workers)
         with self._record_failure("masking"):
-            await self._check_masking(leader)
+            upload_bytes = requirements.upload_bytes + await self._check_masking(leader)
+            requirements = requirements.replace(upload_bytes=upload_bytes)
         with self._record_failure("link"):
             seconds = select_probe_seconds(self._network.pool.path.scale_handshake_seconds(0.5))
             upload_rate = await _measure_rate(partial(self._send_probe, replicas[0]), seconds)
@@ -208,9 +210,10 @@ class Diagnosis:
             download_rate = await _measure_rate(partial(self._read_probe, replicas[0]), seconds)
             self._findings.append(assess_link(requirements, upload_rate, download_rate))
 
-    async def _check_masking(self, leader: LeaderClient) -> None:
+    async def _check_masking(self, leader: LeaderClient) -> int:
+        """Return the bytes that wide chunks now add to an update of all permitted blocks."""
         if any(finding.subject == "policy" for finding in self._findings):
-            return
+            return 0
         try:
             async with asyncio.timeout(4 * REQUEST_TIMEOUT_SECONDS):  # a schema can be large
                 profile = await fetch_profile(leader)
@@ -225,6 +228,9 @@ class Diagnosis:
             raise CheckError(problem, "Tell the operator.") from None
         except (ConfigurationError, PolicyError) as error:
             raise CheckError(str(error), "Until then, no update is sent.") from None
+        layout, wide_chunks = profile.layout, parameters.wide_chunks if parameters else ""
+        chunks = layout.get_trainable_chunks(layout.get_permitted_blocks(profile.modalities))
+        return sum(chunk.size for chunk in chunks if contains_chunk(wide_chunks, chunk.index))
 
     async def _send_probe(self, address: Address, deadline: float) -> int:
         payload, frame_count = memoryview(bytes(membership.PROBE_FRAME_BYTES)), 0

@@ -40,6 +40,14 @@ def release_update_id(site_directory: Path, update_id: str) -> None:
         write_record(path, _UpdateIds(by_content_id=ids))
 
 
+def replace_update_id(site_directory: Path, old_id: str, new_id: str) -> None:
+    """Make a retry of the content of `old_id` a retry of `new_id`."""
+    path = site_directory / FILE_NAME
+    with hold_file_lock(path.with_suffix(".lock")):
+        ids = {key: new_id if other == old_id else other for key, other in _read_ids(path).items()}
+        write_record(path, _UpdateIds(by_content_id=ids))
+
+
 def _read_ids(path: Path) -> dict[str, str]:
     try:
         return read_record(path, _UpdateIds).by_content_id if path.exists() else {}

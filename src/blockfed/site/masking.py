@@ -282,21 +282,21 @@ async def fetch_masking_parameters(
     return await leader.call(GET_MASKING_PARAMETERS, Empty()) if profile.is_masked else None
 
 
-def select_capacity(parameters: MaskingParameters, may_mask_again: bool) -> MaskingParameters:
-    """Take the open round's capacity only if the caller can mask again after missing that round."""
-    capacity = parameters.weight_capacity
+def select_capacity(
+    parameters: MaskingParameters, may_mask_again: bool
+) -> tuple[MaskingParameters, MaskingParameters | None]:
+    """Return the update's parameters, and a fallback's if only the open round accepts the first."""
+    current = parameters.replace(round_capacity=None, may_use_round_capacity=False)
     if parameters.round_capacity and parameters.may_use_round_capacity and may_mask_again:
-        capacity = parameters.round_capacity
-    elif parameters.round_capacity:
+        return current.replace(weight_capacity=parameters.round_capacity), current
+    if parameters.round_capacity:
         logger.warning(
             "the update waits for the next round: the mask service's roster has changed "
             "weight_capacity from %g to %g, and a round has only one",
             parameters.round_capacity,
-            capacity,
+            parameters.weight_capacity,
         )
-    return parameters.replace(
-        weight_capacity=capacity, round_capacity=None, may_use_round_capacity=False
-    )
+    return current, None
 
 
 def check_masking_mode(site_directory: Path, profile: Profile) -> None:

@@ -52,9 +52,11 @@ from blockfed.storage.files import (
     hold_file_lock,
     sync_directory,
     sync_in_background,
+    write_file_durably,
 )
 
 DRAFT_SUFFIX = ".draft"
+FALLBACK_DIRECTORY_NAME = "fallback-outbox"
 LOCK_FILE_NAME = ".lock"
 MIN_BACKGROUND_SYNC_BYTES = 64 << 20
 ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
@@ -136,6 +138,32 @@ class Outbox:
 
     def __init__(self, directory: Path) -> None:
         self._directory = create_directory(directory)
+        self._fallback_directory = directory.with_name(FALLBACK_DIRECTORY_NAME)
+
+    def open_fallbacks(self) -> "Outbox":
+        """Return the outbox of second maskings, each stored under the ID of the first one."""
+        return Outbox(self._fallback_directory)
+
+    def promote_fallback(self, entry: OutboxEntry) -> OutboxEntry | None:
+        """Store and return the fallback of `entry`, if it has one. Repeatable after a crash."""
+        update_id = derive_fallback_id(entry.declaration.update_id)
+        source = self._fallback_directory / self._get_path(entry).name
+        target = self._directory / f"{update_id}.json"
+        with hold_file_lock(self._directory / LOCK_FILE_NAME):
+            if source.with_suffix(".chunks").exists():
+                with contextlib.suppress(FileNotFoundError, ConfigurationError):
+                    record = _read_record(source)
+                    record = record.replace(
+                        declaration=record.declaration.replace(update_id=update_id)
+                    )
+                    record = record.replace(digest=_compute_record_digest(record.encode()))
+                    write_file_durably(target, record.encode())
+                    source.with_suffix(".chunks").replace(target.with_suffix(".chunks"))
+                    sync_directory(self._directory)
+            try:
+                return _open_entry(target)
+            except (FileNotFoundError, ConfigurationError):
+                return None
 
     def encode_update(
         self,
@@ -279,11 +307,18 @@ class Outbox:
                     and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS
                 ):
                     path.unlink()
+        for path in self._fallback_directory.glob("[!.]*"):
+            with contextlib.suppress(FileNotFoundError):
+                is_orphan = not (self._directory / f"{path.stem}.json").exists()
+                if is_orphan and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS:
+                    path.unlink()
         return sorted(entries, key=lambda entry: entry.declaration.base.number)
 
     def remove_entry(self, entry: OutboxEntry, *, is_corrupt: bool = False) -> None:
         """Delete `entry`, whose chunks can no longer be read. A corrupt file is not reused."""
         _delete_entry(self._get_path(entry))
+        for path in self._fallback_directory.glob(f"{entry.declaration.update_id}.*"):
+            path.unlink(missing_ok=True)
         if is_corrupt:
             (self._directory / SPARE_FILE_NAME).unlink(missing_ok=True)
         unlock_file(entry.file)
@@ -315,6 +350,11 @@ class Outbox:
 
     def _get_path(self, entry: OutboxEntry) -> Path:
         return self._directory / f"{entry.declaration.update_id}.json"
+
+
+def derive_fallback_id(update_id: str) -> str:
+    """A refusal of `update_id` is final, so its fallback is sent under another ID."""
+    return compute_digest(f"fallback {update_id}".encode())[:32]
 
 
 def _open_entry(path: Path) -> OutboxEntry:

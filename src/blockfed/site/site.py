@@ -35,7 +35,7 @@ from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.masking import fetch_masking_parameters, select_capacity
 from blockfed.site.missing_base import create_base_error
-from blockfed.site.outbox import Outbox, OutboxEntry
+from blockfed.site.outbox import Outbox, OutboxEntry, derive_fallback_id
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.policy import PolicyError, read_policy, write_default_policy
 from blockfed.site.precision import PrecisionSelector, list_precisions
@@ -219,13 +219,18 @@ class Site:
             trained_counts,
         )
         masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
-        masking = masking and select_capacity(masking, may_mask_again)
+        masking, fallback = select_capacity(masking, may_mask_again) if masking else (None, None)
 
-        def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
-            return builder.encode_update(self._outbox, base, precision, masking)
-
-        async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
+        async def write_draft(
+            precision: Encoding,
+            outbox: Outbox = self._outbox,
+            parameters: MaskingParameters | None = masking,
+        ) -> tuple[OutboxEntry, Path]:
             nonlocal base
+
+            def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
+                return builder.encode_update(outbox, base, precision, parameters)
+
             try:
                 encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
             except CorruptBaseError as error:
@@ -236,6 +241,14 @@ class Site:
                 refusal = await self._report_fault(entry.declaration, fault)
                 raise UpdateRefusedError(refusal.reason, refusal.detail)
             return entry, temporary_path
+
+        if fallback:  # first, because the next client recovers the other draft after a crash
+            fallbacks = await asyncio.to_thread(self._outbox.open_fallbacks)
+            draft = await write_draft(Encoding.MASKED, fallbacks, fallback)
+            await asyncio.to_thread(fallbacks.store_entry, *draft)
+            if self._ledger:
+                fallback_id = derive_fallback_id(draft[0].declaration.update_id)
+                await asyncio.to_thread(self._ledger.record_update, fallback_id)
 
         # Only the encoded update shows what compression and unchanged tensors save.
         precisions = [Encoding.MASKED] if masking else list_precisions(profile)

@@ -192,7 +192,8 @@ class Admission:
             for encoding in (upload.declaration.encoding or schema_encoding, schema_encoding)
         )
         fraction_size = self._compute_fraction_size(upload.declaration)
-        size += fraction_size
+        # The budgets may have shrunk since the masking. Workers exceed them for a sole wide upload.
+        size = (size + fraction_size).clip(max=size.clip(self._memory_budget + self._disk_budget))
         exceeds_memory = bool((size > self._memory_budget).any())
         rate = upload.bytes_per_second  # in the schema's encoding
         seconds = int(schema_size.sum()) / rate if rate else 0

@@ -20,7 +20,7 @@ from blockfed.protocol.masks import (
     contains_chunk,
 )
 from blockfed.protocol.rpc import Address, Empty
-from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.protocol.sites import Declaration, Refusal, build_refusal
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.envelopes import find_capacity_faults
 from blockfed.server.coordinator.seal import SealedRound
@@ -59,6 +59,19 @@ async def find_envelope_faults(
     return {
         site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault) for site, fault in faults.items()
     }
+
+
+async def find_capacity_fault(
+    context: LeaderContext, site: str, declaration: Declaration
+) -> Refusal | None:
+    """Return a refusal if neither the open round nor the next one has the update's capacity."""
+    envelope = declaration.envelope
+    if context.masks and envelope and context.state_store.round.has_other_scales(declaration):
+        with contextlib.suppress(RequestError):  # the update keeps waiting
+            capacity = (await context.masks.fetch_limits()).weight_capacity
+            if faults := find_capacity_faults({site: envelope.header.weight_capacity}, capacity):
+                return build_refusal(RefusalReason.INVALID_ENVELOPE, faults[site])
+    return None
 
 
 async def _find_withholding_sites(

@@ -1,10 +1,13 @@
 """What the leader derives from the previous round for the sites that mask an update."""
 
 import math
+from collections import Counter
 
 from blockfed.codec.masked import compute_scale
 from blockfed.model.config import SecureAggregationConfig
 from blockfed.protocol.masks import MaskLimits, encode_chunk_set
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.wide_chunks import WIDE_FEATURE_LEVEL, select_wide_chunks
 from blockfed.server.coordinator.withholding import compute_weight_limits
@@ -15,28 +18,55 @@ class MaskingHints:
 
     def __init__(self, state_store: StateStore) -> None:
         self.wide_chunks = ""  # as last announced
+        self._fraction_bytes: Counter[str] = Counter()  # that `wide_chunks` adds, by block
         self._state_store = state_store
         self._wide_inputs: object = None
         self._weight_limits: dict[str, dict[str, float]] = {}  # by site and block
+        self._example_counts: dict[str, dict[str, int]] = {}  # the latest, by site and block
+        self._counted_round_number = -1
 
-    def refresh_weight_limits(self, site: str, limits: MaskLimits) -> dict[str, float]:
-        ledger, old_limits = (
-            self._state_store.round.parent.ledger,
-            self._weight_limits.get(site, {}),
+    def refresh_weight_limits(self, site: SiteRecord, limits: MaskLimits) -> dict[str, float]:
+        open_round, name = self._state_store.round, site.name
+        ledger = open_round.parent.ledger
+        # A site may be absent from the ledger that precedes its own request.
+        if self._counted_round_number != open_round.number:
+            self._counted_round_number = open_round.number
+            for update in ledger.updates:
+                self._example_counts.setdefault(update.site, {}).update(update.example_counts)
+        # Without staleness: a site applies that of its masking, which no ledger has.
+        counts = self._example_counts.get(name, {})
+        full_weights = {block: count * site.weight_multiplier for block, count in counts.items()}
+        self._weight_limits[name] = compute_weight_limits(
+            ledger, limits, name, self._weight_limits.get(name, {}), full_weights
         )
-        self._weight_limits[site] = compute_weight_limits(ledger, limits, site, old_limits)
-        return self._weight_limits[site]
+        return self._weight_limits[name]
+
+    def compute_round_fraction_bytes(self) -> int:
+        """Return the bytes that `wide_chunks` adds to one update of every site."""
+        site_counts = self._state_store.site_counts
+        return sum(site_counts[block] * size for block, size in self._fraction_bytes.items())
 
     def refresh_wide_chunks(self, config: SecureAggregationConfig, capacity: float) -> str:
         open_round, placement = self._state_store.round, self._state_store.placement
         if self._state_store.state.feature_level < WIDE_FEATURE_LEVEL:
             return ""
         workers = placement.workers if placement else ()
-        budget = min((w.memory_bytes + w.disk_bytes for w in workers), default=math.inf)
+        chunk_bytes = open_round.layout.schema.chunk_bytes
+        budget = min((_compute_usable_bytes(w, chunk_bytes) for w in workers), default=math.inf)
         if (inputs := (open_round.number, capacity, budget)) != self._wide_inputs:
             layout, scale = open_round.layout, compute_scale(config.max_delta, capacity)
             # Any one worker must still be able to stage a whole update.
             max_bytes = budget - sum(c.size for c in layout.get_trainable_chunks(layout.blocks))
             indexes = select_wide_chunks(layout, open_round.parent.ledger, scale, max_bytes)
             self._wide_inputs, self.wide_chunks = inputs, encode_chunk_set(indexes)
+            self._fraction_bytes = Counter()
+            for index in indexes:
+                self._fraction_bytes[layout.chunks[index].block] += layout.chunks[index].size
         return self.wide_chunks
+
+
+def _compute_usable_bytes(worker: WorkerInfo, chunk_bytes: int) -> int:
+    """A chunk is never split between the budgets, so up to one wide chunk of memory stays free."""
+    return max(
+        worker.memory_bytes, worker.disk_bytes + max(worker.memory_bytes - 2 * chunk_bytes, 0)
+    )

@@ -27,12 +27,16 @@ def list_withheld_blocks(ledger: Ledger) -> list[str]:
 
 
 def compute_weight_limits(
-    ledger: Ledger, limits: MaskLimits, site: str, old_limits: Mapping[str, float]
+    ledger: Ledger,
+    limits: MaskLimits,
+    site: str,
+    old_limits: Mapping[str, float],
+    full_weights: Mapping[str, float],
 ) -> dict[str, float]:
     """Return, by block, a weight with which `site` does not dominate the others in `ledger`.
 
-    A limit starts after repeated holds, and lasts while the site's full weight would dominate. It
-    is a power of two, which conceals the other sites' counts.
+    A limit starts after repeated holds, and lasts while the site's entry in `full_weights` would
+    dominate. It is a power of two, which conceals the other sites' counts.
     """
     own, share = ledger.updates_by_site.get(site), limits.max_weight_share
     blocks = list_withheld_blocks(ledger) if own else []
@@ -51,12 +55,9 @@ def compute_weight_limits(
                 weight_limits[block] = old_limits[block]
             continue
         max_weight = math.fsum(others) * share / (1 - share)
-        if own and block in own.weights:
-            full_weight = own.example_counts[block] * own.weight_factor
-            is_dominant = min(full_weight, limits.weight_limits.get(site, 0)) > max_weight
-        else:
-            is_dominant = block in old_limits
-        if is_dominant:
+        full_weight = min(full_weights.get(block, 0), limits.weight_limits.get(site, 0))
+        applied_weight = own.weights.get(block, 0) if own else 0
+        if full_weight > max_weight and (block in old_limits or applied_weight > max_weight):
             weight_limits[block] = 2.0 ** math.floor(math.log2(WEIGHT_MARGIN * max_weight))
     return weight_limits
 

@@ -271,8 +271,19 @@ class Staging:
             self.memory_bytes += sign * staged.size
             self._foreign_bytes += sign * staged.size * staged.is_foreign
 
+    def _may_exceed_budget(self, upload: StagedUpload) -> bool:
+        """The budgets need to hold only a narrow update, and no server can narrow a wide one."""
+        return bool(upload.grant.declaration.wide_chunks) and not any(
+            other.spilling_indexes
+            or any(not c.is_foreign and c.size for c in other.chunks.values())
+            for other in self.uploads.values()
+            if other is not upload
+        )
+
     async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
-        if self.disk_bytes + len(payload) > self._disk_budget:
+        if self.disk_bytes + len(payload) > self._disk_budget and not self._may_exceed_budget(
+            upload
+        ):
             raise RequestError(ErrorCode.STORAGE_FULL, "the staging budgets are exhausted")
         self.disk_bytes += len(payload)
         self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)

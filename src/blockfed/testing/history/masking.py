@@ -1,40 +1,121 @@
 """What secure aggregation permits beyond plaintext rounds: other weights, and further holds."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from blockfed.site.policy import ALLOWED_STALENESS
 from blockfed.testing.history.events import Fault, Resume, SealedLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE
 
+LIMIT_MARGIN = 7 / 8  # of the largest weight that does not dominate
+MASK_MIN_CONTRIBUTORS = 3  # the mask service's default
 MIN_LOST_WORKER_COUNT = 2  # an owner and its backup
 SITE_PAUSE_FAULT = "pause_sites"  # keeps an open client from resending
 
 
 def list_weights(history: History, number: int, block: str, update: Submit) -> list[float]:
-    """Return the permitted weights. A site that has held `block` may have been given a limit."""
+    """Return the permitted weights. A site that keeps holding `block` may have a limit."""
     weights = _list_full_weights(history, number, block, update)
-    if weights and any(
-        key.site == update.actor
-        and block in outcome.held_blocks
-        and (held_number := outcome.version_number or number) < number
-        and may_dominate_block(history, held_number, block, key, is_member_counted=True)
+    if not weights or (start := _find_limit_start(history, block, update.actor)) is None:
+        return weights
+    minimum = _compute_min_weight(block, update)
+    return weights + [
+        max(limit, minimum)
+        for latest in _list_latest_numbers(history, number, update)
+        for limit in _list_limits(history, block, update, range(start, latest + 1))
+        if limit < max(weights)
+    ]
+
+
+def _find_limit_start(history: History, block: str, site: str) -> int | None:
+    """Return the first version that is a second hold of `block` in a row, and due to `site`."""
+
+    def has_advanced(number: int) -> bool:
+        return number == 0 or any(
+            block in history.outcomes[key].counted_blocks and block not in update.buffer_only_blocks
+            for key, update in _find_members(history, number, block).items()
+        )
+
+    numbers = (
+        number
         for key, outcome in history.outcomes.items()
-    ):
-        minimum = update.example_counts[block] / math.sqrt(1 + ALLOWED_STALENESS)
-        exponents = range(math.ceil(math.log2(minimum)), math.ceil(math.log2(max(weights))))
-        weights += [minimum, *(2.0**exponent for exponent in exponents)]
-    return weights
+        if key.site == site
+        and block in outcome.held_blocks
+        and (number := outcome.version_number)
+        and not has_advanced(number - 1)
+        and may_dominate_block(history, number, block, key, is_member_counted=True)
+    )
+    return min(numbers, default=None)
 
 
-def _list_full_weights(history: History, number: int, block: str, update: Submit) -> list[float]:
-    """Return the weight for each version that can have been the latest when `update` was masked."""
+def _list_limits(history: History, block: str, update: Submit, numbers: range) -> Iterator[float]:
+    """Yield the limits that the last of `numbers` gives, or retains if it has too few members."""
+    ratio, is_retained = MAX_WEIGHT_SHARE / (1 - MAX_WEIGHT_SHARE), False
+    for number in reversed(numbers):
+        members = _find_members(history, number, block)
+        own_counts = [u.example_counts[block] for u in members.values() if u.actor == update.actor]
+        others = [other for other in members.values() if other.actor != update.actor]
+        trainers = [other for other in others if block not in other.buffer_only_blocks]
+        min_total = max_total = 0.0
+        for other in others:
+            weights = _list_full_weights(history, number, block, other)
+            max_total += max(weights)
+            if other in trainers:
+                start = _find_limit_start(history, block, other.actor)
+                may_be_limited = start is not None and start < number
+                min_total += _compute_min_weight(block, other) if may_be_limited else min(weights)
+        count = max(own_counts, default=0) or _find_last_count(history, number, block, update.actor)
+        if not history.is_complete:  # a member may have no outcome
+            max_total = math.inf
+        if count > ratio * min_total:
+            low = max(LIMIT_MARGIN * ratio * min_total, _compute_min_weight(block, update) / 2)
+            high = max(LIMIT_MARGIN * min(ratio * max_total, count), low)
+            exponents = range(math.floor(math.log2(low)), math.floor(math.log2(high)) + 1)
+            yield from (2.0**exponent for exponent in exponents)
+        is_retained |= len(trainers) + 1 < MASK_MIN_CONTRIBUTORS
+        if not is_retained:
+            return
+
+
+def _find_last_count(history: History, number: int, block: str, site: str) -> int:
+    """Return the site's example count in its last version before `number`."""
+    return max(
+        (outcome.version_number, history.updates[key].example_counts[block])
+        for key, outcome in history.outcomes.items()
+        if key.site == site
+        and outcome.version_number
+        and outcome.version_number < number
+        and key in history.updates
+        and block in history.updates[key].example_counts
+    )[1]
+
+
+def _find_members(history: History, number: int, block: str) -> dict[UpdateKey, Submit]:
+    return {
+        key: update
+        for key, update in history.updates.items()
+        if block in update.example_counts
+        and key in history.outcomes
+        and history.outcomes[key].version_number == number
+    }
+
+
+def _compute_min_weight(block: str, update: Submit) -> float:
+    return update.example_counts[block] / math.sqrt(1 + ALLOWED_STALENESS)
+
+
+def _list_latest_numbers(history: History, number: int, update: Submit) -> range:
+    """Return the versions that can have been the latest when `update` was masked."""
     key, last_number = UpdateKey(update.actor, update.sequence), number - 1
     if encoded := history.stores.get(key) or history.acceptances.get(key):
         last_number = min(last_number, history.find_max_latest_number(encoded))
-    first_number = min(history.find_known_number(update, update.actor), last_number)
-    stalenesses = (max(n - update.base_version, 0) for n in range(first_number, last_number + 1))
+    return range(min(history.find_known_number(update, update.actor), last_number), last_number + 1)
+
+
+def _list_full_weights(history: History, number: int, block: str, update: Submit) -> list[float]:
+    numbers = _list_latest_numbers(history, number, update)
+    stalenesses = (max(latest - update.base_version, 0) for latest in numbers)
     return [update.example_counts[block] / math.sqrt(1 + staleness) for staleness in stalenesses]
 
 
@@ -81,10 +162,7 @@ def may_dominate_block(
     """
     weights = {
         member: _list_full_weights(history, number, block, update)
-        for member, update in history.updates.items()
-        if block in update.example_counts
-        and member in history.outcomes
-        and history.outcomes[member].version_number == number
+        for member, update in _find_members(history, number, block).items()
     }
     max_weight = max(weights.pop(key, [0]))
     # In an incomplete history, a member may have no outcome.

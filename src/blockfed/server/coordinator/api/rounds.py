@@ -22,9 +22,10 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
     limits = {b.name: state.settings.get_max_local_epochs(b) for b in context.layout.schema.blocks}
     ingest_seconds = 0.0
     if assignment := context.assignment:
-        ingest_seconds = (
-            assignment.admission.round_bytes / assignment.balancer.ingest_bytes_per_second
+        size = (
+            assignment.admission.round_bytes + context.masking_hints.compute_round_fraction_bytes()
         )
+        ingest_seconds = size / assignment.balancer.ingest_bytes_per_second
     return RoundStatus(
         latest_version=state.latest.number,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),

@@ -17,7 +17,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.server.coordinator.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.masked_round import find_envelope_faults
+from blockfed.server.coordinator.masked_round import find_capacity_fault, find_envelope_faults
 from blockfed.server.coordinator.precedence import has_earlier_update
 from blockfed.server.coordinator.uploads import PendingUpload
 
@@ -80,6 +80,8 @@ async def advance_update(
             if upload and upload.declaration == declaration:
                 return _advance_upload(context, upload, request)
             if not _can_start_upload(context, site, declaration):
+                if fault := await find_capacity_fault(context, site.name, declaration):
+                    continue
                 awaited_id, _ = context.awaited_updates.get(site.name, ("", 0))
                 awaited_id = awaited_id if state_store.state.feature_level >= 3 else ""
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
