@@ -18,4 +18,12 @@ Two earlier runs of 0.3.1 failed because of the harness, which was then correcte
 | 15 lost steps | A rollback came between a job's fetch and its read of the round's status, so the next update's base was still below it. |
 | 26 lost steps | They were taken after an unfreezing, while the block was still in the site's `frozen_blocks`. |
 
-The checker trusts a site's `limited_blocks` and `frozen_blocks`, and excuses the steps that are still pending when the run ends.
+That checker trusted a site's `limited_blocks` and `frozen_blocks`, and excused every step that was pending when the run ended. A review by another model
+replaced all three. A limit needs its setting and enough earlier steps, and a freeze needs the operator's command around the fetch of the step's base. Each site ends
+with an undisturbed job, after which only a block that its last update offered and the round held may be missing.
+
+| Seconds, seed | Versions | Result |
+|---|---|---|
+| 200, 2 | 81 | No violation |
+| 200, 4 | 83 | No violation |
+| 200, 3, masked, `max_local_epochs = 0.15` | 84 | No violation. Checked against a limit of 1, it has 10; without its freezes, 4. |
