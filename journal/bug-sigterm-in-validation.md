@@ -23,7 +23,12 @@ tensors with the same shape and sample, and restores them if every edited parame
 | Any tensor with the sample | An alias of another tensor with constant values matched, and a permanent merge was undone. Shared memory and constant samples are now excluded. |
 | Tensors with an untrained sample, from the container of the other copies | One parameter got another's values. Such tensors now stay as they are. |
 | Each tensor by itself | The check for stale weights holds a whole copy of a small vector, which made a permanent edit look temporary. |
+| Only trained tensors decide | An independent test, by a model, kept a checkpoint of an adapter and merged it permanently: it counted twice. Any changed parameter without a copy now prevents the restore. |
+| The last step's sample, also after `submit` | That test's early stopping lost the private block's best epoch. `submit` now takes a sample too. |
 | Copy-on-write clones after each step | Not built: the writer gets a new address, which a CUDA graph or a flat buffer does not follow. |
+
+**Cost.** `python -m benchmarks.step_overhead 256 60`, alternately on an overloaded machine, gave 93.0 to 96.5% of the step rate without a site for 0.3.0, 89.6 to 93.7% before this
+sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms.
 
 **Still open.** Without a copy in memory, no fix exists: `x += c` for a validation and `x += c` for good leave the same process state, apart from code that has
 not run yet. One test of each kind exists, and they differ only in `c`. Under FSDP2, the copies are on several ranks, which are not searched.

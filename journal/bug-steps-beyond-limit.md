@@ -15,8 +15,10 @@ error would stop programs that 0.3.0 documents. So `finish_step` now undoes each
 
 The first version did that for every optimizer. Prodigy then saw the same gradient along an ever longer path: after 97 undone steps its step size was 3e15, against
 0.008, and the next round had NaN values. With master weights, each step also searched the heap, and took 70 ms against 0.3 ms. Now only the element-wise
-optimizers of `torch.optim` are undone, and the search runs once for each optimizer.
+optimizers of `torch.optim` are undone, and the search runs once for each optimizer: 1.4 ms.
 
-**Still open.** With any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
+An independent test, by a model, then found that a load hook subtracted each undone step from an average, until the update was negative. With such a hook, no step is undone.
+
+**Still open.** With that hook, any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
 
 **Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.

@@ -26,4 +26,5 @@ with an undisturbed job, after which only a block that its last update offered a
 |---|---|---|
 | 200, 2 | 81 | No violation |
 | 200, 4 | 83 | No violation |
+| 180, 5 | 73 | No violation |
 | 200, 3, masked, `max_local_epochs = 0.15` | 84 | No violation. Checked against a limit of 1, it has 10; without its freezes, 4. |

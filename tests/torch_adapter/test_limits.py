@@ -12,7 +12,7 @@ from torch import distributed, nn
 from blockfed import BlockfedError
 from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
-from blockfed.torch import StaleWeightsError, join_continuously, join_federation
+from blockfed.torch import StaleWeightsError, join_continuously, join_federation, register_load_hook
 from blockfed.torch.tensor_file import TensorFile
 from tests.support import wait_until
 from tests.torch_adapter.models import MultimodalModel, train_model
@@ -457,6 +457,19 @@ def test_steps_beyond_the_limit_do_not_raise_the_step_size_of_prodigy(federation
         break
 
     assert optimizer.param_groups[0]["d"] < 10
+
+
+def test_excess_steps_do_not_call_a_load_hook(federation, set_limits):
+    set_limits(common=1, rare=1)
+    model, names = StepModel(), []
+    register_load_hook(model, lambda name, _: names.append(name))
+    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+        names.clear()
+        for index in range(4):
+            train_unskippable_step(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        assert not names
+        break
 
 
 def run_unskippable_rank(rank, directory, site_directories):

@@ -465,6 +465,42 @@ def test_sigterm_before_finish_step_resets_a_temporary_merge(federation):
     assert not model.rare.any()
 
 
+def test_checkpoint_of_a_merged_adapter_is_no_backup(federation):
+    model = StepModel()
+    with contextlib.suppress(SystemExit), join_site(model, federation.enroll_site()):
+        train_step(model, MIDDLE)
+        model.rare.data[MIDDLE], model.common.data[MIDDLE] = 0, 11
+        torch.optim.SGD([model.common], lr=0).step()
+        _checkpoint = model.common.detach().clone()
+        model.rare.data += model.common.data
+        model.common.data.zero_()
+        terminate_and_wait()
+
+    assert (model.rare[MIDDLE], model.common[MIDDLE]) == (11, 0)
+
+
+def test_sigterm_after_submit_keeps_the_submitted_epoch(federation):
+    loop = join_federation(model := StepModel(), federation.enroll_site(), timeout=TIMEOUT)
+    with contextlib.suppress(SystemExit), contextlib.closing(loop):
+        training_round, states = next(loop), []
+        for _ in range(2):
+            train_step(model, MIDDLE)
+            states.append(copy.deepcopy(model.state_dict()))
+        model.load_state_dict(states[0])
+        training_round.submit(COUNTS)
+        terminate_and_wait()
+
+    assert model.local[MIDDLE] == 1
+
+
+def test_private_tensor_may_shrink_in_a_round(federation):
+    for training_round in join_federation(model := StepModel(), federation.enroll_site()):
+        model.local.data = model.local.data[:8].clone()
+        train_step(model, 0)
+        assert training_round.submit(COUNTS)
+        break
+
+
 def terminate_after_merge(site_directory, is_continuous, is_permanent):
     """`common` is the adapter of `rare`. Both have a value in the elements that are sampled."""
 

@@ -20,7 +20,7 @@ KEY_BYTES = 32
 RANGE_SIZE = 128 << 52
 MIN_SAMPLE_RATE = 2.0**-128
 MIN_NOISE_MULTIPLIER = 2.0**-64
-MIN_ENCRYPTED_NOISE_MULTIPLIER = 2.0**512
+MIN_ENCRYPTED_NOISE_MULTIPLIER = 2.0**-192  # the accountant of release 0.3.0 raises for it
 
 
 class BudgetKey:
@@ -75,7 +75,7 @@ class BudgetKey:
 
 
 def is_encrypted(charge: Charge) -> bool:
-    return charge.mechanism.noise_multiplier >= MIN_ENCRYPTED_NOISE_MULTIPLIER
+    return charge.mechanism.noise_multiplier < MIN_NOISE_MULTIPLIER
 
 
 def _add_pad(value: float, pad: int, source_start: float, target_start: float) -> float:

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.step_tracker import StepTracker
 from blockfed.torch.tensor_file import TensorFile
-from blockfed.torch.weight_copies import TensorWriter, copy_tensors
+from blockfed.torch.weight_copies import TensorWriter, copy_tensors, has_load_hook
 
 
 class ExcessStepReverter:
@@ -32,7 +32,8 @@ class ExcessStepReverter:
             for path, parameter in self._model.named_parameters()
             if path in paths and path in self._tracker.revertible_paths
         }
-        if values:
+        # A load hook may subtract each whole step from an average that has only a part of it.
+        if values and not has_load_hook(self._model):
             (file := TensorFile()).write_tensors(values)
             self._values |= file.map_tensors()
             self._checksums |= {path: int(compute_checksum(x)) for path, x in values.items()}

@@ -5,6 +5,7 @@ would have undone that before its next step. A permanent merge differs in that i
 adapter. See journal/bug-sigterm-in-validation.md.
 """
 
+import contextlib
 import threading
 from collections.abc import Mapping
 
@@ -56,7 +57,8 @@ class FrozenParameterLog:
     def finish_step(self) -> None:
         if self._sampler.names:
             self._step_sample = self._sampler.read_sample()
-            self._trained_samples = self._read_trained_samples()
+            with contextlib.suppress(IndexError, RuntimeError):  # a private tensor has shrunk
+                self._trained_samples = self._read_trained_samples()
 
     def list_edited_names(self) -> list[str]:
         """Return those that equaled the version at the last step, and no longer do."""

@@ -290,6 +290,8 @@ class SiteSession:
         if self.privacy:
             self.privacy.validate_example_counts(example_counts)
         validate_process_group(self.binding.model, self._had_process_group)
+        if self._step_log:  # an edit that is submitted is permanent
+            self._step_log.finish_step()
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
         if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:

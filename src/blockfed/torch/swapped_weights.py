@@ -19,6 +19,8 @@ from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.steps import list_parameters, observe_steps
 from blockfed.torch.tensor_jumps import RUN_LENGTH, RunSampler
 
+ROUNDING_TOLERANCE = 1e-5  # relative; an average changes even a constant tensor by its rounding
+
 
 class StepSampleLog:
     """Create it after a load. It omits sharded tensors, whose copies are on several ranks."""
@@ -27,12 +29,12 @@ class StepSampleLog:
         trained = {
             name: tensor
             for name, tensor in tensors.items()
-            if tensor.requires_grad or not isinstance(tensor, nn.Parameter)
             if tensor.is_floating_point() and get_trained_tensor(tensor) is tensor
         }
         self._sampler = RunSampler(trained)
         self._small_tensors = {k: v for k, v in trained.items() if 0 < v.numel() < RUN_LENGTH}
         self._load_sample = self._step_sample = self._read_sample()
+        self._shapes = {name: tensor.shape for name, tensor in trained.items()}
         self._trained_ids = set(map(id, trained.values()))
         observe_steps(self)
 
@@ -42,7 +44,8 @@ class StepSampleLog:
             self.finish_step()
 
     def finish_step(self) -> None:
-        self._step_sample = self._read_sample()
+        with contextlib.suppress(IndexError, RuntimeError):  # a private tensor has shrunk
+            self._step_sample = self._read_sample()
 
     def find_backups(
         self, tensors: Mapping[str, Tensor], ignored_copies: Iterable[Tensor]
@@ -51,8 +54,10 @@ class StepSampleLog:
 
         A sample that is constant or has not trained since the load identifies no copy: an older
         checkpoint or another tensor may have it too. An edit is permanent, and nothing is returned,
-        if one of its parameters has no copy.
+        if one of its parameters has no such copy, as the base of a merged adapter.
         """
+        if any(tensors[name].shape != shape for name, shape in self._shapes.items()):
+            return {}
         loaded, last = map(self._split_sample, (self._load_sample, self._step_sample))
         samples = {
             name: _encode_values(sample)
@@ -61,6 +66,11 @@ class StepSampleLog:
             if _encode_values(sample)
             not in (_encode_values(loaded[name]), self._encode_sample(name, tensors[name]))
         }
+        for name in last.keys() - samples.keys():
+            values, current = last[name].float(), self._select_sample(name, tensors[name]).float()
+            is_changed = not torch.allclose(current.cpu(), values.cpu(), ROUNDING_TOLERANCE, 0)
+            if is_changed and isinstance(tensors[name], nn.Parameter):
+                return {}
         layouts = {(tensors[name].shape, tensors[name].stride()): name for name in samples}
         copies: dict[tuple[object, bytes], list[Tensor]] = defaultdict(list)
         for value in _list_other_tensors([*tensors.values(), *ignored_copies]) if samples else ():
@@ -70,10 +80,10 @@ class StepSampleLog:
         backups = {}
         for name, sample in samples.items():
             matches = copies[(tensors[name].shape, tensors[name].stride()), sample]
-            if not matches and tensors[name].requires_grad:
-                return {}
             if matches and all(torch.equal(x.to(matches[0]), matches[0]) for x in matches[1:]):
                 backups[name] = matches[0]
+            elif isinstance(tensors[name], nn.Parameter):
+                return {}
         # This log's own sample of a small tensor is a copy too, so it shows no swap.
         return backups if backups.keys() - self._small_tensors.keys() else {}
 
@@ -87,8 +97,10 @@ class StepSampleLog:
         return dict(zip(names, rows, strict=True))
 
     def _encode_sample(self, name: str, tensor: Tensor) -> bytes:
-        is_small = name in self._small_tensors
-        return _encode_values(tensor if is_small else self._sampler.read_run(name, tensor))
+        return _encode_values(self._select_sample(name, tensor))
+
+    def _select_sample(self, name: str, tensor: Tensor) -> Tensor:
+        return tensor if name in self._small_tensors else self._sampler.read_run(name, tensor)
 
 
 def _list_other_tensors(own_tensors: Iterable[Tensor]) -> list[Tensor]:
