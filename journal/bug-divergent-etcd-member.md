@@ -13,3 +13,9 @@
 **Cost.** A healthy replica that is absent during the command rejoins too. With two of five members removed, etcd's quorum is two until one has rejoined. Below feature level 3, every member that answers is kept.
 
 **Test.** `test_member_that_misses_an_accepted_loss_loses_its_vote`. The two cases as found pass, but take four minutes each and are not in the suite.
+
+**A return before the decision.** Another independent test, by a model, started the absent replica during the suspension. It led on its own etcd state beside the suspended leader, or cost the others their quorum. A suspended leader therefore removes the members that do not answer as soon as its term starts: `test_member_that_is_absent_during_a_suspension_loses_its_vote`. By the code, a member that returns before that term still keeps its vote until the acceptance; we did not run that.
+
+**Open,** from the same test, with expected failures in `tests/metadata/test_divergence.py`. No fix was attempted.
+- The smaller quorum with five replicas lets two confirm an operator's change. It is a cost of the removal, and we kept that because a divergent voter loses confirmed changes.
+- A replica that had rejoined since the snapshot has a member ID that the others do not know, so nothing tells it of a removal.

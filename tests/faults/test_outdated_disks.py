@@ -12,9 +12,13 @@ from blockfed.operator.audit import list_actions, verify_history
 from blockfed.operator.invitation import is_invitation_expired
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
+from blockfed.security.authority import CertificateAuthority
 from blockfed.server.metadata.identity import DiskIdentity
 from blockfed.server.worker.attestation import read_worker_attestation
+from blockfed.site.attestation import read_attestation
 from tests.control.harness import create_cluster, run_command, submit_increment
+from tests.operations.harness import run_as
 from tests.support import run_blockfed, wait_until
 
 
@@ -303,3 +307,23 @@ def test_disk_from_before_a_restore_suspends_the_service(tmp_path):
         assert cluster.operator.accept_loss(4, 120) == 6
         assert commit_round(cluster, sites) == 7  # the running worker has seen the restored epoch
         assert fetch_trunk_value(sites[0]) == (7, 2)
+
+
+def test_member_that_is_absent_during_a_suspension_loses_its_vote(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        site, (first, second, absent) = cluster.enroll_site("a"), cluster.replicas
+        fetch_trunk_value(site)
+        absent.kill()
+        claims = read_attestation(site).claims
+        claims = claims.replace(version=claims.version.replace(number=3))
+        key = CertificateAuthority(first.directory / "authority").derive_secret("attestation")
+        report = WitnessReport(attestation=Attestation.sign_claims(claims, key))
+        for address in cluster.operator.connection.replicas[:2]:
+            run_as(site, lambda c, a=address: c.network.call(a, REPORT_ATTESTATION, report, 30))
+        wait_until(lambda: f"{absent.name} must rejoin" in first.read_log() + second.read_log(), 60)
+
+        absent.start()
+
+        wait_until(lambda: "rejoining" in absent.read_log(), 60)
+        assert cluster.operator.accept_loss(3, 120) == 5
+        run_command(cluster, "health", "--wait=120")

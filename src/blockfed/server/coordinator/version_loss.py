@@ -29,7 +29,8 @@ ACTION_CHECK_INTERVAL_SECONDS = 0.5
 # Workers refuse the epochs of the lost history, and sites hold grants with their stamps.
 SKIPPED_EPOCH_COUNT = 1_000_000
 
-MemberRemover = Callable[[int, int], Awaitable[None]]  # `remove_divergent_members` of a supervisor
+# `remove_divergent_members` of a supervisor
+MemberRemover = Callable[[int | None, int], Awaitable[None]]
 
 logger = logging.getLogger(__name__)
 
@@ -109,6 +110,7 @@ class LossGuard:
         """Return if no version is missing. Otherwise, end the term once an operator accepts it."""
         if value := await store.get(VERSION_LOSS_KEY):
             self.loss = VersionLoss.decode(value)
+        may_have_absent_voters = True
         while loss := self.find_loss():
             if loss != self.loss:
                 await self._store_loss()
@@ -123,6 +125,9 @@ class LossGuard:
             elif self._acceptance:
                 await self._store_acceptance(*self._acceptance)
                 self._acceptance = None
+            elif remove_members and may_have_absent_voters:  # one may return before the decision
+                await remove_members(None, self._state_store.state.feature_level)
+                may_have_absent_voters = False
             else:
                 await self._witnesses.changed.wait()
 

@@ -1,4 +1,4 @@
-"""Removes the etcd members whose Raft logs may continue a history that an operator has given up.
+"""Removes the etcd members whose Raft logs may continue a lost history.
 
 Raft compares only terms and indexes, which both histories use. Such a member would acknowledge
 entries that it does not store. A removed member rejoins as an empty learner.
@@ -35,5 +35,5 @@ async def remove_unconfirmed_members(name: str, peers: PeerGroup, min_generation
         raise StoreUnavailableError(f"the etcd member {name} is stopped")
     for member in await gateway.list_members():
         if member.name not in names and not member.is_learner:
-            logger.warning("etcd member %s must rejoin: it lacks the accepted loss", member.name)
+            logger.warning("etcd member %s must rejoin: its log may diverge", member.name)
             await gateway.remove_member(member.member_id)

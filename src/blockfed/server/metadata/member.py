@@ -110,13 +110,18 @@ class MemberSupervisor:
         if self.has_outdated_trust():
             self._restart_requested.set()
 
-    async def remove_divergent_members(self, highest_number: int, feature_level: int) -> None:
+    async def remove_divergent_members(
+        self, highest_number: int | None, feature_level: int
+    ) -> None:
         """Remove each member that has not read the accepted loss up to `highest_number`.
 
         Below `feature_level` 3, a peer's generation need not show that, so any answer counts.
+        So it does if `highest_number` is None, for a loss that is not accepted yet.
         """
-        self.disk_evidence.record_accepted_loss(highest_number)
-        min_generation = self.disk_evidence.min_generation if feature_level >= 3 else 0
+        min_generation = 0
+        if highest_number is not None:
+            self.disk_evidence.record_accepted_loss(highest_number)
+            min_generation = self.disk_evidence.min_generation if feature_level >= 3 else 0
         await remove_unconfirmed_members(self._name, self._peers, min_generation)
 
     def _read_trust(self) -> bytes:

@@ -1,0 +1,33 @@
+# A review of the suspected faults in recovery
+
+A model followed the leads of earlier tests. "Read" means that only the code was examined.
+
+## The leader's memory
+
+One replica ran rounds of three short-lived clients. We compared `tracemalloc` snapshots, and then the size of each container attribute.
+
+- **Reproduced and fixed.** `PersistedTable.checked_ids` kept the ID of an update that was removed during its check: 90, 285, 366 and 393 entries
+  at rounds 50, 150, 250 and 350. With the fix it had 3 to 6, and no container grew steadily. The set is new in 0.3.1, so it does not explain the
+  earlier 0.56 kB. The test is in `tests/deterministic/test_leader_memory.py`.
+- The digest table gains 33 bytes for each version, by design.
+- pydantic's cache of short strings fills slowly, and ended at 1.33 MB in a separate loop. Our wrong guess was that it explained all of the growth;
+  a run without it still grew.
+- We did not repeat the run of 15,000 rounds, so the resident size still has no measured bound.
+
+## Other leads
+
+| Lead | Verdict |
+|---|---|
+| A cancelled vote's thread moves a candidate under the next vote | Reproduced with a scripted order, and fixed: `test_commit_succeeds_if_a_cancelled_vote_moves_the_candidate_first` |
+| etcd 3.5 has no limit on a reply, so a page of large values times out in every attempt | Fixed: any failed page shrinks. Shown only with a simulated timeout, because no 3.5 binary was at hand. |
+| `config show` omits `[training]` | Reproduced and fixed |
+| Unsynced records, oversized transactions and shards, an unchecked external etcd, `data/` as a link or mount point, `lost+found`, a stale incarnation key, a lagging replica that counts as caught up, a wrong clock's daily version, actions that a restore did not repeat, lost ledgers | Read: fixed earlier |
+| The default etcd is past its end of life | Open. No later build can be pinned; see `etcd-data-protection.md`. |
+| `accept-loss` holds a vote for each skipped number, which reads the model back | Read: true. It costs only time, and the manual now says so. |
+| A restore ignores a survivor's `candidates/` | Read: true. A candidate need not have committed, so it is lost like any later version. |
+| A backup reads etcd under the leader's lock | Read: true. It costs only time. |
+| The state exceeds a transaction | Not reproduced. By arithmetic it needs 12,000 replaced keys and about 400 kB of settings or revocations. |
+| An unexpected exception in a replay ends the process | Read: true, but no trigger was found. |
+| Host names are resolved in the disk's threads | Not run. A leader with a blocked disk now resigns. |
+| A fork during a direct read, before Linux 5.9 | Not run |
+| Single slow commits and first votes in earlier benchmarks | Not examined |

@@ -1,0 +1,57 @@
+"""What the removal of absent members after a loss does not cover."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from blockfed.server.metadata import startup
+from tests.metadata.harness import retry_until_available, run_scenario
+from tests.metadata.test_member import list_voters
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+async def accept_loss(cluster, names):
+    for name in names:
+        cluster.supervisors[name].disk_evidence.record_accepted_loss(1)
+    await retry_until_available(lambda: cluster.supervisors["a"].remove_divergent_members(1, 3))
+
+
+def test_quorum_of_five_replicas_stays_three(tmp_path):
+    async def scenario(cluster):
+        await cluster.kill("de")
+
+        await accept_loss(cluster, "abc")
+
+        assert startup.compute_majority(len(await list_voters(cluster, "a"))) == 3
+
+    run_scenario(tmp_path, "abcde", scenario)
+
+
+def test_member_that_the_old_disks_do_not_know_rejoins(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await cluster.kill()
+        cluster.wipe_disk("c")
+        for name in "ab":
+            cluster.copy_disk(name)
+        cluster.start("abc")
+        await cluster.wait_for_state("abc")
+        await cluster.kill()
+        for name in "ab":
+            cluster.restore_disk(name)
+        cluster.start("ab")
+        await cluster.wait_for_state("ab")
+        await accept_loss(cluster, "ab")
+        await asyncio.sleep(1)  # both have raised their generations
+
+        cluster.start("c")
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(10):
+                await cluster.wait_for_state("c", "rejoining")
+        assert cluster.get_state("c").startswith("rejoining")
+
+    run_scenario(tmp_path, "abc", scenario)
