@@ -2,19 +2,22 @@
 
 import random
 import time
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
+from blockfed import Client
 from blockfed.model.config import ClusterConfig, Settings, parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.thresholds import compute_thresholds
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Declaration
 from blockfed.server.coordinator.example_threshold import find_smallest_cohorts
 from blockfed.server.coordinator.metrics import average_training_metrics
 from blockfed.site.counts import validate_trained_counts
+from blockfed.testing import LocalCluster
 from tests.privacy.test_table_detection import build_file_schema
 from tests.support import run_blockfed, write_init_inputs
 
@@ -52,11 +55,12 @@ def build_trained_update(blocks, report=0, pathology=0, **fields):
     return build_update(dict.fromkeys(blocks, 10**9), trained_counts=trained_counts, **fields)
 
 
+def build_site(*modalities, **fields):
+    return SiteRecord(name="site", credential_id="", modalities=modalities, **fields)
+
+
 def find_held_blocks(updates, schema=None):
-    sites = {
-        "both": SimpleNamespace(modalities=("pathology", "report")),
-        "slides": SimpleNamespace(modalities=("pathology",)),
-    }
+    sites = {"both": build_site("pathology", "report"), "slides": build_site("pathology")}
     schema = schema or build_file_schema(SHAPES, CONFIG)
     cohorts = find_smallest_cohorts(schema, Settings(), updates, sites)  # mixed blocks need 512
     return {name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples}
@@ -136,12 +140,34 @@ def test_weight_of_a_table_without_modalities_stands_in_for_its_examples(counts,
     assert find_held_blocks([build_update(counts)] * 3, schema) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the ledger lacks the modalities at the acceptance")
-def test_accepted_update_keeps_its_reports_after_its_site_has_lost_the_modality():
-    schema, updates = build_file_schema(SHAPES, CONFIG), [build_update({"trunk": 10})] * 3
-    sites = {"both": SimpleNamespace(modalities=("pathology",))}
+@pytest.mark.parametrize(("base_version", "expected"), [(6, True), (7, True), (8, False)])
+def test_accepted_update_keeps_its_reports_after_its_site_has_lost_the_modality(
+    base_version, expected
+):
+    schema = build_file_schema(SHAPES, CONFIG)
+    updates = [build_update({"trunk": 10}).replace(base_version=base_version)] * 3
+    sites = {"both": build_site("pathology", removal_versions={"report": 7})}
 
-    assert "trunk" in find_smallest_cohorts(schema, Settings(), updates, sites)
+    assert ("trunk" in find_smallest_cohorts(schema, Settings(), updates, sites)) is expected
+
+
+def test_removal_of_a_modality_keeps_the_threshold_for_updates_from_earlier_bases(tmp_path):
+    config_path, model_path = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    config_path.write_text(CONFIG + "rounds = { min_contributors = 1, duration_seconds = 50 }")
+    save_file({name: np.ones(shape, np.float32) for name, shape in SHAPES.items()}, model_path)
+    held_blocks = []
+    with LocalCluster(config_path, model_path, tmp_path / "cluster", 1, 1) as cluster:
+        cluster.operator.pause_rounds(120)
+        with Client(cluster.enroll_site("site", ["pathology", "report"])) as client:
+            for _ in range(2):
+                base = client.fetch_version(timeout=120)
+                tensors = {"trunk.weight": base.tensors["trunk.weight"] + 1}
+                submission = client.submit_update(base, tensors, {"trunk": 10}, timeout=120)
+                cluster.operator.update_site("site", modalities=["pathology"], timeout=120)
+                cluster.close_round(120)
+                held_blocks.append(list(submission.wait(120).blocks_below_threshold))
+
+    assert held_blocks == [["trunk"], []]
 
 
 def test_metric_of_a_frozen_encoder_has_the_weight_of_its_modality():

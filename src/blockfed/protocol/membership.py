@@ -36,6 +36,18 @@ class SiteRecord(Record):
     # What the site has adopted, as in `announcements.Adoption`. Both need level 2.
     authority_generation: Annotated[int, OMIT_IF_EMPTY] = 0
     replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""
+    # By modality: the latest version when an operator removed it. Needs level 3.
+    removal_versions: Annotated[dict[Name, int], OMIT_IF_EMPTY] = {}
+
+    def record_removals(self, old_modalities: Iterable[str], latest_number: int) -> Self:
+        """Return the record after a change from `old_modalities` at version `latest_number`."""
+        versions = {name: latest_number for name in old_modalities if name not in self.modalities}
+        return self.replace(removal_versions=self.removal_versions | versions)
+
+    def list_usable_modalities(self, base_version: int) -> list[str]:
+        """Return the modalities on which an update from `base_version` may have been trained."""
+        removed = (name for name, number in self.removal_versions.items() if base_version <= number)
+        return [*self.modalities, *removed]
 
 
 class SiteBatch(Record):

@@ -88,7 +88,10 @@ class ActionReplay:
             credential_ids = {*state.revoked_credentials, *self._revoke_sites(command, arguments)}
             state = state.replace(revoked_credentials=tuple(sorted(credential_ids)))
         elif command == "site update" and (site := self.sites.get(arguments["name"])):
-            self.sites[site.name] = SiteRecord.model_validate(site.model_dump() | arguments)
+            new_site = SiteRecord.model_validate(site.model_dump() | arguments)
+            if state.feature_level >= 3:
+                new_site = new_site.record_removals(site.modalities, state.latest.number)
+            self.sites[site.name] = new_site
         elif command == "node announce":
             replicas = Announcement.model_validate(arguments).replicas
             state = state.replace(announcement=state.announcement.replace(replicas=replicas))

@@ -83,7 +83,8 @@ def _complete_counts(schema: Schema, update: AcceptedUpdate, sites: Sites) -> di
     counts, inferred = update.trained_counts or update.example_counts, {}
     modalities, site = list_modalities(schema.blocks), sites.get(update.site)
     if not any(map(update.trained_counts.get, modalities)):  # any frozen encoder may have run
-        inferred = dict.fromkeys(site.modalities if site else modalities, min(counts.values()))
+        names = site.list_usable_modalities(update.base_version) if site else modalities
+        inferred = dict.fromkeys(names, min(counts.values()))
     # Of the declared blocks that need a modality, the one with the fewest others has its count.
     blocks = [block for block in schema.blocks if block.name in update.example_counts]
     for block in sorted(blocks, key=lambda b: (-len(b.modalities), -counts.get(b.name, 0))):

@@ -68,7 +68,10 @@ async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -
     changes = request.model_dump(exclude_none=True)
 
     def change_site() -> list[SiteRecord]:
-        site = _get_record(context, request.name).replace(**changes)
+        old_site, state = _get_record(context, request.name), context.state_store.state
+        site = old_site.replace(**changes)
+        if state.feature_level >= 3:
+            site = site.record_removals(old_site.modalities, state.latest.number)
         if site.state is SiteState.REVOKED:
             raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
         _check_permissions(context, site)
