@@ -142,20 +142,40 @@ def test_site_that_alone_cannot_reach_a_worker_is_counted_and_persists(is_masked
     run_scenario(scenario, is_masked=is_masked)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an upload reports the link")
-def test_site_persists_although_a_link_fails_after_its_upload():
-    persisted_counts = []
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize(("worker_count", "blocked_count"), [(2, 1), (4, 1), (4, 3)])
+def test_site_persists_although_a_link_fails_after_its_upload(
+    worker_count, blocked_count, is_masked
+):
+    async def scenario(simulation):
+        number, nodes = await accept_all_sites(simulation), simulation.cluster.workers
+        block_links(simulation, simulation.workload.sites[0].node, nodes[:blocked_count])
 
+        await exit_sites(simulation)
+
+        assert len(get_context(simulation).persisted.updates) == len(SITES)
+        await void_round(simulation)
+        assert await list_counted_sites(simulation, number) == SITES
+
+    run_until_checked(scenario, worker_count=worker_count, is_masked=is_masked)
+
+
+def test_site_persists_through_a_repaired_link_after_the_other_one_has_failed():
     async def scenario(simulation):
         await accept_all_sites(simulation)
-        block_links(simulation, simulation.workload.sites[0].node, simulation.cluster.workers[:1])
-        start_persisting(simulation)
-        await asyncio.sleep(60)
-        persisted_counts.append(len(get_context(simulation).persisted.updates))
+        site, nodes = simulation.workload.sites[0].node, simulation.cluster.workers
+        block_links(simulation, site, nodes)
+        task = start_persisting(simulation)[0]
+        await asyncio.sleep(25)
+        assert not task.done()
+        simulation.cluster.fabric.blocked_until.clear()
+        block_links(simulation, site, nodes[1:])
+
+        await simulation.wait_until(task.done, "the site persists")
+
+        assert task.result()
 
     run_until_checked(scenario)
-
-    assert persisted_counts == [len(SITES)]
 
 
 def test_stall_check_returns_the_routing_that_avoids_an_unreachable_worker():

@@ -29,6 +29,8 @@ class PersistRequest(Record):
     completion: Completion | None = None
     # Another value than the default needs feature level 2.
     poll_seconds: PollSeconds = Field(POLL_SECONDS, exclude_if=lambda value: value == POLL_SECONDS)
+    # The workers that the next plan should avoid. Needs feature level 3.
+    unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024), OMIT_IF_EMPTY] = ()
 
 
 class PersistStatus(RoutingReply):

@@ -21,7 +21,7 @@ from blockfed.protocol.persistence import (
 from blockfed.protocol.rpc import Address, Frame, Network
 from blockfed.protocol.sites import POLL_SECONDS, Completion, SequenceId, UploadPlan
 from blockfed.site.outbox import OutboxEntry
-from blockfed.site.upload import group_by_owner
+from blockfed.site.upload import group_by_owner, list_unreachable_workers
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
 from blockfed.transport.transfers import run_transfers
 
@@ -51,6 +51,7 @@ class UpdatePersister:
         self._progress_count = 0
         self._stream_start_times: dict[object, float] = {}  # transfer threads share it
         self._max_batch_sizes: dict[Address, int] = {}  # in chunks, after a failure
+        self._unreachable_workers: tuple[Address, ...] = ()
         self._has_warned = False
 
     async def persist_update(self) -> bool:
@@ -101,7 +102,10 @@ class UpdatePersister:
         backoff, completion = Backoff(max_seconds=MAX_RETRY_SECONDS), None
         while True:
             request = PersistRequest(
-                declaration=declaration, completion=completion, poll_seconds=poll_seconds
+                declaration=declaration,
+                completion=completion,
+                poll_seconds=poll_seconds,
+                unreachable_workers=self._unreachable_workers,
             )
             status = await self._leader.call(PERSIST_UPDATE, request, None, self._authorize_request)
             completion = None
@@ -147,9 +151,17 @@ class UpdatePersister:
         # Each request ends with a sync on two workers, so the batches are as large as possible.
         groups = group_by_owner(plan, (c for c in chunks if c.index not in synced_indexes))
         errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
+        self._record_unreachable_workers(plan, list_unreachable_workers(errors))
         if errors and not self._has_warned:
             logger.warning(
                 "waiting until the update is persisted or final; %s: %s", *errors.popitem()
             )
             self._has_warned = True
         return len(synced_indexes) == len(chunks)
+
+    def _record_unreachable_workers(self, plan: UploadPlan, failed: list[Address]) -> None:
+        """Add `failed` to the earlier failures, or replace those if no worker would remain."""
+        avoided = [a for a in plan.routing.addresses if a in {*self._unreachable_workers, *failed}]
+        if len(avoided) == len(plan.routing.addresses):
+            avoided = failed
+        self._unreachable_workers = tuple(avoided) if plan.feature_level >= 3 else ()

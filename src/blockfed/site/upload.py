@@ -65,6 +65,11 @@ def group_by_owner(plan: UploadPlan, chunks: Iterable[Chunk]) -> dict[Address, l
     return groups
 
 
+def list_unreachable_workers(errors: Mapping[Address, RequestError]) -> list[Address]:
+    codes = (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED)
+    return [address for address, error in errors.items() if error.code in codes]
+
+
 class UpdateSender:
     """Sends one update. Every method resumes where an earlier attempt or process stopped."""
 
@@ -215,8 +220,7 @@ class UpdateSender:
         for address, error in errors.items():
             logger.info("upload to %s failed: %s", address, error)
             self.last_error = error
-            if error.code in (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED):
-                unreachable.append(address)
+        unreachable.extend(list_unreachable_workers(errors))
         if errors:
             return None
         self.last_error = None

@@ -61,7 +61,7 @@ async def persist_update(
     await transfer.changed.wait_until(
         lambda: transfer.is_sending or transfer.task.done(), poll_seconds
     )
-    return _build_status(context, transfer)
+    return _build_status(context, transfer, request)
 
 
 def _have_same_payloads(first: Declaration, retry: Declaration) -> bool:
@@ -79,7 +79,9 @@ def _check_update_count(context: LeaderContext, update: PersistedUpdate) -> None
         raise RequestError(ErrorCode.TOO_LARGE, detail)
 
 
-def _build_status(context: LeaderContext, transfer: Transfer) -> PersistStatus:
+def _build_status(
+    context: LeaderContext, transfer: Transfer, request: PersistRequest
+) -> PersistStatus:
     if transfer.task.done():
         return PersistStatus(is_durable=not transfer.task.cancelled() and transfer.task.result())
     if context.routing is None or not transfer.is_sending:
@@ -91,8 +93,9 @@ def _build_status(context: LeaderContext, transfer: Transfer) -> PersistStatus:
         declaration=update.declaration,
         encrypt_files=state.feature_level >= 2,
     )
-    # Below feature level 3, a worker may persist only its own chunks.
-    addresses = context.avoided_workers.get(update.site, ()) if state.feature_level >= 3 else ()
+    addresses = request.unreachable_workers or context.avoided_workers.get(update.site, ())
+    if state.feature_level < 3:  # a worker may persist only its own chunks
+        addresses = ()
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
         routing=avoid_workers(context, context.routing, addresses),
