@@ -68,15 +68,13 @@ def test_updates_that_count_in_order_are_no_violation(server):
 @pytest.mark.parametrize(
     ("event_types", "outbox", "promises"),
     [
-        ([Accept], "copy", []),
+        ([Accept], "copy", ["acceptance"]),
         ([Accept], "", ["acceptance"]),
         ([Accept, Persist], "copy", ["acceptance"]),
         ([Accept, Exit], "copy", ["acceptance"]),
     ],
 )
-def test_only_an_unavailable_update_loses_its_precedence_after_a_round(
-    server, event_types, outbox, promises
-):
+def test_accepted_update_keeps_its_precedence_after_a_round(server, event_types, outbox, promises):
     first, second = submit_two_updates(server, event_types, outbox=outbox)
 
     server.commit_version([])

@@ -52,15 +52,7 @@ def _check_precedence(
     is_tie = base == other.base_version and other_key in history.persistences
     if persistence and (key in history.acceptances or (persistence.precedes(other) and not is_tie)):
         yield Violation("acceptance", f"{key} (base {base}) was persisted, {detail}")
-    elif key in history.acceptances and (
-        is_ordered or _is_awaited(history, key, other_key, number)
-    ):
+    elif key in history.acceptances:
         yield Violation("acceptance", f"{key} (base {base}) was accepted, {detail}")
     elif is_ordered and store and store.precedes(other):
         yield Violation("order", f"{key} (base {base}) was in the outbox first, {detail}")
-
-
-def _is_awaited(history: History, key: UpdateKey, other_key: UpdateKey, number: int) -> bool:
-    """Return whether round `number` was the first that could wait for a resend of `key`."""
-    submits = history.updates[key], history.updates[other_key]
-    return number <= max(map(history.find_known_number, submits)) + 1
