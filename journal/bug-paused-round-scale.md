@@ -10,6 +10,9 @@ and sends it. It leaves the site only after the first masking's final refusal, s
 
 The new test then timed out: beside accepted updates with the new scale, the old one waited for the round's end instead of being refused. The leader now refuses it at once.
 
+A masked fault run then timed out in a round that a duration of one hour kept open, without a pause. With the fallback, the old scale is safe there too,
+so the leader offers it in any round with over 60 s left. That bound was chosen, not tuned.
+
 | Not built | Why not |
 |---|---|
 | Wait for the next round, as in 0.3.0 | `submit_update` blocks for as long as the pause lasts. |

@@ -244,10 +244,15 @@ def register_site(masked, weight_limit):
         administrator.add_sites([site], TIMEOUT)
 
 
-def test_paused_round_accepts_updates_after_a_registration(unshared_federation, caplog):
+@pytest.mark.parametrize("is_paused", [True, False], ids=["paused", "long"])
+def test_paused_round_accepts_updates_after_a_registration(unshared_federation, caplog, is_paused):
     masked = unshared_federation
     base = masked.fetch_version()
-    masked.cluster.operator.pause_rounds(TIMEOUT)
+    if is_paused:
+        masked.cluster.operator.pause_rounds(TIMEOUT)
+    masked.cluster.operator.change_settings(
+        {"rounds.duration_seconds": 30 if is_paused else 3600}, TIMEOUT
+    )
     masked.submit_update(0)
     register_site(masked, 2 * masked.parameters.weight_limit)
 

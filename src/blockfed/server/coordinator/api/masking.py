@@ -1,10 +1,13 @@
 """The handler that tells a site how to weight and scale a masked update."""
 
 from blockfed.codec.masked import MAX_WEIGHT_PER_CAPACITY
+from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import MaskingParameters
 from blockfed.server.coordinator.context import LeaderContext
+
+MAX_SCALE_WAIT_SECONDS = 60  # a shorter wait for the next round costs less than a second masking
 
 
 async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -> MaskingParameters:
@@ -15,10 +18,11 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
     open_round, round_capacity = context.state_store.round, None
     if not open_round.is_sealed and open_round.weight_capacity != limits.weight_capacity:
         round_capacity = open_round.weight_capacity
-    # A paused round has no deadline, so an update with the new capacity could wait without a bound.
+    # An update with the new capacity waits until the round ends, and a pause has no deadline.
+    wait_seconds = context.schedule.deadline - get_monotonic_time()
     may_use_round_capacity = (
         round_capacity is not None
-        and context.state_store.state.is_paused
+        and (context.state_store.state.is_paused or wait_seconds > MAX_SCALE_WAIT_SECONDS)
         and limits.weight_limits.get(site.name, 0) <= round_capacity
         and sum(limits.weight_limits.values()) <= MAX_WEIGHT_PER_CAPACITY * round_capacity
     )
