@@ -4,13 +4,11 @@ import asyncio
 
 import pytest
 
-from blockfed.protocol.errors import ErrorCode, RequestTimeoutError
-from blockfed.protocol.rpc import Address
 from blockfed.server.metadata.startup import StartupAction, StartupView, choose_startup_action
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, run_transfers
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, choose_stream_count
 from tests.coordinator.test_suspension import create_pool, report_from_two_sites
 from tests.metadata.test_startup import USED
-from tests.virtual_time import run_in_virtual_time
+from tests.transport.test_silent_machine import download_chunks
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
@@ -40,14 +38,7 @@ def test_two_sites_cannot_suspend_a_healthy_idle_worker():
     assert eligible_workers == workers
 
 
-def test_fetch_gives_up_on_a_silent_machine_with_many_processes_after_one_timeout():
-    async def read_batch(_address, _batch, _network):
-        await asyncio.sleep(TRANSFER_TIMEOUT_SECONDS)
-        raise RequestTimeoutError(ErrorCode.UNREACHABLE, "no progress")
+def test_fetch_among_many_sites_gives_up_on_a_silent_machine_after_two_timeouts():
+    seconds, _ = download_chunks(lambda _: True, stream_count=choose_stream_count(2))
 
-    async def measure_seconds():
-        addresses = [Address(node="silent", host="127.0.0.1", port=port) for port in range(1, 65)]
-        await run_transfers(None, dict.fromkeys(addresses, (0,)), read_batch)
-        return asyncio.get_running_loop().time()
-
-    assert run_in_virtual_time(measure_seconds()) <= 2 * TRANSFER_TIMEOUT_SECONDS
+    assert seconds <= 2 * TRANSFER_TIMEOUT_SECONDS

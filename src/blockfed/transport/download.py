@@ -122,6 +122,10 @@ class ChunkDownloader:
             download.read_batch,
             stream_count=self.stream_count,
             list_alternates=list_alternates if routing else None,
+            # A lower count bounds the connections of many sites, whose timeouts may be an overload.
+            probe_worker=download.probe_source
+            if self.stream_count >= MAX_PARALLEL_STREAMS
+            else None,
         )
         last_error = next(iter(errors.values()), None)
         if use_replicas:
@@ -156,6 +160,11 @@ class _Download:
     kept_steps: Container[Digest]
     use_threads: bool
     timeout: float
+
+    async def probe_source(self, address: Address, network: Network) -> None:
+        request = ChunkRequest(digests=())
+        async with network.download(address, READ_CHUNKS, request, self.timeout) as frames:
+            await frames.read_header()
 
     async def read_batch(self, address: Address, batch: Batch[Revision], network: Network) -> None:
         await self.read_revisions(address, batch.list_expected_items(), network, batch.claim_item)

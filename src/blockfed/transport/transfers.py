@@ -25,6 +25,7 @@ STRAGGLER_CHECK_SECONDS = 0.1
 CANCELLATION_TIMEOUT_SECONDS = 1  # a thread that a disk blocks must not delay the caller's timeout
 
 Transfer = Callable[[Address, Batch[Item], Network], Coroutine[Any, Any, None]]
+Probe = Callable[[Address, Network], Coroutine[Any, Any, None]]
 
 
 def choose_stream_count(load_factor: float) -> int:
@@ -43,6 +44,7 @@ async def run_transfers(
     stream_count: int = MAX_PARALLEL_STREAMS,
     streams_per_worker: int = MAX_PARALLEL_READS,
     list_alternates: ListAlternates[Item] | None = None,
+    probe_worker: Probe | None = None,
 ) -> dict[Address, RequestError]:
     """Pass every item to `transfer`, in batches, and return the error of each failed address.
 
@@ -51,6 +53,8 @@ async def run_transfers(
     fixed, and shrinks towards the end. If a stream is refused or broken while another to its
     address runs, that one repeats the batch.
     With `list_alternates`, other workers take over a straggler's last items.
+    After a timeout, `probe_worker` runs at once for every unstarted address of the same node, and
+    its own timeout fails that address.
     `transfer` runs on several threads, and on none once this has returned. If this raises, a
     thread that a disk blocks may still run it, until `wait_for_abandoned_transfers` returns.
     On a site's long path, a count that adapts to the throughput replaces `stream_count`.
@@ -78,6 +82,7 @@ async def run_transfers(
     queues = [WorkerQueue(*entry, streams_per_worker) for entry in items_by_address.items()]
     random.shuffle(queues)  # spreads simultaneous transfers evenly over the workers
     batches: dict[asyncio.Task[None], Batch[Item]] = {}
+    probes: dict[asyncio.Task[None], WorkerQueue[Item]] = {}
     errors: dict[Address, RequestError] = {}
     stealer = WorkStealer(queues, list_alternates) if list_alternates else None
 
@@ -111,6 +116,26 @@ async def run_transfers(
                 batches[task := asyncio.create_task(stream)] = batch
                 task.add_done_callback(lambda _: changed.set())
 
+    def start_probes(node: str) -> None:
+        for queue in queues:
+            is_unstarted = math.isinf(queue.started_at) and queue.accepts_stream()
+            if probe_worker and is_unstarted and queue.address.node == node:
+                queue.max_stream_count = 0
+                probe = run_transfer(network, queue.address, partial(probe_worker, queue.address))
+                probes[task := asyncio.create_task(probe)] = queue
+                task.add_done_callback(lambda _: changed.set())
+
+    def finish_probe(task: asyncio.Task[None]) -> None:
+        queue = probes.pop(task)
+        try:
+            task.result()
+        except RequestTimeoutError as error:
+            errors[queue.address] = error
+            return
+        except RequestError:
+            pass  # a stream fails as quickly, or succeeds
+        queue.max_stream_count = streams_per_worker
+
     def finish_stream(task: asyncio.Task[None]) -> WorkerQueue[Item]:
         batch = batches.pop(task)
         queue = batch.queue
@@ -129,6 +154,7 @@ async def run_transfers(
                 for other_task in [t for t, other in batches.items() if other.queue is queue]:
                     other_task.cancel()
                 queue.stream_indexes.clear()
+                start_probes(queue.address.node)
             queue.items.extend(batch.items)
             queue.max_stream_count = min(queue.max_stream_count, len(queue.stream_indexes))
             if not queue.stream_indexes:
@@ -146,16 +172,18 @@ async def run_transfers(
         tasks.append(asyncio.create_task(_set_periodically(changed, STRAGGLER_CHECK_SECONDS)))
     try:
         start_streams([])
-        while batches:
+        while batches or probes:
             await changed.wait()
             changed.clear()
+            for probe_task in [task for task in probes if task.done()]:
+                finish_probe(probe_task)
             finished_queues = [finish_stream(task) for task in list(batches) if task.done()]
             is_tail = finished_queues and not any(queue.items for queue in queues)
             if controller and is_streamed and is_tail and batches:  # only a sender can do this
                 path.meter.restart_bandwidth_probing()
             start_streams(finished_queues)
     finally:
-        await _cancel_streams([*batches, *tasks])
+        await _cancel_streams([*batches, *probes, *tasks])
     return errors
 
 
