@@ -12,14 +12,14 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 | A slow machine is suspended one process at a time | Only the slowest suspect was. Now its machine is, if all of its processes are suspects. | `test_machine_is_suspended_whole_if_all_of_its_processes_are_slow` |
 | A deposed leader refuses an enrollment | It did not confirm its leadership. | `test_leader_without_a_majority_does_not_refuse_an_enrollment` |
 | The example threshold uses a site's current modalities | See [the removed modality](bug-removed-modality.md). | |
+| A fetch waits for each process of a silent machine | See [the silent machine](bug-silent-machine.md). | |
 | A site that cannot reach one worker cannot persist | See [the unreachable worker](bug-unreachable-worker.md). | |
 
 ## Reproduced and open
 
 | Suspicion | Result |
 |---|---|
-| A shard does not fit in a worker's memory | A watchdog killed and restarted each worker at 40 MiB above its idle size, with a model of 192 MiB. With one such worker of three, the round committed after 4 s. With all three, 41 kills in 46 s accepted nothing; the update counted, with the right values, once the watchdog ended. No placement fits then, and a refusal by the estimate in `docs/sizing.md` would also stop clusters that just fit. |
-| A fetch waits for each process of a silent machine | 80 s for 64 processes, in virtual time. Skipping a machine after two timeouts was not built: a short outage or an overload would send whole shares of all sites to the replicas. |
+| A shard does not fit in a worker's memory | A watchdog killed and restarted each worker at 40 MiB above its idle size, with a model of 192 MiB. With one such worker of three, the round committed after 4 s. With all three, 41 kills in 46 s accepted nothing; the update counted, with the right values, once the watchdog ended. No placement fits then, and a refusal by the estimate in `docs/sizing.md` would also stop clusters that just fit. `status` now has an alert that names memory as a likely cause: `test_crash_loop_of_every_worker_raises_an_alert_until_it_ends`. |
 
 ## Not reproduced, or no fault
 

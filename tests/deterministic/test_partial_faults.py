@@ -5,7 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from blockfed.protocol import workers
+from blockfed.protocol import operators, workers
+from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api.updates import _advance_upload
 from blockfed.server.coordinator.uploads import PendingUpload
@@ -20,7 +21,7 @@ from tests.deterministic.test_persistence import (
     set_paused,
     start_persisting,
 )
-from tests.deterministic.test_regressions import block_links, run_scenario
+from tests.deterministic.test_regressions import block_links, connect_operator, run_scenario
 
 RECOVERY_TIMEOUT_SECONDS = 40
 
@@ -403,6 +404,51 @@ def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
         await void_round(simulation)
 
         assert await list_counted_sites(simulation, number) == SITES
+
+    run_until_checked(scenario, worker_count=2)
+
+
+def test_crash_loop_of_every_worker_raises_an_alert_until_it_ends():
+    async def count_alerts(simulation):
+        status = await connect_operator(simulation).call(operators.GET_STATUS, Empty())
+        return sum("out-of-memory" in alert for alert in status.alerts)
+
+    async def scenario(simulation):
+        alert_counts = []
+        await accept_all_sites(simulation)
+        for _ in range(4):
+            await void_round(simulation)
+            await asyncio.sleep(5)
+            alert_counts.append(await count_alerts(simulation))
+        await asyncio.sleep(60)
+
+        assert alert_counts == [0, 0, 2, 2]
+        assert await count_alerts(simulation) == 0
+
+    run_until_checked(scenario, worker_count=2)
+
+
+def test_sites_do_not_wait_for_a_copy_over_a_broken_link():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        nodes, context = simulation.cluster.workers, get_context(simulation)
+        block_links(simulation, nodes[0], nodes[1:])
+        await simulation.wait_for_progress()
+        await accept_all_sites(simulation)
+        (serving,) = context.state_store.placement.workers
+        (suspended_id,) = context.pool.members.keys() - {serving.worker_id}
+        context.pool._suspensions[suspended_id] = simulation.scheduler.now + 10**6, 600
+        started_at = simulation.scheduler.now
+
+        await assert_sites_persist(simulation)
+
+        assert simulation.scheduler.now - started_at < 4
+        await asyncio.sleep(20)
+        assert len(context.persisted.list_unchecked_updates()) == len(SITES)
+        simulation.cluster.fabric.blocked_until.clear()
+        await simulation.wait_until(
+            lambda: not context.persisted.list_unchecked_updates(), "the copies are repaired"
+        )
 
     run_until_checked(scenario, worker_count=2)
 

@@ -37,3 +37,6 @@ class LinkHistory:
         other_partners = {b.machine for a, b in self._failed_at if a.machine == other_machine}
         partner_count = len({partner.machine for _, partner in links})
         return len({worker for worker, _ in links}) > 1 and partner_count > len(other_partners)
+
+    def has_failure(self, machine: str, other_machine: str) -> bool:
+        return any((a.machine, b.machine) == (machine, other_machine) for a, b in self._failed_at)

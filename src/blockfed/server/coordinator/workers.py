@@ -65,6 +65,12 @@ class _ProcessStart(NamedTuple):
     registered_at: float
     restart_count: int  # consecutive ones
     has_drained: bool = False
+    previous_interval: float = 0  # in seconds, since the previous registration
+
+    @property
+    def stable_seconds(self) -> float:
+        """The uptime after which a crash loop counts as ended."""
+        return max(2 * self.previous_interval, MIN_CRASH_LOOP_SUSPENSION_SECONDS)
 
 
 class WorkerPool:
@@ -138,6 +144,21 @@ class WorkerPool:
     def can_stage_update(self, worker: WorkerInfo) -> bool:
         """A worker checks this at its start, but knows only the initial model and encoding."""
         return worker.memory_bytes + worker.disk_bytes >= self.update_bytes
+
+    def list_crash_looping_nodes(self) -> list[str]:
+        now = get_monotonic_time()
+        nodes = {
+            address.node
+            for address, start in self._process_starts.items()
+            if start.restart_count >= CRASH_LOOP_RESTART_COUNT
+            and now < start.registered_at + min(start.stable_seconds, MAX_SUSPENSION_SECONDS)
+        }
+        return sorted(nodes)
+
+    def is_disconnected(self, machine: str) -> bool:
+        """Return whether other machines answer, and the link to each one has failed."""
+        others = {member.info.machine for member in self.list_responsive_members()} - {machine}
+        return bool(others) and all(self._link_history.has_failure(machine, m) for m in others)
 
     def has_usable_disk(self, worker: WorkerInfo) -> bool:
         member = self.members.get(worker.worker_id)
@@ -274,11 +295,14 @@ class WorkerPool:
             MAX_DRAIN_LOOP_SECONDS if previous.has_drained else 2 * MAX_SUSPENSION_SECONDS
         ):
             restart_count = previous.restart_count + 1
-        self._process_starts[info.address] = _ProcessStart(info.worker_id, now, restart_count)
+        self._process_starts[info.address] = _ProcessStart(
+            info.worker_id, now, restart_count, previous_interval=interval
+        )
         if restart_count >= CRASH_LOOP_RESTART_COUNT and self._has_staged_chunks():
             cause = f"it has restarted {restart_count} times in quick succession"
-            min_seconds = max(2 * interval, MIN_CRASH_LOOP_SUSPENSION_SECONDS)
-            self._suspend_members([member], cause, min_seconds)
+            self._suspend_members(
+                [member], cause, self._process_starts[info.address].stable_seconds
+            )
 
     def _has_staged_chunks(self) -> bool:
         reports = (member.report for member in self.members.values() if member.report)

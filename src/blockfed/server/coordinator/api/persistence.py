@@ -9,7 +9,7 @@ from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.api.updates import avoid_workers
-from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, LeaderContext
 from blockfed.server.coordinator.copies import restore_copies
 from blockfed.server.coordinator.inventory import locate_chunks
 from blockfed.server.coordinator.persisted import PersistedUpdate, Transfer
@@ -19,6 +19,7 @@ from blockfed.transport.leader import Backoff
 MAX_UNACCEPTED_UPDATES_PER_SITE = 2
 FIRST_POLL_SECONDS = 2  # a site with an unaccepted update waits only 5 s for its first reply
 SLOW_TRANSFER_SECONDS = 2  # two reports of each worker
+MIN_COPY_TIMEOUT_SECONDS = 2
 MAX_PENDING_DISK_ACCESSES = 8  # of a worker whose disk keeps up
 PROTOCOL_1_QUEUE_SECONDS = 20  # such a site exits unpersisted after 30 s without a plan
 
@@ -169,6 +170,16 @@ async def _is_stored(
                 return False
             await backoff.sleep()
         else:
-            with contextlib.suppress(RequestError):  # `run_repairs` retries
-                await restore_copies(context, update, inventory)
+            with contextlib.suppress(RequestError, TimeoutError):  # `run_repairs` retries
+                async with asyncio.timeout(_compute_copy_timeout(context)):
+                    await restore_copies(context, update, inventory)
             return True
+
+
+def _compute_copy_timeout(context: LeaderContext) -> float | None:
+    """Limit the wait to that of a repaired link, if every copy needs a link that has failed."""
+    workers = context.assignment.placement.workers if context.assignment else ()
+    machines = {worker.machine for worker in workers}
+    if len(machines) != 1 or not context.pool.is_disconnected(*machines):
+        return None
+    return MIN_COPY_TIMEOUT_SECONDS + context.layout.size / MIN_COMMAND_BYTES_PER_SECOND

@@ -238,6 +238,11 @@ def _list_machine_alerts(
         for member in context.pool.members.values()
         if not context.pool.can_stage_update(member.info)
     )
+    alerts += [
+        f"a worker process of {node} restarts repeatedly; if its log has no error, check for "
+        "out-of-memory kills, and add memory or worker machines, or lower its staging budget"
+        for node in context.pool.list_crash_looping_nodes()
+    ]
     alerts += dict.fromkeys(  # the processes of a node share its disk
         f"{member.info.address.node}: {member.report.disk_alert}"
         for member in context.pool.members.values()
