@@ -21,7 +21,11 @@ if no recent update was accepted, and a round reviews its norms if a quarter of 
 A fourth such test showed that the first three reporters after a night still expired everyone else: limited sites got
 99.9% of the weight, and honest ones were refused. An old sample now also has to miss four rounds with reports, which
 the ledger counts for each site. With 24, honest sites would be refused for that long after a change of their learning
-rate. If most sites stay away for more than four such rounds, the median is that of the others.
+rate.
+
+A fifth test showed that one early site used up those four rounds, and that a site may need S rounds for its first update. A
+second count now starts once three others have newer samples, and must exceed S. If most sites stay away for longer, or for 24
+rounds in which any site reports, the median is that of the others.
 
 **Still open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
 them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample

@@ -2,7 +2,6 @@ import pytest
 
 from blockfed.model.ledger import BlockHealth, Ledger, Quantity
 from blockfed.server.coordinator.sample_expiry import (
-    MIN_MISSED_ROUNDS,
     MIN_SAMPLE_LIFETIME_ROUNDS,
     expire_samples,
 )
@@ -10,6 +9,7 @@ from tests.coordinator.test_guard import NORM, create_sites, create_update, run_
 
 ACTIVE_SITES = {"a", "b", "c"}
 SITES = {"absent", "other_blocks", *ACTIVE_SITES}
+MISSED_ROUND_COUNT = 13  # S + 1
 IDLE_ROUNDS = [set()] * (2 * MIN_SAMPLE_LIFETIME_ROUNDS)
 
 
@@ -44,12 +44,12 @@ def list_sampled_sites(*arguments, **options):
 
 
 @pytest.mark.parametrize(
-    ("max_staleness", "lifetime"), [(1, MIN_SAMPLE_LIFETIME_ROUNDS), (50, 100)]
+    ("max_staleness", "round_count"), [(1, MIN_SAMPLE_LIFETIME_ROUNDS + 4), (50, 151)]
 )
 def test_samples_expire_once_their_site_has_long_stopped_training_the_block(
-    max_staleness, lifetime
+    max_staleness, round_count
 ):
-    rounds = [ACTIVE_SITES] * (lifetime + MIN_MISSED_ROUNDS)
+    rounds = [ACTIVE_SITES] * round_count
 
     assert list_sampled_sites(rounds[1:], max_staleness) == SITES
     assert list_sampled_sites(rounds, max_staleness) == ACTIVE_SITES
@@ -65,12 +65,19 @@ def test_fault_after_idle_rounds_is_refused(faulty_sites):
     assert verdicts == dict.fromkeys(faulty_sites, NORM)
 
 
-def test_old_samples_expire_once_three_sites_have_newer_ones_and_they_have_missed_four_rounds():
-    assert list_sampled_sites([*IDLE_ROUNDS, {"a"}, {"b"}, {"c"}, {"a"}]) == ACTIVE_SITES
+def test_old_samples_expire_once_three_sites_have_newer_ones_and_they_then_miss_over_s_rounds():
+    rounds = [*IDLE_ROUNDS, *[{"a"}] * 5, {"b"}, {"c"}, *[{"a"}] * (MISSED_ROUND_COUNT - 1)]
+
+    assert list_sampled_sites(rounds[:-1]) == SITES
+    assert list_sampled_sites(rounds) == ACTIVE_SITES
+
+
+def test_rounds_of_one_early_site_do_not_count_toward_the_replacement():
+    assert list_sampled_sites([*IDLE_ROUNDS, *[{"a"}] * 20, ACTIVE_SITES]) == SITES
 
 
 def test_sites_that_return_late_after_each_idle_period_keep_their_samples():
-    session = [*IDLE_ROUNDS, *[ACTIVE_SITES] * (MIN_MISSED_ROUNDS - 1)]
+    session = [*IDLE_ROUNDS, *[ACTIVE_SITES] * (MISSED_ROUND_COUNT - 1)]
 
     assert list_sampled_sites([*session, SITES, *session, SITES, *session]) == SITES
 
@@ -79,7 +86,7 @@ def test_sites_that_return_late_after_each_idle_period_keep_their_samples():
     ("refused_sites", "is_expired"), [("a", False), ("ab", False), ("abc", True)]
 )
 def test_refused_samples_replace_old_ones_early_only_if_none_is_accepted(refused_sites, is_expired):
-    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MIN_MISSED_ROUNDS]
+    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MISSED_ROUND_COUNT]
 
     sites = list_sampled_sites(rounds, refused_sites=refused_sites)
 
@@ -87,7 +94,7 @@ def test_refused_samples_replace_old_ones_early_only_if_none_is_accepted(refused
 
 
 def test_zero_deltas_do_not_replace_old_norms():
-    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MIN_MISSED_ROUNDS]
+    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MISSED_ROUND_COUNT]
 
     assert list_sampled_sites(rounds, zero_delta_sites="a") == SITES
 

@@ -8,7 +8,7 @@ from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.guard import Samples
 
 MIN_SAMPLE_LIFETIME_ROUNDS = 24
-MIN_MISSED_ROUNDS = 4  # with reports, so that sites can return one by one after idle rounds
+MIN_MISSED_ROUNDS = 4  # or S + 1, so that every site can finish an update after idle rounds
 
 
 def expire_samples(
@@ -22,7 +22,7 @@ def expire_samples(
     """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
 
     A sample's age is relative to the block's newest samples, and an old one expires only after
-    its site has missed several rounds with reports.
+    its site has missed over S rounds with reports since three others have replaced it.
     A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
     Fewer than three accepted sites replace the old samples only after a second lifetime of reports.
     """
@@ -32,6 +32,7 @@ def expire_samples(
     expired_sites: dict[str, set[str]] = {}
     sample_bases: dict[str, dict[str, int]] = {}
     round_counts: dict[str, dict[str, int]] = {}
+    replaced_round_counts: dict[str, dict[str, int]] = {}
     for block in ledger.blocks:
         reporters, old_bases = reporting_sites.get(block, ()), parent.sample_bases.get(block, {})
         sampled_sites = {*counts.get(block, ()), *ledger.latest_norms.get(block, ())}
@@ -63,14 +64,22 @@ def expire_samples(
             len(recent_sites) < get_min_contributors(block)  # they cannot advance the block
             or _has_sample_pairs(ledger, block, recent_sites)
         )
+        parent_counts = parent.replaced_sample_round_counts.get(block, {})
+        replaced_counts = {
+            site: parent_counts.get(site, 0) + bool(reporters)
+            for site in missed_counts
+            if bases[site] < oldest_base
+        }
         expired_sites[block] = expired = {
             site
             for site, count in missed_counts.items()
-            if (count >= MIN_MISSED_ROUNDS and bases[site] < oldest_base)
+            if replaced_counts.get(site, 0) >= max(MIN_MISSED_ROUNDS, max_staleness + 1)
             or (count == lifetime and may_lose_median)
         }
         if kept_counts := {s: n for s, n in missed_counts.items() if n and s not in expired}:
             round_counts[block] = kept_counts
+        if kept_counts := {s: n for s, n in replaced_counts.items() if n and s not in expired}:
+            replaced_round_counts[block] = kept_counts
         if other_bases := {
             site: base
             for site, base in sorted(bases.items())
@@ -90,6 +99,7 @@ def expire_samples(
         latest_samples={q: remove_expired(s) for q, s in ledger.latest_samples.items()},
         sample_bases=sample_bases,
         old_sample_round_counts=round_counts,
+        replaced_sample_round_counts=replaced_round_counts,
     )
 
 
