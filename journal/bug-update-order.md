@@ -18,7 +18,10 @@ the same base becomes stale too. The leader logs the wait in each round, and a n
 Another independent test, by a model, showed that this also locked out a running site that had withdrawn the update, or
 found it corrupt. A `waiting` reply now names the awaited update, and a site that has dropped it returns that ID. A
 `fault` for it was rejected: that would also refuse a persisted update, and resend a declaration that the policy withholds.
-`tests/cluster/test_dropped_update.py` covers this.
+A further test found that a corrupt record was not reported, and that an update stayed dropped after the same content was
+submitted again. The site now reports an ID only if its outbox lacks it, and the leader forgets it at the next declaration.
+An `on_progress` that raised in a resend left the accepted update unsent until the site's next later one; it is now only logged.
+`tests/cluster/test_dropped_update.py` covers these.
 
 **Test.** `tests/deterministic/test_accepted_updates.py`:
 `test_second_update_waits_for_a_voided_one_until_that_is_counted_or_stale` and

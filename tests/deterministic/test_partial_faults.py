@@ -453,6 +453,18 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link():
     run_until_checked(scenario, worker_count=2)
 
 
+def test_leader_forgets_the_drop_of_an_update_that_is_declared_again():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        context = get_context(simulation)
+        updates = context.state_store.round.updates
+        context.dropped_update_ids |= {site: update.update_id for site, update in updates.items()}
+
+        await simulation.wait_until(lambda: not context.dropped_update_ids, "every site polls")
+
+    run_until_checked(scenario)
+
+
 def test_leader_learns_of_the_drain_of_a_suspended_worker():
     async def scenario(simulation):
         await accept_all_sites(simulation)

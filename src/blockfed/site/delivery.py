@@ -120,7 +120,9 @@ class UpdateDelivery:
     async def resume_updates(self, below_base: float = math.inf) -> None:
         """Start to send the updates that other processes have left in the outbox."""
         known_ids = set(self.pending_updates)  # these may end during the scan
-        for entry in await asyncio.to_thread(self._outbox.load_entries):
+        for entry in await asyncio.to_thread(
+            self._outbox.load_entries, self._record_dropped_update
+        ):
             declaration = entry.declaration
             if declaration.update_id not in known_ids and declaration.base.number < below_base:
                 self.start_update(entry, None)
@@ -211,9 +213,7 @@ class UpdateDelivery:
             if isinstance(error, UpdateRefusedError):
                 await asyncio.to_thread(record_refused_update, self._directory, update_id)
             else:  # the leader may still expect a resend
-                await asyncio.to_thread(
-                    record_refused_update, self._directory, update_id, DROPPED_FILE_NAME
-                )
+                await asyncio.to_thread(self._record_dropped_update, update_id)
             if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._outbox.remove_entry(
@@ -230,6 +230,14 @@ class UpdateDelivery:
                 REMEDIES,
             )
         return outcome
+
+    def _record_dropped_update(self, update_id: str) -> None:
+        record_refused_update(self._directory, update_id, DROPPED_FILE_NAME)
+
+    def _list_dropped_updates(self) -> list[str]:
+        """Omit those that were submitted again: the same content has the same update ID."""
+        update_ids = list_refused_updates(self._directory, DROPPED_FILE_NAME)
+        return [update_id for update_id in update_ids if not self._outbox.has_entry(update_id)]
 
     async def _wait_for_lower_bases(self, update: PendingUpdate) -> None:
         """Once a base has counted, the leader refuses the site's lower ones as duplicates."""
@@ -255,13 +263,16 @@ class UpdateDelivery:
         last_cause = None
 
         def report_progress(completed_bytes: int, total_bytes: int) -> None:
-            nonlocal has_callback_failed
+            nonlocal has_callback_failed, on_progress
             try:
                 if on_progress:
                     on_progress(completed_bytes, total_bytes)
-            except BaseException:
-                has_callback_failed = True
-                raise
+            except BaseException as error:
+                if not (isinstance(error, Exception) and update.accepted_or_done.is_set()):
+                    has_callback_failed = True
+                    raise
+                logger.exception("on_progress failed in a resend, which continues without it")
+                on_progress = None
 
         while True:
             feature_level = 0
@@ -373,7 +384,7 @@ class UpdateDelivery:
             partial(self._authorize_update, update),
             build_telemetry,
             self._egress.is_rate_allowed,
-            partial(list_refused_updates, self._directory, DROPPED_FILE_NAME),
+            self._list_dropped_updates,
         )
         await sender.wait_until_accepted()
         self._selector.sample = get_measured_sample() or self._selector.sample

@@ -11,7 +11,7 @@ import logging
 import os
 import time
 import weakref
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -280,8 +280,14 @@ class Outbox:
         entry.replace_file(stored.file)
         return entry
 
-    def load_entries(self) -> list[OutboxEntry]:
-        """Return the stored updates, oldest base first, and delete what a crash left behind."""
+    def has_entry(self, update_id: str) -> bool:
+        return (self._directory / f"{update_id}.json").exists()
+
+    def load_entries(self, on_corrupt: Callable[[str], None] = lambda _: None) -> list[OutboxEntry]:
+        """Return the stored updates, oldest base first, and delete what a crash left behind.
+
+        `on_corrupt` receives the update ID of each record that is deleted as corrupt.
+        """
         for path in sorted(self._directory.glob(f"*{DRAFT_SUFFIX}")):
             with contextlib.suppress(FileNotFoundError, ConfigurationError):
                 self._recover_draft(path)
@@ -293,6 +299,7 @@ class Outbox:
                         entries.append(_open_entry(path))
                     except _CorruptRecordError as error:
                         logger.error("%s, and is deleted; submit the update again", error)
+                        on_corrupt(path.stem)
                         _delete_entry(path)
                     except ConfigurationError as error:
                         logger.error("skipping an update in the outbox: %s", error)

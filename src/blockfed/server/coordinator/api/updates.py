@@ -30,6 +30,8 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
     site = await context.get_enrolled_site(peer)
     if request.dropped_update_id:
         context.dropped_update_ids[site.name] = request.dropped_update_id
+    if context.dropped_update_ids.get(site.name) == request.declaration.update_id:
+        del context.dropped_update_ids[site.name]  # the same content was submitted again
     if request.completion:
         context.observations.sites[site.name].telemetry = request.telemetry
     deadline = get_monotonic_time() + request.poll_seconds
