@@ -13,6 +13,7 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 | A deposed leader refuses an enrollment | It did not confirm its leadership. | `test_leader_without_a_majority_does_not_refuse_an_enrollment` |
 | The example threshold uses a site's current modalities | See [the removed modality](bug-removed-modality.md). | |
 | A fetch waits for each process of a silent machine | See [the silent machine](bug-silent-machine.md). | |
+| A raising `on_progress` in a resend locks a site out | It stopped the resend, until the site's next update from a later base resumed it. | `test_failing_progress_callback_does_not_stop_the_resend_of_an_accepted_update` |
 | A site that cannot reach one worker cannot persist | See [the unreachable worker](bug-unreachable-worker.md). | |
 
 ## Reproduced and open
@@ -20,6 +21,7 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 | Suspicion | Result |
 |---|---|
 | A shard does not fit in a worker's memory | A watchdog killed and restarted each worker at 40 MiB above its idle size, with a model of 192 MiB. With one such worker of three, the round committed after 4 s. With all three, 41 kills in 46 s accepted nothing; the update counted, with the right values, once the watchdog ended. No placement fits then, and a refusal by the estimate in `docs/sizing.md` would also stop clusters that just fit. `status` now has an alert that names memory as a likely cause: `test_crash_loop_of_every_worker_raises_an_alert_until_it_ends`. |
+| A healthy machine with slow backups is suspended whole | Shown on the worker pool alone, with mock latencies. Both machines' folds are slow, so the time of reconciles decides, and it may be noise. Preferring the suspects of the previous suspension was not built: it would blame a healthy machine whose next backup is slow. |
 
 ## Not reproduced, or no fault
 
@@ -34,4 +36,6 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 | A new leader drops the grant of a site's first update | By reading: the lower base replaces the pending upload, at the cost of a resend. |
 | `site check` reads a deposed leader's requirements | By reading: it only prints estimates from them. |
 | An unexpected exception in a replay ends the process | By reading: true, as for every task of a term. No trigger is known. |
+| The review after many new samples refuses honest updates after a drop of the learning rate | On the guard alone, with 8 sites, of which 2 kept the old rate, and 4 new ones: nothing was refused after a drop of 10, 50 or 90 times. After one of 200 times, those 2 were, as they are if they arrive last. That is `max_norm_ratio`. |
+| Resignations repeat if different replicas reach different persisted updates | By reading only: possible with two partial partitions at once, at most three times for each replica and round, until those updates are counted or stale. |
 | Old samples of counts and steps; refused chunks in the ingest rate; a replay's backoff; grants with a lost block; the cost of the example threshold; `round close` beside an extension; the precedence of refusals | Already fixed. |

@@ -131,14 +131,15 @@ def test_straggler_is_suspended_and_not_the_worker_that_waits_for_it(
     assert run_in_virtual_time(send_commands()) == ({"b"} if is_suspended else set())
 
 
-@pytest.mark.parametrize(("slow_names", "expected"), [("abc", "abc"), ("ab", "a")])
-def test_machine_is_suspended_whole_if_all_of_its_processes_are_slow(slow_names, expected):
+def list_suspended_stragglers(slow_names, names="abcdefghi"):
+    """Each machine has three processes, and worker `a` answers reconciles most slowly."""
+
     class Network:
         async def call(self, address, endpoint, command, timeout):
             await asyncio.sleep(10 if address.node in slow_names else 1)
 
     async def send_commands():
-        pool, _ = create_pool(timeout=6, names="abcdefghi")
+        pool, _ = create_pool(timeout=6, names=names)
         pool._network = Network()
         pool.members["a"].reconcile_seconds = 1
         for index, member in enumerate(pool.members.values()):
@@ -148,7 +149,18 @@ def test_machine_is_suspended_whole_if_all_of_its_processes_are_slow(slow_names,
             await pool.send_commands(None, commands, 60)
         return pool.members.keys() - {worker.worker_id for worker in pool.list_eligible_workers()}
 
-    assert run_in_virtual_time(send_commands()) == set(expected)
+    return run_in_virtual_time(send_commands())
+
+
+@pytest.mark.parametrize(("slow_names", "expected"), [("abc", "abc"), ("ab", "a")])
+def test_machine_is_suspended_whole_if_all_of_its_processes_are_slow(slow_names, expected):
+    assert list_suspended_stragglers(slow_names) == set(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fold's time includes its backup's")
+def test_machine_that_only_waits_for_its_slow_backups_is_not_suspended():
+    """The processes `def` are slow in folds only, and are the backups of `abc`."""
+    assert list_suspended_stragglers("abcdef", names="abcdefghijkl").isdisjoint("abc")
 
 
 def test_last_machine_is_suspended_if_it_cannot_copy_from_a_suspended_one():
