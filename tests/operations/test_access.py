@@ -221,7 +221,7 @@ def test_restarted_node_never_serves_a_revoked_site(cluster, site):
             return status_code == 403
 
         wait_until(is_refused, 60)
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(all_replicas=True)  # other tests relay through each replica
 
 
 def test_site_writes_only_its_own_update_and_its_own_modalities(cluster, site):
