@@ -16,3 +16,4 @@ its draft.
 
 **Notes.** The second test still failed after the first attempt: `asyncio.timeout`'s object refers to its task, which
 was one more cycle.
+The same test later caught a recursive closure in `submit_update`, which had been added to mask an update again.

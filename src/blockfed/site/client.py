@@ -240,8 +240,8 @@ class Client(VersionReader):
         encoded is still sent; submitting the same content from the same base again is a retry.
         """
 
-        async def submit_and_wait(may_mask_again: bool = True) -> PendingUpdate:
-            update = await self._site.submit_update(
+        async def start_update(may_mask_again: bool) -> PendingUpdate:
+            return await self._site.submit_update(
                 base,
                 tensors,
                 example_counts,
@@ -253,16 +253,20 @@ class Client(VersionReader):
                 trained_counts,
                 may_mask_again=may_mask_again,
             )
+
+        # A recursive closure would keep `base` and `tensors` in a reference cycle.
+        async def submit_and_wait() -> PendingUpdate:
+            update = await start_update(may_mask_again=True)
             try:
                 await update.wait_until_accepted()
             except UpdateRefusedError as error:
-                if (
-                    may_mask_again
-                    and error.reason is RefusalReason.INVALID_ENVELOPE
+                if not (
+                    error.reason is RefusalReason.INVALID_ENVELOPE
                     and await self._site.has_outdated_scales(update.entry.declaration)
                 ):
-                    return await submit_and_wait(may_mask_again=False)
-                raise
+                    raise
+                update = await start_update(may_mask_again=False)
+                await update.wait_until_accepted()
             return update
 
         with short_switch_interval:
