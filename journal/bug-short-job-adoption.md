@@ -9,6 +9,9 @@ a time, that happened to 3 of 3 sites, and two were left in the middle of a rene
 
 **Fix.** `close` waits for up to 30 s while no request has failed. In an outage, or while a new address is probed, it still gives up after 2 s; a silent leader counts as failed after 8 s.
 
+**Regression.** An independent test, by a model, paused the leader during an adoption: `close(timeout=1)` and `close(persist=False)` took 6 to 8 s. The timeout now
+also ends this wait, and `persist=False` waits for 2 s.
+
 **Rejected.** A longer fixed wait would delay every exit in an outage, and every command of a site whose firewall drops a new address.
 
 **Tests.** `tests/operations/test_shared_directory.py`.

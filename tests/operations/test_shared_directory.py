@@ -118,6 +118,28 @@ def test_close_does_not_wait_for_an_adoption_during_an_outage(cluster, monkeypat
     assert time.monotonic() - start_time < TIMEOUT_SECONDS
 
 
+@pytest.mark.parametrize("options", [{"timeout": 0.1}, {"persist": False}], ids=str)
+def test_bounded_close_does_not_wait_for_a_silent_leader(cluster, monkeypatch, options):
+    async def request_certificate_without_reply(*arguments):
+        is_requested.set()
+        await asyncio.Event().wait()
+
+    site, is_requested = cluster.enroll_site("a"), threading.Event()
+    cluster.operator.rotate_authority(TIMEOUT_SECONDS)
+    monkeypatch.setattr(session, "request_certificate", request_certificate_without_reply)
+    monkeypatch.setattr(session, "MAX_RENEWAL_GRACE_SECONDS", TIMEOUT_SECONDS)
+    if "timeout" in options:
+        monkeypatch.setattr(session, "RENEWAL_GRACE_SECONDS", TIMEOUT_SECONDS)
+
+    with Client(site) as client:
+        client.fetch_version(timeout=TIMEOUT_SECONDS)
+        assert is_requested.wait(TIMEOUT_SECONDS)
+        start_time = time.monotonic()
+        client.close(**options)
+
+    assert time.monotonic() - start_time < TIMEOUT_SECONDS / 2
+
+
 def test_job_follows_the_addresses_in_its_directory(cluster):
     site = cluster.enroll_site("a")
     connection = read_record(path := site / "connection.json", Connection)

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import sys
 import threading
+import time
 from collections.abc import Coroutine
 from concurrent.futures import CancelledError, Future
 from pathlib import Path
@@ -39,6 +41,7 @@ class Session:
         )
         self._stop_requested = asyncio.Event()
         self._is_closed = False
+        self._close_deadline = math.inf  # monotonic; `close` waits for no renewal after it
         self._scheduling_lock = threading.RLock()  # no call is scheduled after the stop request
         self._process_id = os.getpid()
         self._thread_pool = ThreadPool()
@@ -164,7 +167,10 @@ class Session:
 
         task = asyncio.create_task(acquire_locks())
         for _ in range(MAX_RENEWAL_GRACE_SECONDS // RENEWAL_GRACE_SECONDS):
-            await asyncio.wait([task], timeout=RENEWAL_GRACE_SECONDS)
-            if task.done() or self._leader.describe_errors() or self._follower.is_probing:
+            seconds_left = max(0, self._close_deadline - time.monotonic())
+            await asyncio.wait([task], timeout=min(RENEWAL_GRACE_SECONDS, seconds_left))
+            if task.done() or seconds_left <= RENEWAL_GRACE_SECONDS:
+                break
+            if self._leader.describe_errors() or self._follower.is_probing:
                 break
         await cancel_tasks([task])

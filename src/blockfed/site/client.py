@@ -7,6 +7,7 @@ import math
 import operator
 import os
 import threading
+import time
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import CancelledError, Future
 from typing import Any
@@ -14,7 +15,7 @@ from typing import Any
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.reader import VersionReader
-from blockfed.client.session import Session
+from blockfed.client.session import RENEWAL_GRACE_SECONDS, Session
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.version_cache import Version
 from blockfed.model.layout import Layout
@@ -87,12 +88,16 @@ class Client(VersionReader):
         """Persist the accepted or resumed updates, so that they count without this process.
 
         With `persist=False`, or after `timeout` seconds, they stay in the outbox only, as after a
-        crash. A timeout logs a warning.
+        crash. A timeout logs a warning. `timeout` also limits the wait for a certificate's renewal.
         """
         if self._find_misuse():
             super().close()
             return
         with self._close_lock:
+            if timeout is not None:
+                self._close_deadline = time.monotonic() + timeout
+            elif not persist:
+                self._close_deadline = time.monotonic() + RENEWAL_GRACE_SECONDS
             try:
                 if persist and not self._is_closed:
                     self.run_coroutine(self._site.persist_updates(), timeout)
