@@ -54,6 +54,8 @@ def capture(site, monkeypatch):
         synced_messages.extend(record.declaration or record.evaluation for record in records)
 
     async def capture_call(self, address, endpoint, request, timeout):
+        if self.credentials.directory != site:  # such as the resend thread of an earlier test
+            return await call(self, address, endpoint, request, timeout)
         message = getattr(request, "declaration", None)
         if message:
             result.declarations[message.update_id] = message
@@ -68,7 +70,8 @@ def capture(site, monkeypatch):
     async def capture_upload(self, address, endpoint, grant, frames, timeout):
         async def capture_frames():
             async for frame in frames:
-                if declaration := getattr(grant, "declaration", None):
+                declaration = getattr(grant, "declaration", None)
+                if declaration and self.credentials.directory == site:
                     result.payloads[declaration.update_id][frame.index] = bytes(frame.payload)
                 yield frame
 

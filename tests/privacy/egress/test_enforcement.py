@@ -98,6 +98,13 @@ def test_forbidden_update_is_neither_sent_nor_kept(
     assert "update" not in [record.kind for record in read_records(site)]
 
 
+def test_capture_omits_the_clients_of_other_tests(cluster, site, capture):
+    """A loop that an earlier test left still resends its update from this process."""
+    run_client(cluster, cluster.enroll_site(f"{site.name}-other", []), 50)
+
+    assert capture == Capture()
+
+
 @pytest.mark.parametrize("run_site", [run_round_loop, run_continuous_loop])
 def test_loop_skips_a_round_with_too_few_examples(cluster, site, capture, run_site, caplog):
     (site / "policy.toml").write_text("min_example_count = 20")
