@@ -445,6 +445,24 @@ def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(
     assert federation.fetch_values("common", 4) == [1, 1, 0, 7]
 
 
+def test_edit_that_lifts_the_limit_logs_a_warning(federation, set_limits, caplog):
+    set_limits(common=1, rare=1)
+    model = StepModel()
+    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+        for index in range(3):
+            train_step_by_hand(model, index)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        model.common.data[3] = 7
+        training_round.submit(COUNTS)
+        break
+    federation.commit_updates()
+
+    (record,) = (x for x in caplog.records if "was edited after its last step" in x.message)
+    assert record.levelname == "WARNING"
+    assert "block 'common'" in record.message
+    assert "beyond max_local_epochs=1" in record.message
+
+
 def test_steps_beyond_the_limit_do_not_raise_the_step_size_of_prodigy(federation, set_limits):
     set_limits(common=1, rare=1)
     optimizer = Prodigy((model := StepModel()).parameters())
