@@ -14,23 +14,25 @@ strict, because master weights reach the module after the step's sample. Samplin
 The continuous loop sampled only in `finish_step`, so a validation before that call made its step look like a reset. Both loops now also sample after each
 optimizer step (`test_sigterm_before_finish_step_resets_a_temporary_merge`).
 
-**Trained parameters.** A swapped-in average was still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
-program that will swap back already holds that copy. `StepSampleLog` samples each trained tensor and buffer after each step. After SIGTERM, it searches the heap for
-tensors with the same shape and sample, and restores them if every edited parameter has one.
+**Trained parameters: open.** A swapped-in average is still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
+program that will swap back already holds that copy. So a fix sampled each trained tensor after each step, searched the heap after SIGTERM for
+tensors with the same shape and sample, and restored them. It was narrowed several times, and then removed.
 
 | Attempt | Result |
 |---|---|
-| Any tensor with the sample | An alias of another tensor with constant values matched, and a permanent merge was undone. Shared memory and constant samples are now excluded. |
-| Tensors with an untrained sample, from the container of the other copies | One parameter got another's values. Such tensors now stay as they are. |
+| Any tensor with the sample | An alias of another tensor with constant values matched, and a permanent merge was undone. |
+| Tensors with an untrained sample, from the container of the other copies | One parameter got another's values. |
 | Each tensor by itself | The check for stale weights holds a whole copy of a small vector, which made a permanent edit look temporary. |
-| Only trained tensors decide | An independent test, by a model, kept a checkpoint of an adapter and merged it permanently: it counted twice. Any changed parameter without a copy now prevents the restore. |
-| The last step's sample, also after `submit` | That test's early stopping lost the private block's best epoch. `submit` now takes a sample too. |
+| Only trained tensors decide | An independent test, by a model, kept a checkpoint of an adapter and merged it permanently: it counted twice. |
+| The last step's sample, also after `submit` | That test's early stopping lost the private block's best epoch. |
+| Only before `submit`, and only if every changed parameter has a copy | SIGTERM between the restore of the best epoch and `submit` saved the rejected last epoch, of shared and private blocks. 0.3.0 keeps the best one. |
 | Copy-on-write clones after each step | Not built: the writer gets a new address, which a CUDA graph or a flat buffer does not follow. |
 
-**Cost.** `python -m benchmarks.step_overhead 256 60`, alternately on an overloaded machine, gave 93.0 to 96.5% of the step rate without a site for 0.3.0, 89.6 to 93.7% before this
-sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms.
+No such rule is sound. Early stopping that has loaded its best epoch, and a validation of that epoch that will swap back, leave the same process state,
+apart from code that has not run yet. So do `x += c` for good and `x += c` for a validation.
 
-**Still open.** Without a copy in memory, no fix exists: `x += c` for a validation and `x += c` for good leave the same process state, apart from code that has
-not run yet. One test of each kind exists, and they differ only in `c`. Under FSDP2, the copies are on several ranks, which are not searched.
+**Cost.** `python -m benchmarks.step_overhead 256 60`, alternately on an overloaded machine, gave 93.0 to 96.5% of the step rate without a site for 0.3.0, 89.6 to 93.7% before the
+removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms.
 
-**Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge` and `test_sigterm_undoes_the_swap_of_an_average`.
+**Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge`, `test_sigterm_undoes_the_swap_of_an_average`
+and `test_sigterm_before_submit_keeps_the_restored_epoch`.

@@ -272,7 +272,7 @@ class ContinuousSite:
         if self._holds_whole_version:
             self._merger.load_base(with_progress=True)
         elif termination.is_requested:
-            self._merger.undo_temporary_edits()
+            self._merger.undo_frozen_edits()
         self._merger.limiter.restore_blocks()
         self._submit_progress()
         self._save_and_close()

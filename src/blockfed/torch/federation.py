@@ -343,11 +343,6 @@ class TrainingRound:
         """After `break`, an exception or SIGTERM. It does not raise over another error."""
         if sys.is_finalizing():
             return
-        if termination.is_requested and self._base is not None:
-            try:
-                self._session.undo_weight_swap()
-            except SAVE_ERRORS as error:
-                logger.error("the module was not compared with its last step: %s", error)
         self._session.save_after_interruption()
         if self._base is None:
             return

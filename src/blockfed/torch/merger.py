@@ -243,8 +243,7 @@ class Merger:
             self._merged_arrays = {}
             session.selector.start_round(session.binding)
 
-    def undo_temporary_edits(self) -> None:
-        self._session.undo_weight_swap(self._snapshot.tensors.values())
+    def undo_frozen_edits(self) -> None:
         base = self._open_base()
         self._session.undo_frozen_edits(lambda name: convert_to_tensor(base[name]))
 

@@ -5,7 +5,7 @@ import logging
 import math
 import sys
 from collections import ChainMap
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any, SupportsFloat
 
@@ -37,7 +37,6 @@ from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.ranks import find_process_group, validate_process_group
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
-from blockfed.torch.swapped_weights import StepSampleLog
 from blockfed.torch.weight_copies import copy_tensors
 
 SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
@@ -112,7 +111,6 @@ class SiteSession:
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
         self._frozen_log: FrozenParameterLog | None = None
-        self._step_log: StepSampleLog | None = None
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
@@ -129,8 +127,6 @@ class SiteSession:
         """Call it in `finish_step`, when master weights and constraints have reached the module."""
         if self._frozen_log:
             self._frozen_log.finish_step()
-        if self._step_log:
-            self._step_log.finish_step()
 
     def record_private_step(self) -> None:
         self._private_history.record_step(self.binding.private_tensors.values())
@@ -237,23 +233,10 @@ class SiteSession:
         with self.revert_check.record_load(self.binding, version):
             self.binding.load_version({**version.tensors, **(progress or {})})
         self._frozen_log = FrozenParameterLog(self.binding, version)
-        self._step_log = StepSampleLog(self.binding.tensors)
 
     def stop_sampling(self) -> None:
         self.revert_check.close()
-        self._frozen_log = self._step_log = None
-
-    def undo_weight_swap(self, ignored_copies: Iterable[Tensor] = ()) -> None:
-        """Call it after an interruption between steps, before any tensor is saved."""
-        if not self._step_log:
-            return
-        self.bind_module()
-        if backups := self._step_log.find_backups(self.binding.tensors, ignored_copies):
-            message = "%s changed after the last step, and return to the program's copy of them"
-            logger.warning(message, format_names(backups))
-            copy_tensors(backups, self.binding.tensors, self.binding.model)
-            tensors = self.binding.schema.tensors
-            self.revert_check.record_progress({tensors[x].block for x in backups if x in tensors})
+        self._frozen_log = None
 
     def undo_frozen_edits(self, read_reference: ReferenceReader) -> None:
         """Call it after an interruption between steps. `read_reference` gives the last load."""
@@ -290,8 +273,6 @@ class SiteSession:
         if self.privacy:
             self.privacy.validate_example_counts(example_counts)
         validate_process_group(self.binding.model, self._had_process_group)
-        if self._step_log:  # an edit that is submitted is permanent
-            self._step_log.finish_step()
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
         if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:

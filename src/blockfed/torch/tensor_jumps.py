@@ -76,10 +76,8 @@ class RunSampler:
 
     def read_values(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Return the sample of any full tensors, in host memory."""
-        return torch.stack([self.read_run(x, tensors[x]).float().cpu() for x in self.names])
-
-    def read_run(self, name: str, tensor: Tensor) -> Tensor:
-        return tensor.detach()[self._indexes[name]]
+        runs = (tensors[name].detach()[indexes] for name, indexes in self._indexes.items())
+        return torch.stack([run.float().cpu() for run in runs])
 
     def read_sample(self) -> Tensor:
         """Return the sample of the training tensors, without synchronizing their device."""
