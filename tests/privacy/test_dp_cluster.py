@@ -23,7 +23,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
-from blockfed.site.budget_key import KEY_FILE_NAME
+from blockfed.site.budget_key import KEY_FILE_NAME, BudgetKey
 from blockfed.site.egress_log import read_log
 from blockfed.site.policy import PolicyError
 from blockfed.testing import LocalCluster
@@ -393,6 +393,29 @@ def test_encrypted_charges_are_not_imported_with_another_key(cluster, directory)
 
     with pytest.raises(PolicyError, match="cannot decrypt"):
         show_budget(directory, import_charges=True)
+
+
+def import_encrypted_charges(directory):
+    """Write the ledger of release 0.3.0 after `--import-charges`, and return the true charges."""
+    charge = Charge(mechanism=Mechanism(noise_multiplier=2, sample_rate=0.1), step_count=3)
+    charges = Charges(jobs={"0" * 16: charge})
+    record = LedgerRecord(charges=BudgetKey(directory).encrypt_charges(charges))
+    (directory / LEDGER_FILE_NAME).write_bytes(record.encode())
+    return charges
+
+
+def test_ledger_with_encrypted_charges_raises(directory):
+    import_encrypted_charges(directory)
+
+    with pytest.raises(ConfigurationError, match="from before that import"):
+        BudgetLedger(directory).compute_spent_epsilon()
+
+
+@pytest.mark.xfail(raises=ConfigurationError, strict=True, reason="no tag shows the right key")
+def test_charges_that_release_030_has_imported_are_decrypted(directory):
+    charges = import_encrypted_charges(directory)
+
+    assert BudgetLedger(directory).read_file().charges == charges
 
 
 def test_largest_ledger_is_within_the_message_limits(directory):

@@ -105,6 +105,12 @@ class BudgetLedger:
                 f"the privacy ledger {self._path} is damaged; run `blockfed site budget "
                 f"{self.directory} --create`, and the next loop recovers the cluster's copy"
             )
+        if any(map(is_encrypted, record.charges.jobs.values())):
+            # That import also replaces the tags, so nothing could authenticate a decryption.
+            raise ConfigurationError(
+                f"the privacy ledger {self._path} has encrypted charges, which `--import-charges` "
+                "of release 0.3.0 has stored; restore the newest ledger from before that import"
+            )
         return record
 
     def compute_spent_epsilon(self) -> float:
