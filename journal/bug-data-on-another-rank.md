@@ -9,4 +9,7 @@ first layer was frozen. `submit` raised `AmbiguousTrainingError`.
 first rank's. The other ranks never reset theirs: the check applies only until a block has trained on data once. A flag
 "this block read data" would not do, because dropout after a placeholder looks like data to the next block.
 
+**Early exits.** An independent test, by a model, suspected that these gather no inputs. Under DDP, the continuous loop then sent nothing. It now gathers
+them when SIGTERM ends a `finish_step`. In any other early exit, a collective could pair with another rank's next one, so that case is open.
+
 **Test.** `tests/torch_adapter/test_rank_inputs.py`, under FSDP2 and DDP. Zeros on both ranks still raise.

@@ -13,6 +13,9 @@ means, as for a file. All ranks decide from the same `all_gather`, which also fa
 **Rejected by reasoning.** A file for each rank's shards needs a shared file system, and does not cover the shared blocks of the
 continuous loop. Polling an asynchronous barrier leaves a collective pending in a Gloo thread at the exit.
 
+**After a restart.** `torchrun` keeps its store, so the key that marks an exit was already set in the next attempt, and the threads exchanged states
+throughout training. Each barrier now has a random key (`test_exit_barrier_ignores_an_exit_before_a_restart`).
+
 **Tests.** `test_sharded_private_block_is_saved_if_a_rank_leaves_late` and the next one in
 `tests/torch_adapter/test_data_parallel.py`. The first used to make rank 1 wait until rank 0 had exited, which no gather can
 survive. Rank 1 now waits until the first timeout has passed, and the test also compares both shards' values.

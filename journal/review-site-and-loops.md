@@ -21,6 +21,9 @@ A model examined each. "Read" means that the code was read and nothing was run.
 | An abandoned thread stores several equal chunks; a forked child deletes a draft; `SafetensorError` escapes; an evaluator's lock loses progress | Read: each is already fixed. |
 | A generator that outlives `break` saves later values | Read: after `submit`, only the private blocks are read from the module. Without it, the values go to `unsubmitted.safetensors`, and are not sent. |
 | A retry across the upgrade of a file that was cast to both 16-bit dtypes | Reproduced: it is refused as `duplicate_update`, and counts once. The old ID needs the old, wrong rounding, so the changelog names it. |
+| SIGTERM between the restore of the best epoch and `submit` saves the rejected one | Reproduced, and [fixed](bug-sigterm-in-validation.md) by removing the search for swapped weights |
+| The key of an exit survives a restart by `torchrun` | Reproduced and [fixed](bug-late-rank.md) |
+| An early exit ignores the other ranks' inputs | Reproduced, and [fixed](bug-data-on-another-rank.md) only for SIGTERM in `finish_step` |
 
 ## Stalled disks
 

@@ -1,10 +1,12 @@
 """`join_federation` under `DistributedDataParallel`, on two CPU ranks."""
 
+import contextlib
 import logging
 import os
 import re
 import time
 from datetime import timedelta
+from unittest.mock import Mock, patch
 
 import pytest
 import torch
@@ -122,6 +124,26 @@ def create_rank_groups(rank, model):
 @pytest.mark.xfail(strict=True, reason="a loop's Gloo groups are never destroyed")
 def test_repeated_loops_keep_no_file_descriptors(tmp_path):
     torch.multiprocessing.spawn(start_rank, (create_rank_groups, tmp_path), nprocs=2)
+
+
+def reuse_exit_store(rank, model):
+    """As after a restart by `torchrun`, a new group gets the keys of an earlier one."""
+    first_barrier = exit_barrier.ExitBarrier()
+    first_barrier.wait_for_ranks()
+    first_barrier.close()
+    with (
+        patch.object(distributed.distributed_c10d, "_get_process_group_store") as get_store,
+        patch.object(exit_barrier.ExitBarrier, "_exchange_states") as exchange_states,
+    ):
+        get_store.return_value = store = Mock(wraps=first_barrier._store)
+        with contextlib.closing(exit_barrier.ExitBarrier()):
+            wait_until(lambda: store.check.called, TIMEOUT)
+    exchange_states.assert_not_called()
+    distributed.barrier()
+
+
+def test_exit_barrier_ignores_an_exit_before_a_restart(tmp_path):
+    torch.multiprocessing.spawn(start_rank, (reuse_exit_store, tmp_path), nprocs=2)
 
 
 def leave_sharded_loop(rank, directory, site_directory, delay_second_rank):

@@ -1,7 +1,10 @@
 """Declarations of a block whose data only the second of two CPU ranks has."""
 
 import contextlib
+import functools
 import os
+import signal
+import sys
 
 import pytest
 import torch
@@ -68,14 +71,43 @@ def run_rank(rank, directory, site_directories):
     os._exit(0)
 
 
-def test_data_of_another_rank_is_declared_behind_a_frozen_layer(tmp_path):
-    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+def exit_rank_early(rank, directory, site_directories, is_terminated):
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    model = nn.parallel.DistributedDataParallel(Model())
+    with (
+        contextlib.suppress(SystemExit),
+        join_continuously(model, site_directories[0], COUNTS, timeout=TIMEOUT) as site,
+    ):
+        take_steps(model, has_slides=rank == 1)
+        if is_terminated:
+            signal.raise_signal(signal.SIGTERM)
+        site.finish_step()
+        sys.exit(0)
+    distributed.barrier()
+    os._exit(0)
+
+
+def commit_updates_of_ranks(directory, rank_function):
+    """Return each committed update's example count for `slide_encoder`."""
+    paths = directory / "federation.toml", directory / "model.safetensors"
     paths[0].write_text(CONFIG)
     write_initial_model(Model(), paths[1], paths[0])
-    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
+    with LocalCluster(*paths, directory / "cluster", replica_count=1, worker_count=1) as cluster:
         site_directories = [cluster.enroll_site(name, list(COUNTS)) for name in ("a", "b")]
-
-        torch.multiprocessing.spawn(run_rank, (tmp_path, site_directories), nprocs=2)
-
+        torch.multiprocessing.spawn(rank_function, (directory, site_directories), nprocs=2)
         updates = cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates
-    assert [update.example_counts["slide_encoder"] for update in updates] == [100, 100]
+    return [update.example_counts.get("slide_encoder") for update in updates]
+
+
+def test_data_of_another_rank_is_declared_behind_a_frozen_layer(tmp_path):
+    assert commit_updates_of_ranks(tmp_path, run_rank) == [100, 100]
+
+
+SEPARATE_EXIT = pytest.mark.xfail(strict=True, reason="the other ranks may never leave the block")
+
+
+@pytest.mark.parametrize("is_terminated", [True, pytest.param(False, marks=SEPARATE_EXIT)])
+def test_data_of_another_rank_is_declared_at_an_early_exit(tmp_path, is_terminated):
+    rank_function = functools.partial(exit_rank_early, is_terminated=is_terminated)
+
+    assert commit_updates_of_ranks(tmp_path, rank_function) == [100]

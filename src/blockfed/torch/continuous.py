@@ -174,6 +174,7 @@ class ContinuousSite:
             self._iterates.save_iterates(paths)
             action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
         if action == _Action.EXIT:
+            self._ranks.gather_inputs()
             self._is_exit_shared = True
             termination.raise_exit()
         if action is not None:

@@ -5,6 +5,7 @@ A thread on each rank answers while its main thread is busy. See journal/bug-lat
 
 import atexit
 import logging
+import secrets
 import threading
 import time
 from datetime import timedelta
@@ -18,7 +19,6 @@ from blockfed.torch.termination import termination
 MIN_WAIT_SECONDS = 30.0
 MAX_WAIT_SECONDS = 1800.0  # for any other rank; the default timeout of a Gloo collective
 POLL_SECONDS = 1
-EXIT_KEY = "blockfed/exit"
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +37,9 @@ class ExitBarrier:
         timeout = timedelta(seconds=MIN_WAIT_SECONDS + POLL_SECONDS)
         self._group = distributed.new_group(backend="gloo", timeout=timeout)
         self._store: Any = distributed.distributed_c10d._get_process_group_store(self._group)
+        keys = [f"blockfed/exit/{secrets.token_hex(8)}"]  # `torchrun` keeps the store in a restart
+        distributed.broadcast_object_list(keys, 0, self._group)
+        self._exit_key = keys[0]
         self._left_at: float | None = None
         self._wakeup = threading.Event()  # this rank has left, or is closing
         self._is_closed = False
@@ -48,7 +51,7 @@ class ExitBarrier:
     def wait_for_ranks(self) -> None:
         """Return once every rank has called it, or raise `RuntimeError` on all that have."""
         self._left_at = time.monotonic()
-        self._store.set(EXIT_KEY, "")
+        self._store.set(self._exit_key, "")
         self._wakeup.set()
         self._thread.join(MIN_WAIT_SECONDS + 3 * POLL_SECONDS)
         if self._thread.is_alive():
@@ -66,7 +69,7 @@ class ExitBarrier:
     def _run_thread(self) -> None:
         try:
             while not self._is_closed:
-                if self._store.check([EXIT_KEY]):
+                if self._store.check([self._exit_key]):
                     states = self._exchange_states()
                     if all(state.has_left for state in states):
                         self._failure = None

@@ -115,6 +115,9 @@ class RankGroup:
         """Update the owner's `module` from any shards, and its record of the blocks' inputs."""
         if self._host_copy:
             self._host_copy.gather_tensors()
+        self.gather_inputs()
+
+    def gather_inputs(self) -> None:
         if self._group:
             inputs = self._input_log.list_inputs() if self._input_log else {}
             gathered = [inputs] * len(self._ranks) if self.is_owner else None
