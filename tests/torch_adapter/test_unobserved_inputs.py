@@ -170,6 +170,25 @@ def test_script_module_with_a_python_forward_is_declared():
     assert counts == {"encoder": 1}
 
 
+class DictionaryEncoder(Encoder):
+    def forward(self, images, batch: dict[str, torch.Tensor]):
+        encoding = self.image(batch["images"]) + self.side(batch["images"])
+        return self.output(encoding.tanh() + batch["notes"])
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="a dictionary is traced as one argument"
+)
+def test_placeholder_in_a_dictionary_with_data_raises_in_torchscript():
+    images = torch.randn(1, WIDTH).expand(8, WIDTH)
+
+    def create_inputs():
+        return images, {"images": images, "notes": torch.randn(8, WIDTH)}
+
+    with pytest.raises(AmbiguousTrainingError):
+        declare_blocks(create_inputs, torch.optim.SGD, model_type=DictionaryEncoder)
+
+
 class RecurrentEncoder(Encoder):
     def __init__(self, pixel_count):
         super().__init__(pixel_count)

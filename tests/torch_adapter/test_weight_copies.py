@@ -424,9 +424,9 @@ CONSTRAINTS = {
 }
 
 
-@pytest.mark.parametrize("constraint", CONSTRAINTS)
-@pytest.mark.parametrize("step_count", [1, 2, 10])
-def test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is(constraint, step_count):
+def train_beside_unconstrained_peer(constraint, step_count):
+    """Return a function that trains one more round, from the last round's checkpoint."""
+
     def train_round(checkpoint=None):
         site.load_state(version)
         if checkpoint is not None:
@@ -443,10 +443,29 @@ def test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is(constra
         train_round()
         state = site.copy_state()
         version = {k: (state[k] + x + 0.02 * torch.randn_like(x)) / 2 for k, x in version.items()}
+    return lambda: train_round(state["0.weight"])
 
-    if step_count > 1:  # after one step, this checkpoint is nearly the constrained version
+
+@pytest.mark.parametrize("constraint", CONSTRAINTS)
+@pytest.mark.parametrize("step_count", [1, 2, 10])
+def test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is(constraint, step_count):
+    train_from_checkpoint = train_beside_unconstrained_peer(constraint, step_count)
+
+    if step_count > 1:
         with pytest.raises(StaleWeightsError):
-            train_round(state["0.weight"])
+            train_from_checkpoint()
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="it is nearly the constrained version"
+)
+def test_checkpoint_before_a_normalization_raises_with_one_step_per_round():
+    torch.manual_seed(0)
+    for constraint in CONSTRAINTS:
+        train_from_checkpoint = train_beside_unconstrained_peer(constraint, step_count=1)
+
+        with pytest.raises(StaleWeightsError):
+            train_from_checkpoint()
 
 
 SINGLE_PROJECTION = pytest.mark.xfail(
