@@ -5,7 +5,8 @@ rounds, a 1,000-fold fault was counted, or all 20 honest updates were refused.
 
 **Cause.** Each ledger carried every sample of an enrolled site.
 
-**Fix.** A commit drops the samples whose base is over 24 rounds, or 2 S, older than the block's third newest.
+**Fix.** A sample is old if its base is over 24 rounds, or 2 S, older than the block's newest. A commit drops it once its site has
+then missed as many rounds with reports.
 The site's last counted base dates them.
 `sample_bases` has the exceptions, such as a site that still trains other blocks. Below feature level 3, all samples stay.
 
@@ -23,11 +24,16 @@ A fourth such test showed that the first three reporters after a night still exp
 the ledger counts for each site. With 24, honest sites would be refused for that long after a change of their learning
 rate.
 
-A fifth test showed that one early site used up those four rounds, and that a site may need S rounds for its first update. A
-second count now starts once three others have newer samples, and must exceed S. If most sites stay away for longer, or for 24
-rounds in which any site reports, the median is that of the others.
+A fifth test showed that one early site used up those four rounds, and that a site may need S rounds for its first update. So the
+early expiry beside three newer samples was removed, and only the rule of 24 rounds remains. A second count, of S + 1 rounds, also
+passed that test, but kept two rules. The cost: absent sites set the median for 48 rounds, and if most sites miss 24 rounds in which
+any site reports after a break, the median is that of the others.
 
-**Still open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
+**Still open:** the first test's own case, in which four of nine sites return after 100 idle rounds and expect a new median in
+their fifth round. The fifth test has three of ten return after 26, and needs the old median in the fifth round, when the others
+finish. Only the length of the break and the number of sites differ, and neither says whether the others will return.
+
+**Also open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
 them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample
 may be a refused one. The old samples therefore stay. They admit no fault that their removal would refuse.
 

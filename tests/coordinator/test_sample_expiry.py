@@ -9,7 +9,6 @@ from tests.coordinator.test_guard import NORM, create_sites, create_update, run_
 
 ACTIVE_SITES = {"a", "b", "c"}
 SITES = {"absent", "other_blocks", *ACTIVE_SITES}
-MISSED_ROUND_COUNT = 13  # S + 1
 IDLE_ROUNDS = [set()] * (2 * MIN_SAMPLE_LIFETIME_ROUNDS)
 
 
@@ -44,7 +43,7 @@ def list_sampled_sites(*arguments, **options):
 
 
 @pytest.mark.parametrize(
-    ("max_staleness", "round_count"), [(1, MIN_SAMPLE_LIFETIME_ROUNDS + 4), (50, 151)]
+    ("max_staleness", "round_count"), [(1, 2 * MIN_SAMPLE_LIFETIME_ROUNDS), (50, 200)]
 )
 def test_samples_expire_once_their_site_has_long_stopped_training_the_block(
     max_staleness, round_count
@@ -65,38 +64,22 @@ def test_fault_after_idle_rounds_is_refused(faulty_sites):
     assert verdicts == dict.fromkeys(faulty_sites, NORM)
 
 
-def test_old_samples_expire_once_three_sites_have_newer_ones_and_they_then_miss_over_s_rounds():
-    rounds = [*IDLE_ROUNDS, *[{"a"}] * 5, {"b"}, {"c"}, *[{"a"}] * (MISSED_ROUND_COUNT - 1)]
+@pytest.mark.parametrize("refused_sites", ["", "a", "ab", "abc"])
+def test_samples_expire_only_after_a_lifetime_of_reports_since_idle_rounds(refused_sites):
+    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MIN_SAMPLE_LIFETIME_ROUNDS]
 
-    assert list_sampled_sites(rounds[:-1]) == SITES
-    assert list_sampled_sites(rounds) == ACTIVE_SITES
+    assert list_sampled_sites(rounds[:-1], refused_sites=refused_sites) == SITES
+    assert list_sampled_sites(rounds, refused_sites=refused_sites) == ACTIVE_SITES
 
 
-def test_rounds_of_one_early_site_do_not_count_toward_the_replacement():
+def test_third_reporter_after_one_early_site_expires_no_sample():
     assert list_sampled_sites([*IDLE_ROUNDS, *[{"a"}] * 20, ACTIVE_SITES]) == SITES
 
 
 def test_sites_that_return_late_after_each_idle_period_keep_their_samples():
-    session = [*IDLE_ROUNDS, *[ACTIVE_SITES] * (MISSED_ROUND_COUNT - 1)]
+    session = [*IDLE_ROUNDS, *[ACTIVE_SITES] * (MIN_SAMPLE_LIFETIME_ROUNDS - 1)]
 
     assert list_sampled_sites([*session, SITES, *session, SITES, *session]) == SITES
-
-
-@pytest.mark.parametrize(
-    ("refused_sites", "is_expired"), [("a", False), ("ab", False), ("abc", True)]
-)
-def test_refused_samples_replace_old_ones_early_only_if_none_is_accepted(refused_sites, is_expired):
-    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MISSED_ROUND_COUNT]
-
-    sites = list_sampled_sites(rounds, refused_sites=refused_sites)
-
-    assert sites == (ACTIVE_SITES if is_expired else SITES)
-
-
-def test_zero_deltas_do_not_replace_old_norms():
-    rounds = [*IDLE_ROUNDS, *[ACTIVE_SITES] * MISSED_ROUND_COUNT]
-
-    assert list_sampled_sites(rounds, zero_delta_sites="a") == SITES
 
 
 def judge_active_sites(norms, previous_norm, min_contributors):
@@ -138,3 +121,8 @@ def test_fault_of_a_single_site_that_advances_the_block_is_refused():
 @pytest.mark.xfail(strict=True, reason="the absent sites' norms are its only reference")
 def test_absent_sites_do_not_set_the_limit_of_a_single_site_that_advances_the_block():
     assert judge_active_sites({"a": 200}, 90, min_contributors=1) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="the other sites may be about to finish their updates")
+def test_absent_sites_leave_the_median_in_the_first_rounds_after_idle_rounds():
+    assert list_sampled_sites([*IDLE_ROUNDS, *[ACTIVE_SITES] * 4]) == ACTIVE_SITES

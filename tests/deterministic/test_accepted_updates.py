@@ -270,7 +270,8 @@ def test_norms_of_absent_sites_leave_the_ledger():
         await simulation.wait_for_progress()
         simulation.workload.sites[3].node.crash()
 
-        record = await wait_for_record(simulation, simulation.auditor.state.latest.number + 30)
+        for _ in range(2):  # the sample becomes old, and then expires
+            record = await wait_for_record(simulation, simulation.auditor.state.latest.number + 25)
 
         assert record.ledger.latest_norms["trunk"].keys() == SITES - {"site-3"}
 

@@ -33,3 +33,24 @@ def test_leader_resigns_only_for_a_long_block_of_its_own_disk(
         blocked_disks.clear()
 
     run_scenario(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any alert makes a replica unhealthy")
+def test_leader_with_a_blocked_disk_resigns_although_a_follower_has_an_unrelated_alert(monkeypatch):
+    blocked_disks, results = [], []
+    probe_seconds = property(lambda disk: 31 if disk in blocked_disks else 0)
+    monkeypatch.setattr(DiskMonitor, "pending_probe_seconds", probe_seconds)
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        leadership = get_context(simulation).leadership
+        nodes = sorted(simulation.cluster.replicas, key=lambda n: n.name != leadership.replica)
+        blocked_disks.append(nodes[0].service.disk)
+        nodes[1].service._alerts["records"] = "cannot copy old records"
+        await asyncio.sleep(20)
+        results.append(leadership.is_lost)
+        blocked_disks.clear()
+
+    run_scenario(scenario)
+
+    assert results == [True]

@@ -116,8 +116,6 @@ class Ledger(Record):
     # By block, then by site: the rounds with reports that the site has missed since its samples
     # became old. Needs feature level 3.
     old_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
-    # Likewise, since three other sites have had newer samples.
-    replaced_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
 
     @property
     def last_round_health(self) -> dict[str, BlockHealth]:

@@ -1,14 +1,11 @@
 """Removes the guard's samples of sites that have long stopped training a block. Pure."""
 
-import math
 from collections.abc import Callable, Collection, Mapping
 
-from blockfed.aggregation.norm_guard import MIN_SAMPLE_COUNT
 from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.guard import Samples
 
 MIN_SAMPLE_LIFETIME_ROUNDS = 24
-MIN_MISSED_ROUNDS = 4  # or S + 1, so that every site can finish an update after idle rounds
 
 
 def expire_samples(
@@ -21,10 +18,9 @@ def expire_samples(
 ) -> Ledger:
     """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
 
-    A sample's age is relative to the block's newest samples, and an old one expires only after
-    its site has missed over S rounds with reports since three others have replaced it.
-    A site that needs S rounds for each update has a last counted base of up to 2 S rounds ago.
-    Fewer than three accepted sites replace the old samples only after a second lifetime of reports.
+    A sample is old if its base is a lifetime before the block's newest one: a site that needs S
+    rounds for each update has a last counted base of up to 2 S rounds ago. It expires once its
+    site has missed a second lifetime of rounds with reports, so idle rounds expire nothing.
     """
     lifetime = max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
     default_base = parent_number - lifetime - 1  # of a sample without a recorded base
@@ -32,7 +28,6 @@ def expire_samples(
     expired_sites: dict[str, set[str]] = {}
     sample_bases: dict[str, dict[str, int]] = {}
     round_counts: dict[str, dict[str, int]] = {}
-    replaced_round_counts: dict[str, dict[str, int]] = {}
     for block in ledger.blocks:
         reporters, old_bases = reporting_sites.get(block, ()), parent.sample_bases.get(block, {})
         sampled_sites = {*counts.get(block, ()), *ledger.latest_norms.get(block, ())}
@@ -44,15 +39,6 @@ def expire_samples(
         bases |= dict.fromkeys(refused_sites, parent_number)
         all_bases = dict.fromkeys(reporters, parent_number) | bases
         recent_base = max(all_bases.values(), default=0) - lifetime
-        accepted_bases = {
-            site: base
-            for site, base in all_bases.items()
-            if site not in bases or base <= ledger.last_counted_bases.get(site, -1)
-        }
-        # If every recent update is refused, the old samples are the likely cause.
-        has_accepted = any(base >= recent_base for base in accepted_bases.values())
-        reference_bases = accepted_bases if has_accepted else all_bases
-        oldest_base = _compute_reference_base(ledger, block, reference_bases) - lifetime
         old_counts = parent.old_sample_round_counts.get(block, {})
         missed_counts = {
             site: min(old_counts.get(site, 0) + bool(reporters), lifetime)
@@ -64,22 +50,11 @@ def expire_samples(
             len(recent_sites) < get_min_contributors(block)  # they cannot advance the block
             or _has_sample_pairs(ledger, block, recent_sites)
         )
-        parent_counts = parent.replaced_sample_round_counts.get(block, {})
-        replaced_counts = {
-            site: parent_counts.get(site, 0) + bool(reporters)
-            for site in missed_counts
-            if bases[site] < oldest_base
-        }
         expired_sites[block] = expired = {
-            site
-            for site, count in missed_counts.items()
-            if replaced_counts.get(site, 0) >= max(MIN_MISSED_ROUNDS, max_staleness + 1)
-            or (count == lifetime and may_lose_median)
+            site for site, count in missed_counts.items() if count == lifetime and may_lose_median
         }
         if kept_counts := {s: n for s, n in missed_counts.items() if n and s not in expired}:
             round_counts[block] = kept_counts
-        if kept_counts := {s: n for s, n in replaced_counts.items() if n and s not in expired}:
-            replaced_round_counts[block] = kept_counts
         if other_bases := {
             site: base
             for site, base in sorted(bases.items())
@@ -99,18 +74,7 @@ def expire_samples(
         latest_samples={q: remove_expired(s) for q, s in ledger.latest_samples.items()},
         sample_bases=sample_bases,
         old_sample_round_counts=round_counts,
-        replaced_sample_round_counts=replaced_round_counts,
     )
-
-
-def _compute_reference_base(ledger: Ledger, block: str, bases: Mapping[str, int]) -> float:
-    """Return the newest base from which on every median of `block` has enough samples, or -inf."""
-    reference_bases = []
-    for sites in _list_sampled_sites(ledger, block):
-        sample_bases = [base for site, base in bases.items() if site in sites]
-        if len(sample_bases) >= MIN_SAMPLE_COUNT:
-            reference_bases.append(sorted(sample_bases)[-MIN_SAMPLE_COUNT])
-    return min(reference_bases, default=-math.inf)
 
 
 def _has_sample_pairs(ledger: Ledger, block: str, recent_sites: set[str]) -> bool:
