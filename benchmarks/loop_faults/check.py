@@ -86,7 +86,8 @@ class BlockHistory:
         last = offers[-1] if offers else event  # the step's last known location
         later_updates = [x for x in self.updates if x["time"] > last["time"]]
         if not later_updates:
-            is_held = offers and last["id"] in self.run.commits
+            number = self.run.commits.get(last["id"]) if offers else None
+            is_held = number and self.is_unchanged(number - 1, number)
             return "held in the last update" if is_held else None
         following = later_updates[0]
         between = [x for x in self.events if last["time"] < x["time"] < following["time"]]
@@ -148,9 +149,12 @@ class BlockHistory:
         is_stale = self.run.count_rounds(update["base"], following["base"]) > MAX_STALENESS
         return "refused as stale" if is_stale else None
 
-    def explain_hold(self, offer, following):
+    def is_unchanged(self, first, last):
         name, versions = f"{self.modality}.weight", self.run.versions
-        if not np.array_equal(versions[offer["base"]][name], versions[following["base"]][name]):
+        return np.array_equal(versions[first][name], versions[last][name])
+
+    def explain_hold(self, offer, following):
+        if not self.is_unchanged(offer["base"], following["base"]):
             return "held, and changed by other sites"
         # The block's progress is as old as the first update of its unbroken sequence of offers.
         first_base, steps = offer["base"], set(offer["steps"][self.modality])
