@@ -41,8 +41,9 @@ hand-written steps without `step_count` to be added to the progress, which is th
 |---|---|---|
 | `torch.nn.utils.prune` inside a round dropped the progress, which 0.3.0 kept | It renames the parameter. A path that has disappeared is now found again by identity. | `test_each_held_round_counts_once[prune]` |
 | A reload through `.data` after three trial steps dropped it silently | Version counters miss that write. Each step now also reads one element of each restored block. | `test_each_held_round_counts_once[data]` |
-| `backward` raised if a parameter was frozen only for another optimizer's step | It was taken for a teacher. One that an optimizer has now waits for that optimizer. | `test_each_held_round_counts_once[toggle]` |
-| So did the reload of a pruned copy | It does not equal the version. The loop now keeps a digest of each edited tensor that it writes. | `test_progress_returns_after_a_reload_of_a_pruned_copy` |
+| `backward` raised if a parameter was frozen only for another optimizer's step | It is taken for a teacher. Open: waiting for its own optimizer lost the progress of an encoder that was frozen for a whole round and then pruned, so that fix was undone. | `test_each_held_round_counts_once[toggle]` |
+| A held adapter that was merged and zeroed got its progress again: 12 steps for 8 | Its zeros passed for a reload. A reload now also requires that the frozen parameters, and the block's parameters without progress, equal the version. They are read only after such a reset. | `test_held_adapter_counts_once_after_a_merge` |
+| The reload of a pruned copy dropped the progress | It does not equal the version. The loop now keeps a digest of each edited tensor that it writes. | `test_progress_returns_after_a_reload_of_a_pruned_copy` |
 | SIGTERM between pruning and the first step replaced it | The exit took the pruning for unobserved training. It now uses the rule of the first step, and so does `submit` after pruning alone. | `test_progress_outlasts_an_edit_without_a_step` |
 | An update below `min_example_count` dropped all kept blocks of a continuous job | It counted as refused, although it never left. It now counts as held. | `test_update_with_too_few_examples_keeps_held_progress` |
 | A float32 job sent a 16-bit job's rounding if the version had changed | The saved snapshot was the unrounded base. It is now rounded like the values. | `test_rounding_of_a_16_bit_job_is_not_carried_to_another_version` |

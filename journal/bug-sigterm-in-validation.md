@@ -14,6 +14,8 @@ strict, because master weights reach the module after the step's sample. Samplin
 The continuous loop sampled only in `finish_step`, so a validation before that call made its step look like a reset. Both loops now also sample after each
 optimizer step (`test_sigterm_before_finish_step_resets_a_temporary_merge`).
 
+A merge that changes no sampled element is still missed, as for the queries and values of a fused projection.
+
 **Trained parameters: open.** A swapped-in average is still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
 program that will swap back already holds that copy. So a fix sampled each trained tensor after each step, searched the heap after SIGTERM for
 tensors with the same shape and sample, and restored them. It was narrowed several times, and then removed.
@@ -26,6 +28,7 @@ tensors with the same shape and sample, and restored them. It was narrowed sever
 | Only trained tensors decide | An independent test, by a model, kept a checkpoint of an adapter and merged it permanently: it counted twice. |
 | The last step's sample, also after `submit` | That test's early stopping lost the private block's best epoch. |
 | Only before `submit`, and only if every changed parameter has a copy | SIGTERM between the restore of the best epoch and `submit` saved the rejected last epoch, of shared and private blocks. 0.3.0 keeps the best one. |
+| The same, in another independent test | A teacher's copy reset 22 steps of master weights to 2, a merge outside the sample counted twice, and the site's own copies undid a pruning. `tests/torch_adapter/test_program_edits.py` has such programs. |
 | Copy-on-write clones after each step | Not built: the writer gets a new address, which a CUDA graph or a flat buffer does not follow. |
 
 No such rule is sound. Early stopping that has loaded its best epoch, and a validation of that epoch that will swap back, leave the same process state,

@@ -102,6 +102,11 @@ def train_with_two_optimizers(model, index):
     torch.optim.SGD([model.rare], lr=1).step()
 
 
+TOGGLED_PARAMETER = pytest.mark.xfail(
+    raises=RuntimeError, strict=True, reason="it gets its progress like a frozen parameter"
+)
+
+
 def train_with_toggled_parameter(model, index):
     optimizer = torch.optim.SGD([model.rare], lr=1)
     model.zero_grad()
@@ -157,7 +162,7 @@ def train_teacher(model, index):
         train_teacher,
         train_pruned_module,
         train_after_untracked_reload,
-        train_with_toggled_parameter,
+        pytest.param(train_with_toggled_parameter, marks=TOGGLED_PARAMETER),
     ],
     ids=[
         "masters",

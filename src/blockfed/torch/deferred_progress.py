@@ -25,8 +25,6 @@ from blockfed.torch.distance_estimate import DistanceCorrection
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
-from blockfed.torch.host_copy import get_trained_tensor
-from blockfed.torch.optimizers import find_optimized_ids
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import add_change, select_tensors
@@ -110,6 +108,7 @@ class DeferredProgress:
         binding, values = session.binding, resumption.compute_values()
         self._session, self._resumption, self._examples = session, resumption, examples
         parameters = select_tensors(binding, resumption.blocks, TensorKind.PARAMETER)
+        self._version_arrays = base
         self._base = {name: convert_to_tensor(base[name]) for name in parameters}
         self._values = {  # the smallest first, which a comparison reads first
             name: values[name]
@@ -121,8 +120,6 @@ class DeferredProgress:
         self._paths = {name: paths.get(id(parameters[name]), name) for name in self._values}
         self._blocks = {name: binding.schema.tensors[name].block for name in self._values}
         self._restored_names: set[str] = set()
-        self._unfrozen_names = {name for name in self._values if parameters[name].requires_grad}
-        self._toggled_names: set[str] = set()  # frozen since the load, but in an optimizer
         self._edit_digests: dict[str, bytes] = {}  # if edited before their restore
         self._probes: dict[str, _Probe] = {}  # by block
         self._schedule: RestoreSchedule | None = None
@@ -140,6 +137,7 @@ class DeferredProgress:
 
     def discard_progress(self) -> None:
         self._values, self._base, self._probes, self._schedule = {}, {}, {}, None
+        self._version_arrays = {}
 
     def close(self) -> None:
         """Free the round's base."""
@@ -156,8 +154,9 @@ class DeferredProgress:
         self.claim_progress()
         live, due_names = self._find_live_tensors(), []
         results: dict[str, Tensor] = {}
-        frozen_names = self._list_frozen_names(live)
-        names = [name for name in live if self._paths[name] in paths or name in frozen_names]
+        names = [
+            name for name in live if self._paths[name] in paths or not live[name].requires_grad
+        ]
         for new_names in self._group_due_names(names, live).values():
             if self._has_repeated_progress(new_names, live):
                 self._restored_names.update(new_names)
@@ -223,15 +222,6 @@ class DeferredProgress:
             name: tensors.get(self._paths[name], binding.tensors[name]) for name in self._values
         }
 
-    def _list_frozen_names(self, live: Mapping[str, Tensor]) -> set[str]:
-        """Omit those that are frozen only for another optimizer's step: a graph may need them."""
-        names = {name for name, tensor in live.items() if not tensor.requires_grad}
-        if new_names := (names & self._unfrozen_names) - self._restored_names:
-            ids = find_optimized_ids()
-            self._toggled_names |= {x for x in new_names if id(get_trained_tensor(live[x])) in ids}
-            self._unfrozen_names -= new_names
-        return names - self._toggled_names
-
     def _group_due_names(
         self, names: Collection[str], live: Mapping[str, Tensor]
     ) -> dict[str, list[str]]:
@@ -239,8 +229,10 @@ class DeferredProgress:
         groups: dict[str, list[str]] = {}
         for name in names:
             groups.setdefault(self._blocks[name], []).append(name)
-        for group in groups.values():
-            if all(self._is_reset(x, live[x]) for x in group if x in self._restored_names):
+        for block, group in groups.items():
+            restored_names = self._restored_names.intersection(group)
+            is_reset = restored_names and all(self._is_reset(x, live[x]) for x in restored_names)
+            if is_reset and not self._has_changed_base(block, group):
                 self._restored_names.difference_update(group)
         return {k: [x for x in v if x not in self._restored_names] for k, v in groups.items()}
 
@@ -249,6 +241,25 @@ class DeferredProgress:
         if torch.equal(live, self._base[name].to(live)):
             return True
         return name in self._edit_digests and self._edit_digests[name] == _compute_digest(live)
+
+    def _has_changed_base(self, block: str, reset_names: Collection[str]) -> bool:
+        """Return whether another parameter may have received the progress of `reset_names`.
+
+        A merge zeroes an adapter as a reload would, but changes its base: a frozen parameter, or
+        one of `block` without progress.
+        """
+        binding = self._session.binding
+        parameters = select_tensors(binding, binding.permitted_blocks, TensorKind.PARAMETER)
+        for name, live in parameters.items():
+            is_idle = name not in self._values and binding.schema.tensors[name].block == block
+            if name in reset_names or live.itemsize == 1 or (live.requires_grad and not is_idle):
+                continue
+            if name in self._values and torch.equal(live, self._values[name].to(live)):
+                continue
+            change = classify_change(self._version_arrays[name], convert_to_array(live))
+            if change.kind > ChangeKind.NONE:
+                return True
+        return False
 
     def _has_changed(self, name: str, live: Tensor) -> bool:
         arrays = map(convert_to_array, (self._base[name], live))

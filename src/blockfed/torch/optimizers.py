@@ -47,12 +47,6 @@ def discover_optimizers() -> None:
             _registry.record_step_start(referrer)
 
 
-def find_optimized_ids() -> set[int]:
-    """Return the IDs of all optimizers' parameters. This traverses the heap."""
-    discover_optimizers()
-    return {id(x) for optimizer in _registry.list_optimizers() for x in list_parameters(optimizer)}
-
-
 def is_builtin_optimizer(optimizer: Optimizer) -> bool:
     """PyTorch's own optimizers compute a step from gradients and the current weights alone."""
     return type(optimizer).step.__module__.startswith("torch.optim.")

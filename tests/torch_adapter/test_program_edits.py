@@ -1,0 +1,222 @@
+"""A program's own edits and copies neither lose nor repeat its training."""
+
+import contextlib
+import copy
+
+import pytest
+import torch
+from torch import nn
+
+from blockfed import Client
+from blockfed.testing import LocalCluster
+from blockfed.torch import (
+    StaleWeightsError,
+    join_continuously,
+    join_federation,
+    write_initial_model,
+)
+from tests.torch_adapter.step_model import TIMEOUT
+from tests.torch_adapter.test_termination import terminate_and_wait
+
+CONFIG = """
+name = "edits"
+rounds = {{ min_contributors = {contributor_count}, max_norm_ratio = inf }}
+cluster = {{ batch_delay_seconds = 0.05 }}
+blocks = [{blocks}]
+"""
+ONE_BLOCK = '{ name = "trunk", tensors = ["*"], modalities = ["report"] }'
+TWO_BLOCKS = """
+    { name = "trunk", tensors = ["base"], modalities = ["report"] },
+    { name = "adapter", tensors = ["adapter"], modalities = ["report"] },
+"""
+COUNTS = {"report": 100}
+STEP_SIZE = 0.001
+
+
+def create_model(**shapes):
+    torch.manual_seed(0)
+    return nn.ParameterDict({name: 0.1 * torch.randn(shape) for name, shape in shapes.items()})
+
+
+def create_adapter_model(is_adapter_zero=False, base_row_count=16, adapter_row_count=16):
+    model = create_model(base=(base_row_count, 16), adapter=(adapter_row_count, 16))
+    model.base.requires_grad_(False)
+    model.adapter.data *= not is_adapter_zero
+    return model
+
+
+def take_steps(parameter, step_count, optimizer=None):
+    """Each step adds `STEP_SIZE` to the mean."""
+    optimizer = optimizer or torch.optim.SGD([parameter], lr=STEP_SIZE)
+    for _ in range(step_count):
+        parameter.grad = -torch.linspace(0.5, 1.5, parameter.numel()).view_as(parameter)
+        optimizer.step()
+
+
+@torch.no_grad()
+def merge_adapter(model, rows=slice(None), is_permanent=True):
+    model.base[rows] += model.adapter
+    if is_permanent:
+        model.adapter.zero_()
+
+
+@contextlib.contextmanager
+def enter_round(model, site_directory):
+    with contextlib.closing(join_federation(model, site_directory, timeout=TIMEOUT)) as loop:
+        yield next(loop)
+
+
+class EditFederation(contextlib.ExitStack):
+    def __init__(self, directory, model, contributor_count=1, blocks=ONE_BLOCK):
+        super().__init__()
+        paths = directory / "federation.toml", directory / "model.safetensors"
+        paths[0].write_text(CONFIG.format(contributor_count=contributor_count, blocks=blocks))
+        write_initial_model(model, paths[1], paths[0])
+        cluster = LocalCluster(*paths, directory / "cluster", replica_count=1, worker_count=1)
+        self.cluster = self.enter_context(cluster)
+        self.site_directory = cluster.enroll_site("site", ["report"])
+        self._peer = self.enter_context(Client(cluster.enroll_site("peer", ["report"])))
+        self._initial_state = copy.deepcopy(model.state_dict())
+
+    def submit_peer_update(self):
+        """Add the second contributor, which halves the site's delta."""
+        version = self._peer.fetch_version(timeout=TIMEOUT)
+        for values in version.tensors.values():
+            values[-1] += 1e-6
+        counts = {block.name: 100 for block in self._peer.get_schema(TIMEOUT).blocks}
+        self._peer.submit_update(version, version.tensors, counts, timeout=TIMEOUT)
+
+    def commit_steps(self):
+        """Close the round, and return each tensor's change since version 0, in steps."""
+        number = self.cluster.close_round(TIMEOUT)
+        tensors = self._peer.fetch_version(number, timeout=TIMEOUT).tensors
+        return {
+            k: (torch.tensor(tensors[k]) - x) / STEP_SIZE for k, x in self._initial_state.items()
+        }
+
+
+def test_sigterm_keeps_steps_of_master_weights_beside_an_older_copy(tmp_path):
+    with EditFederation(tmp_path, model := create_model(weight=(16, 16))) as federation:
+        with contextlib.suppress(SystemExit), enter_round(model, federation.site_directory):
+            take_steps(model.weight, 2)
+            _teacher = copy.deepcopy(model)
+            master = model.weight.detach().clone().requires_grad_()
+            take_steps(master, 20)
+            model.weight.data.copy_(master)
+            terminate_and_wait()
+        with enter_round(model, federation.site_directory) as training_round:
+            training_round.submit(COUNTS)
+
+        assert federation.commit_steps()["weight"].mean() == pytest.approx(22, abs=0.05)
+
+
+UNSAMPLED_EDIT = pytest.mark.xfail(strict=True, reason="the merge changes no sampled element")
+
+
+@pytest.mark.parametrize("is_permanent", [True, pytest.param(False, marks=UNSAMPLED_EDIT)])
+def test_sigterm_counts_an_adapter_of_a_fused_projection_once(tmp_path, is_permanent):
+    model = create_adapter_model(is_adapter_zero=True, base_row_count=48, adapter_row_count=32)
+    with EditFederation(tmp_path, model) as federation:
+        with (
+            contextlib.suppress(SystemExit),
+            join_continuously(model, federation.site_directory, COUNTS, timeout=TIMEOUT) as site,
+        ):
+            take_steps(model.adapter, 4)
+            site.finish_step()
+            _checkpoint = model.adapter.detach().clone()
+            merge_adapter(model, [*range(16), *range(32, 48)], is_permanent)  # queries and values
+            terminate_and_wait()
+
+        total = sum(steps.sum() for steps in federation.commit_steps().values())
+    assert total / model.adapter.numel() == pytest.approx(4, abs=0.05)
+
+
+def test_sigterm_keeps_the_pruning_of_a_vector(tmp_path):
+    with (
+        EditFederation(tmp_path, model := create_model(gate=(32,))) as federation,
+        contextlib.suppress(SystemExit),
+        join_continuously(model, federation.site_directory, COUNTS, timeout=TIMEOUT) as site,
+    ):
+        take_steps(model.gate, 4)
+        site.finish_step()
+        model.gate.data[::2] = 0
+        terminate_and_wait()
+
+    assert not model.gate[::2].any()
+
+
+@pytest.mark.parametrize(
+    ("is_adapter_zero", "blocks"),
+    [(True, ONE_BLOCK), (False, ONE_BLOCK), (True, TWO_BLOCKS)],
+    ids=["zero", "two-merges", "two-blocks"],
+)
+def test_held_adapter_counts_once_after_a_merge(tmp_path, is_adapter_zero, blocks):
+    with EditFederation(tmp_path, create_adapter_model(is_adapter_zero), 2, blocks) as federation:
+        for is_held in (True, False):
+            model = create_adapter_model()
+            nn.init.normal_(model.adapter)  # unlike every version
+            with enter_round(model, federation.site_directory) as training_round:
+                if not (is_held or is_adapter_zero):
+                    merge_adapter(model)
+                take_steps(model.adapter, 3)
+                if not is_held:
+                    merge_adapter(model)
+                take_steps(model.adapter, 1)
+                training_round.submit(COUNTS | {"trunk": 100})
+            if not is_held:
+                federation.submit_peer_update()
+            steps = federation.commit_steps()
+
+    assert 2 * (steps["base"] + steps["adapter"]).mean() == pytest.approx(8, abs=0.05)
+
+
+def test_held_adapter_returns_after_a_reload_beside_its_frozen_base(tmp_path):
+    with EditFederation(tmp_path, model := create_adapter_model(True), 2) as federation:
+        for is_held in (True, False):
+            with enter_round(model, federation.site_directory) as training_round:
+                state = copy.deepcopy(model.state_dict())
+                take_steps(model.adapter, 3)
+                model.load_state_dict(state)
+                take_steps(model.adapter, 4)
+                training_round.submit(COUNTS)
+            if not is_held:
+                federation.submit_peer_update()
+            steps = federation.commit_steps()
+
+    assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.05)
+
+
+def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
+    model = create_model(encoder=(16, 16), head=(16, 16))
+    model.encoder.data[0, 0] = 1  # its pruning is a change away from the progress
+    optimizers = {name: torch.optim.SGD([value], lr=STEP_SIZE) for name, value in model.items()}
+    with EditFederation(tmp_path, model, 2) as federation:
+        for is_held in (True, False):
+            with enter_round(model, federation.site_directory) as training_round:
+                model.encoder.requires_grad_(is_held)
+                for name in (name for name in model if model[name].requires_grad):
+                    take_steps(model[name], 4, optimizers[name])
+                model.encoder.data[0, 0] *= is_held  # prunes one element
+                training_round.submit(COUNTS)
+            if not is_held:
+                federation.submit_peer_update()
+            steps = federation.commit_steps()
+
+    means = [2 * float(steps[name].flatten()[1:-1].mean()) for name in ("encoder", "head")]
+    assert means == pytest.approx([4, 8], abs=0.05)
+
+
+@pytest.mark.xfail(
+    raises=StaleWeightsError, strict=True, reason="the module's initial values were zero too"
+)
+def test_zeroed_adapter_is_not_stale(tmp_path):
+    model = create_adapter_model(is_adapter_zero=True)
+    with (
+        EditFederation(tmp_path, create_adapter_model()) as federation,
+        enter_round(model, federation.site_directory) as training_round,
+    ):
+        take_steps(model.adapter, 6)
+        merge_adapter(model)
+        take_steps(model.adapter, 2)
+
+        assert training_round.submit(COUNTS | {"trunk": 100})
