@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from blockfed.server.metadata import startup
+from blockfed.server.metadata.identity import IdentityFile
 from tests.metadata.harness import retry_until_available, run_scenario
 from tests.metadata.test_member import list_voters
 
@@ -55,3 +56,44 @@ def test_member_that_the_old_disks_do_not_know_rejoins(tmp_path, monkeypatch):
         assert cluster.get_state("c").startswith("rejoining")
 
     run_scenario(tmp_path, "abc", scenario)
+
+
+def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        cluster.start("c")
+        await cluster.wait_for_state("c")
+
+        supervisor = cluster.supervisors["a"]
+        old_ids = await list_member_ids(cluster)
+        await retry_until_available(lambda: supervisor.remove_divergent_members(None, 3))
+
+        new_ids = await list_member_ids(cluster)
+        assert [name for name in "abc" if old_ids[name] != new_ids.get(name)] == ["c"]
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+async def list_member_ids(cluster):
+    async with cluster.open_gateway("a") as gateway:
+        return {m.name: m.member_id for m in await retry_until_available(gateway.list_members)}
+
+
+async def start_on_old_disks(cluster):
+    """Run `a` and `b` without a write that `c` has, at generations that `c` cannot expose."""
+    await cluster.kill()
+    for name in "ab":
+        cluster.copy_disk(name)
+    cluster.start("abc")
+    await cluster.write_value("c", b"lost")
+    await cluster.stop("c")
+    await cluster.kill()
+    for name in "ab":
+        cluster.restore_disk(name)
+        identity_file = IdentityFile(cluster.directory / name, has_log=True)
+        await identity_file.commit_change(lambda own: own.advance_generation(10_000))
+    cluster.start("ab")
+    for _ in range(20):  # beyond the last index of `c`
+        await cluster.write_value("a", b"v2")
