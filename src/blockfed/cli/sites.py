@@ -82,7 +82,9 @@ def create_invitations(
             try:
                 write_file_durably(path, f"{token}\n".encode())
             except OSError as error:
-                new_sites = set(operator.get_registry(timeout).sites) - set(registry.sites)
+                old_sites = {s.name: s for s in registry.sites}
+                sites = operator.get_registry(timeout).sites
+                new_sites = [s for s in sites if s != old_sites.get(s.name)]
                 new_names = {s.name for s in new_sites} & {e.name for e in entries} - paths.keys()
                 raise BlockfedError(
                     f"cannot write {path}: {error.strerror}. "
