@@ -33,6 +33,10 @@ any site reports after a break, the median is that of the others.
 their fifth round. The fifth test has three of ten return after 26, and needs the old median in the fifth round, when the others
 finish. Only the length of the break and the number of sites differ, and neither says whether the others will return.
 
+Not tried: the returning sites' own old samples show whether the scale has drifted. In the first test it has, and in the fifth test's
+slow start it has not. Scaling the absent sites' samples by the returning sites' median drift would tell those two apart, but an upward drift looks like
+a fault that all returning sites share.
+
 **Also open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
 them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample
 may be a refused one. The old samples therefore stay. They admit no fault that their removal would refuse.
