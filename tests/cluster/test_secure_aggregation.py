@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import secrets
+import shutil
 import threading
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from unittest import mock
@@ -23,6 +24,7 @@ from blockfed.protocol.sites import GET_MASKING_PARAMETERS, SUBMIT_UPDATE
 from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site import diagnosis, masking
 from blockfed.site.delivery import UpdateDelivery
+from blockfed.site.outbox import Outbox
 from blockfed.site.upload import UpdateSender
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
@@ -314,6 +316,86 @@ def test_update_with_the_scale_of_a_paused_round_counts_once_after_its_process_e
     tensor_sets = [add_noise(base, index) for index in (0, 1, 3)]
     assert_is_mean(masked.fetch_version(), "fusion.weight", tensor_sets)
     assert not [*directory.glob("outbox/*.json"), *directory.glob("fallback-outbox/[!.]*")]
+
+
+def store_update_that_misses_its_round(masked):
+    """Leave site 3's update with an old scale, and its fallback, on disk. Returns their base."""
+    base = masked.fetch_version()
+    masked.cluster.operator.pause_rounds(TIMEOUT)
+    masked.submit_update(0)
+    register_site(masked, 2 * masked.parameters.weight_limit)
+    with mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError("no link")):
+        with pytest.raises(OSError, match="no link"):
+            masked.submit_update(3)
+        masked.clients[3].close(persist=False)
+    masked.close_round()
+    return base
+
+
+def test_update_can_be_submitted_again_after_the_loss_of_its_fallback(unshared_federation):
+    masked, directory = unshared_federation, unshared_federation.directories[3]
+    base = store_update_that_misses_its_round(masked)
+    shutil.rmtree(directory / "fallback-outbox")
+
+    with resume_update(directory) as (client, submission):
+        with pytest.raises(UpdateRefusedError, match="invalid_envelope"):
+            submission.wait(TIMEOUT)
+        arguments = client.reopen_version(base.id), add_noise(base, 3), dict.fromkeys(BLOCKS, 100)
+        retry = client.submit_update(*arguments, timeout=TIMEOUT)
+        number = masked.cluster.close_round(TIMEOUT)
+
+        assert retry.wait(TIMEOUT).version_number == number
+
+
+def test_stopped_client_gets_the_outcome_of_a_fallback_that_another_one_sent(unshared_federation):
+    masked, directory = unshared_federation, unshared_federation.directories[3]
+    store_update_that_misses_its_round(masked)
+    is_committed = threading.Event()
+
+    async def wait_until_committed(*_):
+        await asyncio.to_thread(is_committed.wait, TIMEOUT)
+
+    with (
+        mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_committed),
+        Client(directory) as stopped_client,
+    ):
+        (stopped_submission,) = stopped_client.pending_submissions
+        with resume_update(directory) as (_, submission):
+            submission.wait_until_accepted(TIMEOUT)
+            number = masked.cluster.close_round(TIMEOUT)
+            outcome = submission.wait(TIMEOUT)
+        is_committed.set()
+
+        assert stopped_submission.wait(TIMEOUT) == outcome
+    (member,) = masked.cluster.operator.get_record(number, TIMEOUT).ledger.updates
+    assert stopped_submission.update_id == submission.update_id == member.update_id
+
+
+def test_promotion_keeps_an_already_promoted_mask(unshared_federation):
+    masked, directory = unshared_federation, unshared_federation.directories[3]
+    store_update_that_misses_its_round(masked)
+    outbox = Outbox(directory / "outbox")
+    (entry,) = outbox.load_entries()
+    fallback_directory = directory / "fallback-outbox"
+    promoted = outbox.promote_fallback(entry)
+    # A concurrent retry stores a fallback with another mask: here, that of the refused update.
+    for path in directory.glob(f"outbox/{entry.declaration.update_id}.*"):
+        shutil.copy(path, fallback_directory)
+
+    assert outbox.promote_fallback(entry).record == promoted.record
+
+
+def test_member_of_the_open_round_is_not_offered_its_old_scale(unshared_federation):
+    masked = unshared_federation
+    masked.cluster.operator.pause_rounds(TIMEOUT)
+    masked.submit_update(0)
+    register_site(masked, 2 * masked.parameters.weight_limit)
+
+    def fetch_parameters(index):
+        with RawSite(masked.directories[index]) as site:
+            return site.run_coroutine(site._leader.call(GET_MASKING_PARAMETERS, Empty()), TIMEOUT)
+
+    assert [fetch_parameters(index).may_use_round_capacity for index in (0, 1)] == [False, True]
 
 
 def store_unsent_update(directory, *arguments):

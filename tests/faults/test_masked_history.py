@@ -196,3 +196,42 @@ def test_only_a_site_that_keeps_dominating_may_have_a_limit(
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
     assert {violation.promise for violation in violations} == promises
+
+
+HOLD, BALANCED = (DOMINATED, None), ([100, 50, 50], 100)
+LENIENT_CHECKER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the checker does not track a limit's lifetime"
+)
+
+
+@pytest.mark.parametrize(
+    ("rounds", "is_valid"),
+    [
+        pytest.param([HOLD, HOLD, (DOMINATED, 64)], True, id="limit"),
+        pytest.param(
+            [HOLD, HOLD, ([100, 50, 50], 64), BALANCED, BALANCED, HOLD, (DOMINATED, 64)],
+            False,
+            id="second_limit_after_one_hold",
+            marks=LENIENT_CHECKER,
+        ),
+        pytest.param([HOLD] * 12, False, id="no_limit", marks=LENIENT_CHECKER),
+    ],
+)
+def test_each_limit_starts_after_two_holds(rounds, is_valid):
+    """Each round has the example counts, and the first site's weight or None for a hold."""
+    server = ModelServer()
+    for counts, weight in rounds:
+        fields = {"sequence": len(server.events), "base_version": server.latest}
+        first, *others = updates = [
+            server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
+            for i, n in enumerate(counts)
+        ]
+        if weight is None:
+            server.commit_version(updates, lambda *_: [])
+        else:
+            server.commit_version([first.replace(example_counts={"trunk": weight}), *others])
+    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert bool(violations) != is_valid

@@ -43,12 +43,16 @@ class Submission:
     """An update that the client resends, if the cluster asks, until its outcome is final."""
 
     def __init__(self, session: Session, update: PendingUpdate) -> None:
-        self.update_id = update.declaration.update_id
         self.base_version = update.declaration.base.number
         self.encoding = update.declaration.encoding
         self.size_ratios = update.size_ratios
         self._session = session
         self._update = update
+
+    @property
+    def update_id(self) -> str:
+        """The ID changes if a masked update misses its round and its fallback is sent."""
+        return self._update.declaration.update_id
 
     def get_outcome(self) -> Outcome | None:
         """Like `wait`, but return None at once if the outcome is not final."""

@@ -22,6 +22,7 @@ from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, Upd
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     SUBMIT_UPDATE,
+    Declaration,
     Outcome,
     Refusal,
     SubmitRequest,
@@ -30,8 +31,12 @@ from blockfed.protocol.sites import (
 from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.egress import EgressGuard
 from blockfed.site.egress_log import EgressLogError
-from blockfed.site.masked_update_ids import release_update_id, replace_update_id
-from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry
+from blockfed.site.masked_update_ids import (
+    is_update_id_assigned,
+    release_update_id,
+    replace_update_id,
+)
+from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry, derive_fallback_id
 from blockfed.site.persistence import UpdatePersister
 from blockfed.site.pinned_profile import SchemaChangeError
 from blockfed.site.policy import PolicyError
@@ -49,6 +54,10 @@ MAX_RETRY_SECONDS = 2
 WIDE_UPDATE_FAULT = Refusal(
     reason=RefusalReason.INVALID_ENVELOPE,
     detail="the update has wide_chunks, but the servers are below feature level 3; submit it again",
+)
+MISSING_FALLBACK_FAULT = Refusal(
+    reason=RefusalReason.INVALID_ENVELOPE,
+    detail="the update's fallback is no longer in the outbox; submit the update again",
 )
 
 logger = logging.getLogger(__name__)
@@ -282,19 +291,23 @@ class UpdateDelivery:
                     # The profile may precede an upgrade, or a restore may have undone one.
                     if (await self._refresh_profile()).feature_level >= 3:
                         continue
-                    if outcome := await self._query_outcome(update, WIDE_UPDATE_FAULT):
+                    declaration = update.entry.declaration
+                    if outcome := await self._query_outcome(declaration, WIDE_UPDATE_FAULT):
                         return outcome
                 elif update.entry.matches_layout(profile.layout):
                     update.wait_cause = None
                     return await self._attempt_update(
                         update, profile.layout, report_progress, wait_until_stored, duty_cycle
                     )
-                elif outcome := await self._query_outcome(update):
+                elif outcome := await self._query_outcome(update.entry.declaration):
                     return outcome
                 await self._refresh_profile()
             except UpdateRefusedError as error:
-                is_envelope_refusal = error.reason is RefusalReason.INVALID_ENVELOPE
-                if not (is_envelope_refusal and await self._adopt_fallback(update)):
+                if error.reason is not RefusalReason.INVALID_ENVELOPE:
+                    raise
+                if not await self._adopt_fallback(update):
+                    if outcome := await self._query_fallback_outcome(update):
+                        return outcome
                     raise
             except RequestError as error:
                 is_invalid = error.code is ErrorCode.BAD_REQUEST
@@ -333,11 +346,28 @@ class UpdateDelivery:
         logger.info("update %s missed its round, and is sent as %s", old_id, new_id)
         return True
 
+    async def _query_fallback_outcome(self, update: PendingUpdate) -> Outcome | None:
+        """Return the outcome of a fallback that another process has sent and then removed."""
+        old_id = update.declaration.update_id
+        new_id = derive_fallback_id(old_id)
+        # The request would refuse a fallback that is pending, or that can be submitted again.
+        if (
+            new_id in self.pending_updates
+            or not await asyncio.to_thread(is_update_id_assigned, self._directory, new_id)
+            or new_id in await asyncio.to_thread(self._list_dropped_updates)
+        ):
+            return None
+        declaration = update.entry.declaration.replace(update_id=new_id)
+        outcome = await self._query_outcome(declaration, MISSING_FALLBACK_FAULT)
+        if outcome and new_id not in self.pending_updates:
+            self.pending_updates[new_id] = self.pending_updates.pop(old_id)
+            update.declaration = declaration
+        return outcome
+
     async def _query_outcome(
-        self, update: PendingUpdate, fault: Refusal | None = None
+        self, declaration: Declaration, fault: Refusal | None = None
     ) -> Outcome | None:
         """Let the leader judge an update that it cannot receive, as after a restore."""
-        declaration = update.entry.declaration
         if fault:
             declaration = declaration.replace(wide_chunks="")
         request = SubmitRequest(declaration=declaration, fault=fault)

@@ -48,6 +48,10 @@ def replace_update_id(site_directory: Path, old_id: str, new_id: str) -> None:
         write_record(path, _UpdateIds(by_content_id=ids))
 
 
+def is_update_id_assigned(site_directory: Path, update_id: str) -> bool:
+    return update_id in _read_ids(site_directory / FILE_NAME).values()
+
+
 def _read_ids(path: Path) -> dict[str, str]:
     try:
         return read_record(path, _UpdateIds).by_content_id if path.exists() else {}

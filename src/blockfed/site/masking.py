@@ -288,7 +288,9 @@ def select_capacity(
     """Return the update's parameters, and a fallback's if only the open round accepts the first."""
     current = parameters.replace(round_capacity=None, may_use_round_capacity=False)
     if parameters.round_capacity and parameters.may_use_round_capacity and may_mask_again:
-        return current.replace(weight_capacity=parameters.round_capacity), current
+        # The fallback's parameters give the update ID. With `round_capacity` in them, that ID's
+        # refusal does not apply to a later submission that has only the current capacity.
+        return current.replace(weight_capacity=parameters.round_capacity), parameters
     if parameters.round_capacity:
         logger.warning(
             "the update waits for the next round: the mask service's roster has changed "

@@ -150,6 +150,8 @@ class Outbox:
         source = self._fallback_directory / self._get_path(entry).name
         target = self._directory / f"{update_id}.json"
         with hold_file_lock(self._directory / LOCK_FILE_NAME):
+            with contextlib.suppress(FileNotFoundError, ConfigurationError):
+                return _open_entry(target)  # its mask may be sealed, so a retry's cannot replace it
             if source.with_suffix(".chunks").exists():
                 with contextlib.suppress(FileNotFoundError, ConfigurationError):
                     record = _read_record(source)

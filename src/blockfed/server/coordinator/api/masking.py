@@ -22,6 +22,7 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
     wait_seconds = context.schedule.deadline - get_monotonic_time()
     may_use_round_capacity = (
         round_capacity is not None
+        and site.name not in open_round.updates  # a member's next update needs a later round
         and (context.state_store.state.is_paused or wait_seconds > MAX_SCALE_WAIT_SECONDS)
         and limits.weight_limits.get(site.name, 0) <= round_capacity
         and sum(limits.weight_limits.values()) <= MAX_WEIGHT_PER_CAPACITY * round_capacity
