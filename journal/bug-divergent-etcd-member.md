@@ -14,8 +14,13 @@
 
 **Test.** `test_member_that_misses_an_accepted_loss_loses_its_vote`. The two cases as found pass, but take four minutes each and are not in the suite.
 
-**A return before the decision.** Another independent test, by a model, started the absent replica during the suspension. It led on its own etcd state beside the suspended leader, or cost the others their quorum. A suspended leader therefore removes the members that do not answer as soon as its term starts: `test_member_that_is_absent_during_a_suspension_loses_its_vote`. By the code, a member that returns before that term still keeps its vote until the acceptance; we did not run that.
+**A return before the decision.** Another independent test, by a model, started the absent replica during the suspension. It led on its own etcd state beside the suspended leader, or cost the others their quorum. A suspended leader therefore removes the members that do not answer as soon as its term starts: `test_member_that_is_absent_during_a_suspension_loses_its_vote`.
 
-**Open,** from the same test, with expected failures in `tests/metadata/test_divergence.py`. No fix was attempted.
+**A return before the witness.** A third independent test, by a model, started the absent replica before the witness. It answered, so it kept its vote, led beside the suspended leader and confirmed a `config set` that was lost. At feature level 3, the leader now also compares states (`/v1/etcd/hash`): the peer commits a write, and hashes each key with the revision of its last change. A member with another hash is removed at once, and one that cannot reply after 10 s. Values are not hashed, so two histories that changed the same keys at the same revisions look equal. Test: `test_member_that_returns_before_a_suspension_loses_its_vote`.
+- The first attempt used etcd's HashKV, for which the JSON gateway of 3.4.16 answers 404.
+- With the comparison alone, the case as found still failed: the leader that had stored the loss deferred to the others, and the divergent one confirmed a change before the next term. That leader now starts the next term at once. The case then passed twice of two. It takes over two minutes and is not in the suite, so no test there covers this step.
+- Still open: until a witness reports and the removal commits, that member can lead. A comparison at each member's start would end that, but would discard the only current etcd data before an operator knows of a loss. We did not try it. Test: `test_divergent_member_rejoins_without_a_witness`.
+
+**Open,** from the second test, with expected failures in `tests/metadata/test_divergence.py`. No fix was attempted.
 - The smaller quorum with five replicas lets two confirm an operator's change. It is a cost of the removal, and we kept that because a divergent voter loses confirmed changes.
 - A replica that had rejoined since the snapshot has a member ID that the others do not know, so nothing tells it of a removal.

@@ -1,16 +1,18 @@
-"""What the removal of absent members after a loss does not cover."""
+"""The removal of etcd members after a loss, and what it does not cover."""
 
 import asyncio
 import contextlib
 
 import pytest
 
-from blockfed.server.metadata import startup
+from blockfed.server.metadata import gateway, startup
 from blockfed.server.metadata.identity import IdentityFile
+from blockfed.server.metadata.store import Transaction
 from tests.metadata.harness import retry_until_available, run_scenario
 from tests.metadata.test_member import list_voters
+from tests.support import wait_until_async
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
 async def accept_loss(cluster, names):
@@ -19,6 +21,7 @@ async def accept_loss(cluster, names):
     await retry_until_available(lambda: cluster.supervisors["a"].remove_divergent_members(1, 3))
 
 
+@known_issue
 def test_quorum_of_five_replicas_stays_three(tmp_path):
     async def scenario(cluster):
         await cluster.kill("de")
@@ -30,6 +33,7 @@ def test_quorum_of_five_replicas_stays_three(tmp_path):
     run_scenario(tmp_path, "abcde", scenario)
 
 
+@known_issue
 def test_member_that_the_old_disks_do_not_know_rejoins(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
 
@@ -60,11 +64,12 @@ def test_member_that_the_old_disks_do_not_know_rejoins(tmp_path, monkeypatch):
 
 def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+    monkeypatch.setattr(gateway, "HASH_PAGE_KEY_COUNT", 1)
 
     async def scenario(cluster):
         await start_on_old_disks(cluster)
         cluster.start("c")
-        await cluster.wait_for_state("c")
+        await wait_until_async(lambda: cluster.find_etcd_processes("c"))
 
         supervisor = cluster.supervisors["a"]
         old_ids = await list_member_ids(cluster)
@@ -76,9 +81,26 @@ def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkey
     run_scenario(tmp_path, "abc", scenario)
 
 
+@known_issue
+def test_divergent_member_rejoins_without_a_witness(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+
+        cluster.start("c")
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(5):
+                await cluster.wait_for_state("c", "rejoining")
+        assert cluster.get_state("c").startswith("rejoining")
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
 async def list_member_ids(cluster):
-    async with cluster.open_gateway("a") as gateway:
-        return {m.name: m.member_id for m in await retry_until_available(gateway.list_members)}
+    async with cluster.open_gateway("a") as member:
+        return {m.name: m.member_id for m in await retry_until_available(member.list_members)}
 
 
 async def start_on_old_disks(cluster):
@@ -87,7 +109,8 @@ async def start_on_old_disks(cluster):
     for name in "ab":
         cluster.copy_disk(name)
     cluster.start("abc")
-    await cluster.write_value("c", b"lost")
+    async with cluster.open_store("c") as store:
+        await retry_until_available(lambda: store.transact(Transaction(puts={"lost": b""})))
     await cluster.stop("c")
     await cluster.kill()
     for name in "ab":

@@ -196,6 +196,8 @@ class Coordinator:
                     prefer_others = failed_start_count == 0
                 else:
                     failed_start_count = 0
+                if self._has_term_started and self._loss_guard and self._loss_guard.loss:
+                    prefer_others = False  # divergent etcd members vote until the next term
             finally:
                 self.election.leader = self._loss_guard = None
                 if context := self.context:

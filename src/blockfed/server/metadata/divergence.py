@@ -12,27 +12,36 @@ from blockfed.server.metadata.peers import PeerGroup
 from blockfed.server.metadata.startup import compute_majority
 from blockfed.server.metadata.store import StoreUnavailableError
 
-CONFIRMATION_TIMEOUT_SECONDS = 10  # for a member that answers, but has not read the acceptance
+CONFIRMATION_TIMEOUT_SECONDS = 10  # for a member that answers, but is not confirmed yet
 POLL_INTERVAL_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
 
-async def remove_unconfirmed_members(name: str, peers: PeerGroup, min_generation: int) -> None:
+async def remove_unconfirmed_members(
+    name: str, peers: PeerGroup, min_generation: int, must_compare_state: bool
+) -> None:
     """Keep the member `name`, and each peer that answers with at least `min_generation`.
 
+    With `must_compare_state`, a peer also needs the same etcd state as `name`.
     Waits until those are a majority of the replicas.
     """
     deadline = get_monotonic_time() + CONFIRMATION_TIMEOUT_SECONDS
     while True:
         identities = await peers.exchange_identities()
-        names = {name, *(n for n, disk in identities.items() if disk.generation >= min_generation)}
-        is_final = names.issuperset(identities) or get_monotonic_time() > deadline
+        if (gateway := peers.gateway) is None:
+            raise StoreUnavailableError(f"the etcd member {name} is stopped")
+        names, divergent_names = {name}, set()
+        for peer_name, disk in identities.items():
+            is_equal = await peers.compare_state(peer_name, gateway) if must_compare_state else True
+            if is_equal is False:
+                divergent_names.add(peer_name)
+            elif is_equal and disk.generation >= min_generation:
+                names.add(peer_name)
+        is_final = identities.keys() <= names | divergent_names or get_monotonic_time() > deadline
         if is_final and len(names) >= compute_majority(peers.member_count):
             break
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
-    if (gateway := peers.gateway) is None:
-        raise StoreUnavailableError(f"the etcd member {name} is stopped")
     for member in await gateway.list_members():
         if member.name not in names and not member.is_learner:
             logger.warning("etcd member %s must rejoin: its log may diverge", member.name)

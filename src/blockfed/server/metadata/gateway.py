@@ -1,5 +1,6 @@
 """A client of one etcd member's JSON gateway, over mutual TLS."""
 
+import hashlib
 import ssl
 from collections.abc import Mapping
 from pathlib import Path
@@ -19,6 +20,7 @@ from blockfed.server.metadata.messages import (
     StatusReply,
     TransactionReply,
     TransactionRequest,
+    build_page_request,
 )
 from blockfed.server.metadata.store import StoreUnavailableError
 from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
@@ -27,6 +29,7 @@ Reply = TypeVar("Reply", bound=GatewayReply)
 
 REQUEST_TIMEOUT_SECONDS = 2.0
 MAINTENANCE_TIMEOUT_SECONDS = 120.0
+HASH_PAGE_KEY_COUNT = 2000
 # Makes a member that has no leader fail a request at once, instead of blocking it.
 _REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 
@@ -63,6 +66,18 @@ class EtcdGateway:
 
     async def get_status(self) -> StatusReply:
         return await self._post_request("maintenance/status", {}, StatusReply)
+
+    async def hash_keys(self, revision: int) -> str:
+        """Hash each key at `revision` with its last change's revision. 3.4.16 serves no HashKV."""
+        digest, start_key = hashlib.sha256(), ""
+        while True:
+            request = build_page_request("", start_key, HASH_PAGE_KEY_COUNT, revision)
+            request["keys_only"] = True
+            page = await self.read_range(request)
+            digest.update(b"".join(b"%b\0%d\0" % (e.key, e.mod_revision) for e in page.entries))
+            if not page.has_more:
+                return digest.hexdigest()
+            start_key = page.entries[-1].key.decode() + "\0"
 
     async def list_members(self) -> list[Member]:
         return (await self._post_request("cluster/member/list", {}, MembersReply)).members

@@ -115,14 +115,16 @@ class MemberSupervisor:
     ) -> None:
         """Remove each member that has not read the accepted loss up to `highest_number`.
 
-        Below `feature_level` 3, a peer's generation need not show that, so any answer counts.
-        So it does if `highest_number` is None, for a loss that is not accepted yet.
+        `highest_number` is None for a loss that is not accepted yet. In both cases, a member
+        must have this one's etcd state. Below `feature_level` 3, any answer counts instead.
         """
         min_generation = 0
         if highest_number is not None:
             self.disk_evidence.record_accepted_loss(highest_number)
             min_generation = self.disk_evidence.min_generation if feature_level >= 3 else 0
-        await remove_unconfirmed_members(self._name, self._peers, min_generation)
+        await remove_unconfirmed_members(
+            self._name, self._peers, min_generation, must_compare_state=feature_level >= 3
+        )
 
     def _read_trust(self) -> bytes:
         return (self._launcher.credentials_directory / CA_FILE_NAME).read_bytes()

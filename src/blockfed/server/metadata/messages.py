@@ -27,6 +27,7 @@ class KeyRange(TypedDict, total=False):
 class RangeRequest(KeyRange, total=False):
     limit: int
     revision: int
+    keys_only: bool
 
 
 class PutRequest(TypedDict):
@@ -171,6 +172,7 @@ class Header(GatewayReply):
 class KeyValue(GatewayReply):
     key: Base64Bytes
     value: Base64Bytes = b""
+    mod_revision: int = 0
 
 
 class RangeReply(GatewayReply):

@@ -65,9 +65,15 @@ class Revision(Record):
     revision: int
 
 
+class StateHash(Record):
+    revision: int  # of a write for this reply
+    digest: str
+
+
 EXCHANGE_IDENTITY = Call("/v1/etcd/identity", {Role.REPLICA}, DiskIdentity, ExchangeReply)
 ADMIT_LEARNER = Call("/v1/etcd/admit", {Role.REPLICA}, AdmissionRequest, Admission)
 PROBE_QUORUM = Call("/v1/etcd/probe", {Role.REPLICA}, Empty, Revision)
+HASH_STATE = Call("/v1/etcd/hash", {Role.REPLICA}, Empty, StateHash)
 PROMOTE_LEARNER = Call("/v1/etcd/promote", {Role.REPLICA}, PromotionRequest, Empty)
 
 
@@ -96,6 +102,7 @@ class PeerGroup:
         router.add_call(EXCHANGE_IDENTITY, self._handle_exchange)
         router.add_call(ADMIT_LEARNER, self._handle_admission)
         router.add_call(PROBE_QUORUM, self._handle_probe)
+        router.add_call(HASH_STATE, self._handle_hash_request)
         router.add_call(PROMOTE_LEARNER, self._handle_promotion)
 
     async def exchange_identities(self) -> dict[str, DiskIdentity]:
@@ -144,6 +151,19 @@ class PeerGroup:
             except RequestError as error:
                 errors.append(f"{name}: {error.detail}")
         raise RequestError(ErrorCode.NO_QUORUM, "; ".join(errors) or "no peer answers")
+
+    async def compare_state(self, name: str, gateway: EtcdGateway) -> bool | None:
+        """Return whether the member `name` has the state of `gateway`, or None if undecided."""
+        try:
+            peer = await self._network.call(
+                self._addresses[name], HASH_STATE, Empty(), MEMBERSHIP_TIMEOUT_SECONDS
+            )
+            if await _probe_quorum(gateway) <= peer.revision:
+                return False  # in one history, the later write has the higher revision
+            return await gateway.hash_keys(peer.revision) == peer.digest
+        except (RequestError, StoreUnavailableError) as error:
+            logger.debug("etcd member %s was not compared: %s", name, error)
+            return None
 
     async def _handle_exchange(self, caller: Peer, peer: DiskIdentity) -> ExchangeReply:
         self._check_caller(caller)
@@ -197,6 +217,11 @@ class PeerGroup:
     async def _handle_probe(self, caller: Peer, request: Empty) -> Revision:
         with self._use_gateway(caller) as gateway:
             return Revision(revision=await _probe_quorum(gateway))
+
+    async def _handle_hash_request(self, caller: Peer, request: Empty) -> StateHash:
+        with self._use_gateway(caller) as gateway:
+            revision = await _probe_quorum(gateway)
+            return StateHash(revision=revision, digest=await gateway.hash_keys(revision))
 
     async def _handle_promotion(self, caller: Peer, request: PromotionRequest) -> Empty:
         with self._use_gateway(caller) as gateway:
