@@ -35,7 +35,8 @@ No such rule is sound. Early stopping that has loaded its best epoch, and a vali
 apart from code that has not run yet. So do `x += c` for good and `x += c` for a validation.
 
 **Cost.** `python -m benchmarks.step_overhead 256 60`, alternately on an overloaded machine, gave 93.0 to 96.5% of the step rate without a site for 0.3.0, 89.6 to 93.7% before the
-removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms.
+removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms. On an idle machine, after the removal, three alternating runs of
+`python -m benchmarks.step_overhead 256 100` gave 94.3 to 95.9% for 0.3.0 and 92.4 to 93.9% for b0bb5ca: 0.7 to 1.1 ms against 1.1 to 1.4 ms for each step.
 
 **Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge`, `test_sigterm_undoes_the_swap_of_an_average`
 and `test_sigterm_before_submit_keeps_the_restored_epoch`.
