@@ -3,7 +3,7 @@
 import http.client
 import shutil
 import ssl
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import pytest
 
@@ -32,17 +32,26 @@ def rotate_and_retire_authority(operator):
     operator.retire_authority(TIMEOUT_SECONDS)
 
 
-@pytest.fixture(scope="module")
-def rotated_cluster(tmp_path_factory):
+@contextmanager
+def start_rotated_cluster(directory):
     """Yield the cluster, and a copy of a replica's directory from before the rotation."""
-    directory = tmp_path_factory.mktemp("retired")
     with start_cluster(directory, worker_count=1) as cluster:
         ignore = shutil.ignore_patterns("data")
         old_disk = shutil.copytree(cluster.replicas[2].directory, directory / "old", ignore=ignore)
         rotate_and_retire_authority(cluster.operator)
-        for node in cluster.replicas:
-            wait_until(lambda n=node: len(read_trusted_pems(n.directory)) == 1, TIMEOUT_SECONDS)
         yield cluster, old_disk
+
+
+@pytest.fixture(scope="module")
+def rotated_cluster(tmp_path_factory):
+    with start_rotated_cluster(tmp_path_factory.mktemp("retired")) as result:
+        yield result
+
+
+@pytest.fixture
+def own_rotated_cluster(tmp_path):
+    with start_rotated_cluster(tmp_path) as result:
+        yield result
 
 
 def get_etcd_answer(node, client_directory):
@@ -88,9 +97,22 @@ def test_release_030_would_sign_with_the_current_etcd_authority(rotated_cluster)
     assert is_issued_by(read_certificate(directory / "etcd-credentials"), issuer)
 
 
-def test_only_the_current_key_signs_an_attestation(rotated_cluster):
-    cluster, old_disk = rotated_cluster
-    wait_until_refused(cluster, old_disk)
+def test_retirement_returns_once_every_replica_refuses_the_old_disk(own_rotated_cluster, caplog):
+    cluster, old_disk = own_rotated_cluster
+
+    for node in reversed(cluster.replicas):  # the last one restarts last
+        assert not get_etcd_answer(node, old_disk)
+        assert get_etcd_answer(node, node.directory)
+        assert len(read_trusted_pems(node.directory)) == 1
+
+    cluster.replicas[2].kill()
+    with pytest.raises(BlockfedError, match=r"is retired, but 'replica-2' has not confirmed"):
+        cluster.operator.retire_authority(timeout=15)
+    assert "replica-2 has not been ready for" in caplog.text
+
+
+def test_only_the_current_key_signs_an_attestation(own_rotated_cluster):
+    cluster, old_disk = own_rotated_cluster  # the test leaves it suspended
     site, operator = cluster.enroll_site("a"), cluster.operator
     with Client(site) as client:
         submit_delta(client, 1)

@@ -17,6 +17,7 @@ from blockfed.model.schema import format_names
 from blockfed.operator.invitation import is_invitation_expired
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.announcements import (
+    CONFIRM_RETIREMENT,
     GET_ANNOUNCEMENT,
     GET_MASK_CERTIFICATES,
     LIST_AUTHORITY_KEYS,
@@ -25,7 +26,7 @@ from blockfed.protocol.announcements import (
     Authorities,
     ReplicaAddresses,
 )
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Address, Empty, Role
 from blockfed.security.authority import (
@@ -108,6 +109,8 @@ def retire_authority(operator: OperatorSession, timeout: float | None) -> None:
         )
     pems = read_trusted_pems(operator.directory)[:1]
     _announce_authorities(operator, status.generation, pems, timeout)
+    for address in operator.connection.replicas:
+        _wait_for_retirement(operator, address, timeout)
 
 
 def announce_replicas(operator: OperatorSession, timeout: float | None) -> list[str]:
@@ -168,6 +171,21 @@ def _announce_authorities(
     authorities = Authorities(generation=generation, certificate_pems=pems)
     operator.call(SET_ANNOUNCEMENT, Announcement(authorities=authorities), timeout)
     operator.refresh_directory(timeout)
+
+
+def _wait_for_retirement(
+    operator: OperatorSession, address: Address, timeout: float | None
+) -> None:
+    try:
+        operator.call_replica(address, CONFIRM_RETIREMENT, Empty(), timeout)
+    except RequestError as error:
+        if error.code is not ErrorCode.NOT_FOUND:  # which a replica of 0.3.0 answers
+            raise
+    except TimeoutError as error:
+        raise BlockfedError(
+            f"the previous authority is retired, but {address.node!r} has not confirmed that "
+            f"it refuses it ({error}); repeat this command once that replica is healthy"
+        ) from None
 
 
 def _list_admitted_sites(operator: OperatorSession, timeout: float | None) -> list[SiteRecord]:

@@ -26,6 +26,7 @@ from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
 from blockfed.storage.records import read_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
 from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.outage import OutageLog
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 HANDSHAKE_TIMEOUT_SECONDS = 5
@@ -47,7 +48,7 @@ class OperatorSession(VersionReader):
         timeout: float | None = None,
     ) -> Reply:
         """Call one replica, whether or not it leads."""
-        client = LeaderClient(self._network, [address])
+        client = LeaderClient(self._network, [address], OutageLog(address.node))
         try:
             return self.run_coroutine(client.call(endpoint, request), timeout)
         except TimeoutError:

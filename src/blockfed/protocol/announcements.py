@@ -71,6 +71,7 @@ REPORT_RENEWAL = Call("/v1/self-renewal", {Role.REPLICA, Role.OPERATOR}, SelfRen
 # Served by every replica.
 LIST_AUTHORITY_KEYS = Call("/v1/operator/authorities", {Role.OPERATOR}, Empty, KeyList)
 # From release 0.3.1.
+CONFIRM_RETIREMENT = Call("/v1/operator/retirement", {Role.OPERATOR}, Empty, Empty)
 GET_MASK_CERTIFICATES = Call(
     "/v1/operator/mask-certificates", {Role.OPERATOR}, Empty, MaskCertificates
 )

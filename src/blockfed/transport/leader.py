@@ -40,7 +40,9 @@ class Backoff:
 
 
 class LeaderClient:
-    def __init__(self, network: Network, replicas: Sequence[Address]) -> None:
+    def __init__(
+        self, network: Network, replicas: Sequence[Address], outage_log: OutageLog | None = None
+    ) -> None:
         self.network = network
         self.replicas = tuple(replicas)
         self.poll_seconds: float = POLL_SECONDS  # as last recommended by the leader
@@ -48,7 +50,7 @@ class LeaderClient:
         self.on_announcement: Callable[[str], None] = lambda _: None  # gets its digest
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
-        self._outage_log = OutageLog()
+        self._outage_log = outage_log or OutageLog()
         self._relayed_until: dict[str, float] = {}  # by replica that led but was unreachable
         self._watch = LeaderWatch(network, replicas, self._select_reported_leader)
 

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from blockfed.concurrency import run_until_first
-from blockfed.protocol.announcements import GET_MASK_CERTIFICATES, Announcement
+from blockfed.protocol.announcements import CONFIRM_RETIREMENT, GET_MASK_CERTIFICATES, Announcement
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.security.self_renewals import keep_reporting_renewals, store_renewal
 from blockfed.server.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
@@ -99,6 +99,7 @@ async def _serve_replica(
             supervisor or None,
         )
         add_enrollment_routes(replica.router, replica.coordinator, authority, secrets.confirm_trust)
+        replica.router.add_call(CONFIRM_RETIREMENT, secrets.confirm_retirement)
         replica.router.add_call(
             GET_MASK_CERTIFICATES, partial(fetch_mask_certificates, network, federation.mask_nodes)
         )

@@ -13,6 +13,7 @@ from typing import NamedTuple, NoReturn
 
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Empty, Peer
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
     CA_KEY_FILE_NAME,
@@ -80,9 +81,21 @@ class ReplicaSecrets:
     async def confirm_trust(self) -> None:
         """Raise a transient error until etcd runs, and accepts each generation in the directory."""
         await asyncio.to_thread(self.update_secrets)
+        if self._supervisor:
+            self._supervisor.reload_trust()
+        self._check_member()
+
+    async def confirm_retirement(self, _peer: Peer, _request: Empty) -> Empty:
+        """Raise a transient error until this replica and its etcd trust one generation only."""
+        if len(await asyncio.to_thread(read_trusted_pems, self._directory)) > 1:
+            raise RequestError(ErrorCode.UNAVAILABLE, "it still trusts the previous authority")
+        await asyncio.to_thread(self.update_secrets)
+        self._check_member()  # `run` restarts it, after this replica's delay
+        return Empty()
+
+    def _check_member(self) -> None:
         if (supervisor := self._supervisor) is None:
             return
-        supervisor.reload_trust()
         if supervisor.has_outdated_trust() or supervisor.describe_state() != "running":
             detail = f"its etcd member must restart, and is {supervisor.describe_state()}"
             raise RequestError(ErrorCode.UNAVAILABLE, detail)
