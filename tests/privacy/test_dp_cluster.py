@@ -21,7 +21,7 @@ from blockfed.cli import evaluation, exchange
 from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
-from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.protocol.errors import RequestError, UpdateRefusedError
 from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
 from blockfed.site.budget_key import KEY_FILE_NAME, BudgetKey
 from blockfed.site.egress_log import read_log
@@ -418,16 +418,40 @@ def test_charges_that_release_030_has_imported_are_decrypted(directory):
     assert BudgetLedger(directory).read_file().charges == charges
 
 
-def test_largest_ledger_is_within_the_message_limits(directory):
-    charge = Charge(mechanism=Mechanism(noise_multiplier=4 / 3, sample_rate=1 / 3), step_count=1)
-    charges = Charges(jobs={f"{index:016x}": charge for index in range(MAX_JOB_COUNT)})
+def write_jobs(directory, indexes, step_count=1):
+    mechanism = Mechanism(noise_multiplier=4 / 3, sample_rate=1 / 3)
+    charge = Charge(mechanism=mechanism, step_count=step_count)
+    charges = Charges(jobs={f"{index:016x}": charge for index in indexes})
     (directory / LEDGER_FILE_NAME).write_bytes(LedgerRecord(charges=charges).encode())
+
+
+def test_largest_ledger_is_within_the_message_limits(directory):
+    write_jobs(directory, range(MAX_JOB_COUNT))
 
     synchronize_ledger(directory)
     reset_ledger(directory)
     synchronize_ledger(directory)
 
     assert count_charged_steps(directory) == MAX_JOB_COUNT
+    with pytest.raises(PolicyError, match=f"limit of {MAX_JOB_COUNT} jobs"):
+        create_trainer(create_model(), directory).take_step()
+    write_jobs(directory, [MAX_JOB_COUNT])
+    with pytest.raises(RequestError, match=f"more than {MAX_JOB_COUNT} jobs"):
+        synchronize_ledger(directory)
+
+
+def test_diverged_ledgers_of_several_pages_merge_exactly(directory):
+    write_jobs(directory, range(3000))
+    synchronize_ledger(directory)
+    write_jobs(directory, range(5000, 1000, -1), step_count=2)
+    synchronize_ledger(directory)
+    (directory / KEY_FILE_NAME).unlink()  # every stored tag must be replaced
+    synchronize_ledger(directory)
+
+    reset_ledger(directory)
+    synchronize_ledger(directory)
+
+    assert count_charged_steps(directory) == 1001 + 2 * 4000
 
 
 @pytest.mark.parametrize("has_ledger", [True, False])

@@ -18,7 +18,7 @@ from torch.testing import assert_close
 
 from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
-from blockfed.protocol.budget import MAX_JOB_COUNT, Charge, Charges, Mechanism
+from blockfed.protocol.budget import PAGE_JOB_COUNT, Charge, Charges, Mechanism
 from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
 from blockfed.site.budget_accountant import compute_epsilon, count_steps
 from blockfed.site.policy import PolicyError
@@ -449,10 +449,9 @@ def test_trainers_of_one_process_share_a_job_and_survive_a_restore(directory):
     assert charge.step_count == 5
 
 
-@pytest.mark.xfail(raises=PolicyError, strict=True, reason="the ledger never merges jobs")
-def test_trainer_steps_after_the_largest_number_of_jobs(directory):
+def test_trainer_steps_after_a_full_page_of_jobs(directory):
     charge = Charge(mechanism=Mechanism(noise_multiplier=20, sample_rate=0.01), step_count=1)
-    charges = Charges(jobs={f"{index:016x}": charge for index in range(MAX_JOB_COUNT)})
+    charges = Charges(jobs={f"{index:016x}": charge for index in range(PAGE_JOB_COUNT)})
     (directory / LEDGER_FILE_NAME).write_text(LedgerRecord(charges=charges).model_dump_json())
 
     assert create_trainer(create_model(), directory).take_step()

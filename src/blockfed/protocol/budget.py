@@ -8,7 +8,8 @@ from blockfed.model.record import OMIT_IF_EMPTY, Count, Digest, PositiveNumber, 
 from blockfed.protocol.rpc import Call, Role
 from blockfed.protocol.sites import MAX_STEP_COUNT
 
-MAX_JOB_COUNT = 2048
+PAGE_JOB_COUNT = 2048  # in one request or etcd value, and for a site below feature level 3
+MAX_JOB_COUNT = 16 * PAGE_JOB_COUNT
 
 JobId = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{16}$")]
 

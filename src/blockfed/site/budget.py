@@ -13,7 +13,14 @@ from safetensors import SafetensorError, safe_open
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
-from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
+from blockfed.protocol.budget import (
+    MAX_JOB_COUNT,
+    MERGE_CHARGES,
+    PAGE_JOB_COUNT,
+    Charge,
+    Charges,
+    Mechanism,
+)
 from blockfed.site.budget_accountant import BudgetCheck, PrivacyBudget, compute_epsilon, count_steps
 from blockfed.site.budget_key import BudgetKey, compute_checksum, is_encrypted
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
@@ -201,8 +208,14 @@ class BudgetLedger:
         return charges
 
     async def _exchange_charges(self, leader: LeaderClient, is_trusted: bool) -> None:
-        charges = await leader.call(MERGE_CHARGES, await asyncio.to_thread(self._sign_charges))
-        await asyncio.to_thread(self._merge_charges, charges, is_trusted)
+        """Send the newest page of jobs, and then the older jobs that the cluster's copy lacks."""
+        jobs = list((await asyncio.to_thread(self._sign_charges)).jobs.items())
+        while True:
+            stored = await leader.call(MERGE_CHARGES, Charges(jobs=dict(jobs[-PAGE_JOB_COUNT:])))
+            jobs = [job for job in jobs[:-PAGE_JOB_COUNT] if not _has_charge(stored, *job)]
+            if not jobs:
+                break
+        await asyncio.to_thread(self._merge_charges, stored, is_trusted)
 
     def _sign_charges(self) -> Charges:
         names = read_policy(self.directory).allowed_telemetry
@@ -263,3 +276,10 @@ class BudgetLedger:
         if (budget := self.read_budget()) != self._check.budget:
             self._check = BudgetCheck(budget)
         return self._check.is_within_budget(charges)
+
+
+def _has_charge(stored: Charges, job_id: str, charge: Charge) -> bool:
+    step_count = stored.get_step_count(job_id)
+    if step_count == charge.step_count:
+        return stored.jobs[job_id].tag == charge.tag
+    return step_count > charge.step_count

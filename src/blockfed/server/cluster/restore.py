@@ -176,7 +176,7 @@ def _merge_charges(
         logger.warning(
             "the copy of the privacy charges of %s ends at version %d; until each site has trained "
             "again, an old copy of its directory would spend its budget twice",
-            format_names([key.removeprefix(BUDGET_PREFIX) for key in charges]),
+            format_names({key.removeprefix(BUDGET_PREFIX).partition("/")[0] for key in charges}),
             number,
         )
     return {key: value.model_dump_json() for key, value in charges.items()}

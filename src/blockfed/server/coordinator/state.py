@@ -30,7 +30,7 @@ EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: 
 ACCEPTANCE_PREFIX = "acceptances/"  # + site: Acceptance
 MULTIPLIER_PREFIX = "multipliers/"  # + site: MultiplierHistory
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
-BUDGET_PREFIX = "budgets/"  # + site: Charges
+BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Charges
 OBSERVATION_PREFIX = "observations/"  # + shard name: a part of the ObservationTable
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 

@@ -1,6 +1,8 @@
 """The cluster's copy of each site's privacy charges, from which a restored site catches up."""
 
-from blockfed.protocol.budget import MAX_JOB_COUNT, Charges
+import itertools
+
+from blockfed.protocol.budget import MAX_JOB_COUNT, PAGE_JOB_COUNT, Charges
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer
 from blockfed.server.coordinator.context import LeaderContext
@@ -12,22 +14,46 @@ async def merge_charges(
     store: MetadataStore, context: LeaderContext, peer: Peer, request: Charges
 ) -> Charges:
     site = await context.get_enrolled_site(peer)
+    max_count = MAX_JOB_COUNT if context.state_store.state.feature_level >= 3 else PAGE_JOB_COUNT
     try:
-        return await _store_charges(store, site.name, request)
+        return await _store_charges(store, site.name, request, max_count)
     except StoreUnavailableError as error:
         raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
 
-async def _store_charges(store: MetadataStore, site_name: str, request: Charges) -> Charges:
+async def _store_charges(
+    store: MetadataStore, site_name: str, request: Charges, max_job_count: int
+) -> Charges:
+    """A job never leaves its page, and enters one only if all earlier pages are full."""
+    stored = Charges()
+    for index in itertools.count():
+        key = BUDGET_PREFIX + site_name + (f"/{index}" if index else "")
+        capacity = PAGE_JOB_COUNT if index * PAGE_JOB_COUNT < max_job_count else 0
+        page = await _merge_page(store, key, request, capacity)
+        stored = stored.merge_charges(page)
+        request = Charges(jobs={k: x for k, x in request.jobs.items() if k not in page.jobs})
+        if len(page.jobs) < PAGE_JOB_COUNT:
+            break
+    if request.jobs:
+        detail = f"site {site_name!r} has charges of more than {max_job_count} jobs"
+        if max_job_count < MAX_JOB_COUNT:
+            detail += "; upgrade the servers to feature level 3"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    return stored
+
+
+async def _merge_page(store: MetadataStore, key: str, request: Charges, capacity: int) -> Charges:
     """A compare-and-swap makes the merge atomic, so it needs neither the term nor a lock."""
-    key = BUDGET_PREFIX + site_name
     value = await store.get(key)
     while True:
-        merged = (Charges.decode(value) if value else Charges()).merge_charges(request)
-        if len(merged.jobs) > MAX_JOB_COUNT:
-            detail = f"site {site_name!r} has charges of more than {MAX_JOB_COUNT} jobs"
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
-        transaction = Transaction(expected={key: value}, puts={key: merged.encode()})
+        page = Charges.decode(value) if value else Charges()
+        new_ids = [job_id for job_id in request.jobs if job_id not in page.jobs]
+        excess_ids = set(new_ids[max(0, capacity - len(page.jobs)) :])
+        jobs = {k: x for k, x in request.jobs.items() if k not in excess_ids}
+        merged = page.merge_charges(Charges(jobs=jobs))
+        transaction = Transaction(
+            expected={key: value}, puts={key: merged.encode()} if jobs else {}
+        )
         if (result := await store.transact(transaction)).succeeded:
             return merged
         value = result.actual[key]
