@@ -397,25 +397,31 @@ def test_encrypted_charges_are_not_imported_with_another_key(cluster, directory)
 
 def import_encrypted_charges(directory):
     """Write the ledger of release 0.3.0 after `--import-charges`, and return the true charges."""
-    charge = Charge(mechanism=Mechanism(noise_multiplier=2, sample_rate=0.1), step_count=3)
-    charges = Charges(jobs={"0" * 16: charge})
+    assert create_trainer(create_model(), directory).take_step()
+    charges = BudgetLedger(directory).read_file().charges
     record = LedgerRecord(charges=BudgetKey(directory).encrypt_charges(charges))
     (directory / LEDGER_FILE_NAME).write_bytes(record.encode())
     return charges
 
 
-def test_ledger_with_encrypted_charges_raises(directory):
+@pytest.mark.parametrize("has_other_key", [False, True])
+def test_ledger_with_encrypted_charges_raises_without_their_key(directory, has_other_key):
     import_encrypted_charges(directory)
+    (directory / KEY_FILE_NAME).unlink()
+    if has_other_key:
+        BudgetKey(directory)
 
     with pytest.raises(ConfigurationError, match="from before that import"):
         BudgetLedger(directory).compute_spent_epsilon()
 
 
-@pytest.mark.xfail(raises=ConfigurationError, strict=True, reason="no tag shows the right key")
 def test_charges_that_release_030_has_imported_are_decrypted(directory):
     charges = import_encrypted_charges(directory)
 
     assert BudgetLedger(directory).read_file().charges == charges
+    assert sum(iter(create_trainer(create_model(), directory).take_step, False)) == (
+        PLANNED_STEP_COUNT - 1
+    )
 
 
 def write_jobs(directory, indexes, step_count=1):

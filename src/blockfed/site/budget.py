@@ -1,11 +1,11 @@
 """The durable ledger of a site's differential-privacy budget. See docs/differential-privacy.md."""
 
 import asyncio
+import itertools
 import logging
 import os
-import secrets
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 from pydantic import ValidationError
@@ -22,7 +22,7 @@ from blockfed.protocol.budget import (
     Mechanism,
 )
 from blockfed.site.budget_accountant import BudgetCheck, PrivacyBudget, compute_epsilon, count_steps
-from blockfed.site.budget_key import BudgetKey, compute_checksum, is_encrypted
+from blockfed.site.budget_key import KEY_FILE_NAME, BudgetKey, compute_checksum, is_encrypted
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import write_record
@@ -46,7 +46,7 @@ class LedgerRecord(Record):
 class _Job:
     """Only the process that has created an ID raises its count."""
 
-    id: str = field(default_factory=lambda: secrets.token_hex(8))
+    id: str
     step_count: int = 0  # also in memory, in case a restore replaces the file
 
 
@@ -113,11 +113,7 @@ class BudgetLedger:
                 f"{self.directory} --create`, and the next loop recovers the cluster's copy"
             )
         if any(map(is_encrypted, record.charges.jobs.values())):
-            # That import also replaces the tags, so nothing could authenticate a decryption.
-            raise ConfigurationError(
-                f"the privacy ledger {self._path} has encrypted charges, which `--import-charges` "
-                "of release 0.3.0 has stored; restore the newest ledger from before that import"
-            )
+            return record.replace(charges=self._decrypt_imported_charges(record.charges))
         return record
 
     def compute_spent_epsilon(self) -> float:
@@ -182,6 +178,21 @@ class BudgetLedger:
         return record.replace(
             charges=Charges(jobs={k: x.replace(tag=None) for k, x in jobs.items()})
         )
+
+    def _decrypt_imported_charges(self, charges: Charges) -> Charges:
+        """Release 0.3.0 imports ciphertexts and replaces their tags, so the IDs verify them."""
+        key_path, jobs = self.directory / KEY_FILE_NAME, dict(charges.jobs)
+        key = BudgetKey(self.directory) if key_path.exists() else None
+        for job_id in (job_id for job_id, x in charges.jobs.items() if is_encrypted(x)):
+            charge = key.decrypt_charge(job_id, jobs[job_id]) if key else None
+            if not (key and charge and key.has_created_job(job_id, charge.mechanism)):
+                raise ConfigurationError(
+                    f"the privacy ledger {self._path} has encrypted charges, which "
+                    f"`--import-charges` of release 0.3.0 has stored, and {key_path} cannot verify "
+                    "them; restore the earlier key, or the newest ledger from before that import"
+                )
+            jobs[job_id] = charge
+        return Charges(jobs=jobs)
 
     def _write_file(self, record: LedgerRecord) -> None:
         """In this file, each tag is a checksum without a key, so the key's loss damages nothing."""
@@ -259,8 +270,11 @@ class BudgetLedger:
         """The trainers of a process share a job, because the ledger has a limited size."""
         if self._job is None:
             job = _last_jobs.get((self.directory, mechanism))
-            self._job = job if job and charges.get_step_count(job.id) >= job.step_count else _Job()
-            _last_jobs[self.directory, mechanism] = self._job
+            if job is None or charges.get_step_count(job.id) < job.step_count:
+                key = BudgetKey(self.directory)
+                job_ids = (key.create_job_id(mechanism) for _ in itertools.count())
+                job = _Job(next(job_id for job_id in job_ids if job_id not in charges.jobs))
+            self._job = _last_jobs[self.directory, mechanism] = job
         return self._job
 
     def _add_step(self, charges: Charges, mechanism: Mechanism) -> Charges:

@@ -15,6 +15,8 @@ from blockfed.storage.files import write_file_durably
 
 KEY_FILE_NAME = "budget.key"
 KEY_BYTES = 32
+NONCE_DIGIT_COUNT = 10  # of a job ID, whose other hexadecimal digits are a MAC
+JOB_ID_DIGIT_COUNT = 16
 # An encrypted number is another float, which servers of any release store. Each one is in a range
 # of 128 binary exponents, whose bit patterns are consecutive integers.
 RANGE_SIZE = 128 << 52
@@ -35,6 +37,13 @@ class BudgetKey:
             raise ConfigurationError(
                 f"{self.path} has {len(self._key)} bytes, not {KEY_BYTES}; restore or delete it"
             )
+
+    def create_job_id(self, mechanism: Mechanism) -> str:
+        return self._compute_job_id(secrets.token_hex(NONCE_DIGIT_COUNT // 2), mechanism)
+
+    def has_created_job(self, job_id: str, mechanism: Mechanism) -> bool:
+        """Authenticate a mechanism without its tag. The IDs of release 0.3.0 are only random."""
+        return job_id == self._compute_job_id(job_id[:NONCE_DIGIT_COUNT], mechanism)
 
     def sign_charges(self, charges: Charges) -> Charges:
         return Charges(
@@ -69,6 +78,11 @@ class BudgetKey:
             sample_rate=_add_pad(rate, pads[1], MIN_SAMPLE_RATE, MIN_SAMPLE_RATE),
         )
         return charge.replace(mechanism=mechanism)
+
+    def _compute_job_id(self, nonce: str, mechanism: Mechanism) -> str:
+        message = f"job {nonce} {mechanism.noise_multiplier.hex()} {mechanism.sample_rate.hex()}"
+        digest = hmac.digest(self._key, message.encode(), "sha256")
+        return (nonce + digest.hex())[:JOB_ID_DIGIT_COUNT]
 
     def _compute_tag(self, job_id: str, charge: Charge) -> str:
         return hmac.digest(self._key, _encode_charge(job_id, charge), "sha256").hex()
