@@ -17,6 +17,7 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed import ConfigurationError, Operator
 from blockfed.torch import exit_barrier, join_federation, rendezvous
+from blockfed.torch.group_pool import acquire_group, record_failure, release_group
 from blockfed.torch.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
@@ -114,16 +115,41 @@ def test_expert_parallelism_is_refused():
 
 
 def create_rank_groups(rank, model):
-    descriptor_counts = []
-    for _ in range(3):
-        RankGroup(model, has_long_waits=True).close()
-        descriptor_counts.append(len(os.listdir("/dev/fd")))
-    assert descriptor_counts[-1] <= descriptor_counts[0]
+    for module in (model, fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))):
+        descriptor_counts = []
+        for index in range(3):
+            with contextlib.closing(RankGroup(module, has_long_waits=True)) as ranks:
+                assert ranks.run_on_owner(lambda index=index: index + rank) == index
+                ranks.gather_after_interruption()
+            descriptor_counts.append(len(os.listdir("/dev/fd")))
+        assert descriptor_counts[-1] <= descriptor_counts[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a loop's Gloo groups are never destroyed")
 def test_repeated_loops_keep_no_file_descriptors(tmp_path):
     torch.multiprocessing.spawn(start_rank, (create_rank_groups, tmp_path), nprocs=2)
+
+
+def acquire_unusable_groups(rank, model):
+    open_group, unmatched_group, failed_group = (acquire_group(None) for _ in range(3))
+    if rank == 0:
+        release_group(open_group)
+        work = distributed.barrier(unmatched_group, async_op=True)
+        with pytest.raises(RuntimeError), record_failure(failed_group):
+            raise RuntimeError
+    release_group(unmatched_group)
+    release_group(failed_group)
+
+    group = acquire_group(None)
+    assert group not in (open_group, unmatched_group, failed_group)
+    release_group(group)
+    assert acquire_group(None) is group
+
+    work.wait() if rank == 0 else distributed.barrier(unmatched_group)
+    distributed.barrier()
+
+
+def test_group_is_reused_only_if_it_is_idle_on_every_rank(tmp_path):
+    torch.multiprocessing.spawn(start_rank, (acquire_unusable_groups, tmp_path), nprocs=2)
 
 
 def reuse_exit_store(rank, model):

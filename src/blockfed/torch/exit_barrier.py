@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 from torch import distributed
 
+from blockfed.torch.group_pool import acquire_group, get_store, record_failure, release_group
 from blockfed.torch.termination import termination
 
 # For a rank that is blocked in a collective or does not answer, and after SIGTERM.
@@ -35,8 +36,8 @@ class ExitBarrier:
 
     def __init__(self) -> None:
         timeout = timedelta(seconds=MIN_WAIT_SECONDS + POLL_SECONDS)
-        self._group = distributed.new_group(backend="gloo", timeout=timeout)
-        self._store: Any = distributed.distributed_c10d._get_process_group_store(self._group)
+        self._group = acquire_group(timeout)
+        self._store = get_store(self._group)
         keys = [f"blockfed/exit/{secrets.token_hex(8)}"]  # `torchrun` keeps the store in a restart
         distributed.broadcast_object_list(keys, 0, self._group)
         self._exit_key = keys[0]
@@ -65,6 +66,7 @@ class ExitBarrier:
         self._is_closed = True
         self._wakeup.set()
         self._thread.join()
+        release_group(self._group)
 
     def _run_thread(self) -> None:
         try:
@@ -86,7 +88,8 @@ class ExitBarrier:
             left_at is not None, termination.is_requested, wait_seconds, self._count_collectives()
         )
         states = [state] * self._group.size()
-        distributed.all_gather_object(states, state, self._group)
+        with record_failure(self._group):
+            distributed.all_gather_object(states, state, self._group)
         return states
 
     def _count_collectives(self) -> dict[str, int] | None:

@@ -3,7 +3,6 @@
 import copy
 import logging
 import sys
-from datetime import timedelta
 from typing import Any
 
 import torch
@@ -11,12 +10,10 @@ from torch import Tensor, distributed, nn
 from torch.utils.weak import WeakTensorKeyDictionary
 
 from blockfed.torch.exit_barrier import ExitBarrier
+from blockfed.torch.group_pool import GROUP_TIMEOUT, acquire_group
 from blockfed.torch.naming import is_sharded_tensor
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.weight_copies import TensorWriter
-
-# The other ranks wait for rank 0 while it waits for a round, far beyond a default group's timeout.
-GROUP_TIMEOUT = timedelta(days=365)
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +24,7 @@ class HostCopy:
     """Every rank must make each call. Only on rank 0 does `module` have the full values."""
 
     def __init__(self, model: nn.Module) -> None:
-        self.group = distributed.new_group(backend="gloo", timeout=GROUP_TIMEOUT)
+        self.group = acquire_group(GROUP_TIMEOUT)
         self._is_owner = distributed.get_rank() == 0
         self.module: nn.Module = object.__new__(type(model))
         self._model = model

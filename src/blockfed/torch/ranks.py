@@ -14,7 +14,8 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.torch.background import run_in_background
 from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.host_copy import GROUP_TIMEOUT, HostCopy
+from blockfed.torch.group_pool import GROUP_TIMEOUT, acquire_group, record_failure, release_group
+from blockfed.torch.host_copy import HostCopy
 from blockfed.torch.inputs import InputLog
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.optimizers import discover_optimizers
@@ -47,12 +48,8 @@ class RankGroup:
             self._control_group = self._host_copy.group
         elif self._group and (has_long_waits or "gloo" not in distributed.get_backend(self._group)):
             # A decision that travels through the host does not synchronize the accelerator.
-            self._control_group = distributed.new_group(
-                self._ranks,
-                GROUP_TIMEOUT if has_long_waits else None,
-                backend="gloo",
-                use_local_synchronization=True,
-            )
+            timeout = GROUP_TIMEOUT if has_long_waits else None
+            self._control_group = acquire_group(timeout, self._ranks)
 
     def observe_inputs(
         self, blocks_by_path: Mapping[str, str], get_selector: Callable[[], BlockSelector]
@@ -71,6 +68,8 @@ class RankGroup:
             self._input_log.close()
         if self._host_copy:
             self._host_copy.exit_barrier.close()
+        if self._control_group:
+            release_group(self._control_group)
 
     def run_on_owner(self, function: Callable[[], Result]) -> Result:
         """Return the owner's result on every rank, or raise its error on every rank."""
@@ -121,7 +120,8 @@ class RankGroup:
         if self._group:
             inputs = self._input_log.list_inputs() if self._input_log else {}
             gathered = [inputs] * len(self._ranks) if self.is_owner else None
-            distributed.gather_object(inputs, gathered, self._ranks[0], self._control_group)
+            with record_failure(self._control_group):
+                distributed.gather_object(inputs, gathered, self._ranks[0], self._control_group)
             for rank_inputs in gathered or ():
                 if self._selector:
                     self._selector.merge_inputs(rank_inputs)
@@ -153,9 +153,10 @@ class RankGroup:
     def _broadcast_object(self, value: Any) -> Any:
         """None, the result of most steps, takes a single collective."""
         has_value, values = torch.tensor([value is not None], device="cpu"), [value]
-        distributed.broadcast(has_value, self._ranks[0], self._control_group)
-        if has_value:
-            distributed.broadcast_object_list(values, self._ranks[0], self._control_group)
+        with record_failure(self._control_group):
+            distributed.broadcast(has_value, self._ranks[0], self._control_group)
+            if has_value:
+                distributed.broadcast_object_list(values, self._ranks[0], self._control_group)
         return values[0]
 
 

@@ -14,6 +14,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.site.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.calls import observe_calls
 from blockfed.torch.deferred_progress import DeferredProgress
+from blockfed.torch.group_pool import get_store
 
 RENDEZVOUS_SECONDS = 20
 POLL_SECONDS = 0.05
@@ -26,7 +27,7 @@ def wait_for_ranks(group: "distributed.ProcessGroup", site_directory: str | Path
 
     It uses the group's store, because a collective would pair with an absent rank's next one.
     """
-    store: Any = distributed.distributed_c10d._get_process_group_store(group)
+    store = get_store(group)
     call_index = store.add(f"blockfed/call_count/{group.rank()}", 1)
     directory_key, mode_key = (f"blockfed/{call_index}/{key}" for key in ("directory", "mode"))
     directory = str(Path(site_directory))
