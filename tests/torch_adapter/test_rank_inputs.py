@@ -71,14 +71,14 @@ def run_rank(rank, directory, site_directories):
     os._exit(0)
 
 
-def exit_rank_early(rank, directory, site_directories, is_terminated):
+def exit_rank_early(rank, directory, site_directories, is_terminated, data_rank=1):
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
     model = nn.parallel.DistributedDataParallel(Model())
     with (
         contextlib.suppress(SystemExit),
         join_continuously(model, site_directories[0], COUNTS, timeout=TIMEOUT) as site,
     ):
-        take_steps(model, has_slides=rank == 1)
+        take_steps(model, has_slides=rank == data_rank)
         if is_terminated:
             signal.raise_signal(signal.SIGTERM)
         site.finish_step()
@@ -103,11 +103,14 @@ def test_data_of_another_rank_is_declared_behind_a_frozen_layer(tmp_path):
     assert commit_updates_of_ranks(tmp_path, run_rank) == [100, 100]
 
 
-SEPARATE_EXIT = pytest.mark.xfail(strict=True, reason="the other ranks may never leave the block")
-
-
-@pytest.mark.parametrize("is_terminated", [True, pytest.param(False, marks=SEPARATE_EXIT)])
+@pytest.mark.parametrize("is_terminated", [True, False])
 def test_data_of_another_rank_is_declared_at_an_early_exit(tmp_path, is_terminated):
     rank_function = functools.partial(exit_rank_early, is_terminated=is_terminated)
 
     assert commit_updates_of_ranks(tmp_path, rank_function) == [100]
+
+
+def test_placeholders_of_all_ranks_are_not_declared_at_an_early_exit(tmp_path):
+    rank_function = functools.partial(exit_rank_early, is_terminated=False, data_rank=None)
+
+    assert not any(commit_updates_of_ranks(tmp_path, rank_function))

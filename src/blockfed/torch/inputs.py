@@ -84,7 +84,9 @@ class BlockCalls:
 class InputLog:
     """A block's inputs and output gradients are read until they show data, normally in one step."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_new_input: Callable[[], object] = lambda: None) -> None:
+        """`on_new_input` runs in each forward pass that changes the result of `list_inputs`."""
+        self._on_new_input = on_new_input
         self.blocks: dict[str, BlockCalls] = defaultdict(BlockCalls)
         self.has_compiled_calls = self.has_other_ranks = False
         self.reads_compiled_arguments = True  # which synchronizes their device in each call
@@ -244,6 +246,7 @@ class InputLog:
             if not calls.has_gradient and value.grad_fn is not None:
                 value.register_hook(calls.record_gradient)
         inputs = list(flatten_values([args, kwargs]))
+        previous = len(calls.input_kinds), calls.has_data, calls.adds_noise
         if is_input_read:
             self._record_input(calls, key, inputs, outputs)
         if self.has_other_ranks and _is_entry_layer(module, args) and not args[0].any():
@@ -252,6 +255,8 @@ class InputLog:
         may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
         if may_have_data and module._parameters and not (module._modules or calls.has_data):
             calls.has_data = any(map(is_data, inputs))
+        if previous != (len(calls.input_kinds), calls.has_data, calls.adds_noise):
+            self._on_new_input()
 
     def _record_compiled_call(self, key: int, args: Any, kwargs: Any) -> None:
         """Keep a batch for `replay_compiled_calls`, but no activation, which holds its graph."""

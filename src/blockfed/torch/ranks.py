@@ -2,6 +2,7 @@
 
 import contextlib
 import pickle
+import secrets
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import wait
 from typing import Any, TypeVar
@@ -14,7 +15,13 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.torch.background import run_in_background
 from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.group_pool import GROUP_TIMEOUT, acquire_group, record_failure, release_group
+from blockfed.torch.group_pool import (
+    GROUP_TIMEOUT,
+    acquire_group,
+    get_store,
+    record_failure,
+    release_group,
+)
 from blockfed.torch.host_copy import HostCopy
 from blockfed.torch.inputs import InputLog
 from blockfed.torch.naming import get_state_tensors, is_sharded_module
@@ -23,6 +30,8 @@ from blockfed.torch.weight_copies import TensorWriter
 
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
+# The store's process may have exited, or the program may have destroyed the group.
+STORE_ERRORS = (KeyError, RuntimeError, ValueError)
 
 Result = TypeVar("Result")
 
@@ -42,6 +51,7 @@ class RankGroup:
         self._model = model
         self._selector: BlockSelector | None = None  # on the owner
         self._input_log: InputLog | None = None  # on the other ranks; since the start of the loop
+        self._input_key_prefix = ""  # in the store; random, because `torchrun` keeps that
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self._host_copy:
@@ -55,12 +65,14 @@ class RankGroup:
         self, blocks_by_path: Mapping[str, str], get_selector: Callable[[], BlockSelector]
     ) -> None:
         """Make `gather_state` tell the owner's selector which blocks read data on other ranks."""
+        if self._group and not self._input_key_prefix:
+            self._input_key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
         if self.is_owner:
             self._selector = get_selector()
         elif self._input_log is None:
             parameters = self._model.named_parameters()
             owners = {id(value): blocks_by_path.get(path, "") for path, value in parameters}
-            self._input_log = InputLog()
+            self._input_log = InputLog(self._publish_inputs)
             self._input_log.observe_model(self._model, owners, set(blocks_by_path.values()))
 
     def close(self) -> None:
@@ -128,6 +140,7 @@ class RankGroup:
 
     def gather_after_interruption(self) -> None:
         """Like `gather_state`, but some ranks may never call it."""
+        self._read_published_inputs()
         if self._host_copy:
             self._host_copy.gather_after_interruption()
 
@@ -149,6 +162,24 @@ class RankGroup:
             content = tensor.detach().clone(memory_format=torch.contiguous_format)
             distributed.broadcast(content, self._ranks[0], self._group)
             writer.write_tensor(tensor, content)  # on the owner too, so that all copies stay equal
+
+    def _publish_inputs(self) -> None:
+        """It runs in the forward pass, so it precedes the owner's step on those inputs."""
+        assert self._input_log is not None
+        with contextlib.suppress(*STORE_ERRORS):
+            store = get_store(self._group)
+            key = f"{self._input_key_prefix}/{distributed.get_rank()}"
+            store.set(key, pickle.dumps(self._input_log.list_inputs()))
+            store.check([key])  # `set` waits for no reply
+
+    def _read_published_inputs(self) -> None:
+        if not (self._group and self._selector):
+            return
+        with contextlib.suppress(*STORE_ERRORS):
+            store = get_store(self._group)
+            for key in (f"{self._input_key_prefix}/{rank}" for rank in self._ranks[1:]):
+                if store.check([key]):
+                    self._selector.merge_inputs(pickle.loads(store.get(key)))
 
     def _broadcast_object(self, value: Any) -> Any:
         """None, the result of most steps, takes a single collective."""
