@@ -17,7 +17,9 @@ entry layers that read data, so a zero side input no longer raises. That exposed
 zero side input, a blank image was declared, because the untrained entry layer did not look fixed. Only trained ones decide now.
 The first version missed that a recurrent layer reads its weights from a list, and so raised for its data beside a fixed side input.
 A later independent test, by a model, found an `AttributeError` for a `ScriptModule` with a Python `forward`, which is now skipped.
-Of 210 generated programs (7 encoders, 5 ways to call them), none with data raises; a placeholder is missed only in a dictionary with data.
+Of 210 generated programs (7 encoders, 5 ways to call them), none with data raises; a placeholder was missed only in a dictionary with data.
+Each entry of a dictionary is now an argument of its own, if the graph only indexes it by constant keys. Any other use, such as an assignment or a loop over it, keeps it one argument.
+Tests: `test_placeholder_in_a_dictionary_with_data_raises_in_torchscript` and the next one.
 
 **Still open.** A patterned placeholder under SGD in a compiled function, and the other limits in `docs/pytorch.md`. No call is
 visible there, and values cannot decide: with the fixed input x, SGD changes a linear layer's weight by `g x^T` and its

@@ -176,9 +176,6 @@ class DictionaryEncoder(Encoder):
         return self.output(encoding.tanh() + batch["notes"])
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="a dictionary is traced as one argument"
-)
 def test_placeholder_in_a_dictionary_with_data_raises_in_torchscript():
     images = torch.randn(1, WIDTH).expand(8, WIDTH)
 
@@ -187,6 +184,43 @@ def test_placeholder_in_a_dictionary_with_data_raises_in_torchscript():
 
     with pytest.raises(AmbiguousTrainingError):
         declare_blocks(create_inputs, torch.optim.SGD, model_type=DictionaryEncoder)
+
+
+class WrittenEntryEncoder(Encoder):
+    def forward(self, images, batch: dict[str, torch.Tensor]):
+        batch["images"].add_(batch["notes"])
+        return self.output((self.image(batch["images"]) + self.side(batch["images"])).tanh())
+
+
+class ReplacedEntryEncoder(Encoder):
+    def forward(self, images, batch: dict[str, torch.Tensor]):
+        batch["images"] = batch["notes"]
+        return self.output((self.image(batch["images"]) + self.side(batch["images"])).tanh())
+
+
+class ComputedKeyEncoder(Encoder):
+    def forward(self, images, batch: dict[str, torch.Tensor]):
+        key = "notes" if "notes" in batch else "images"
+        return self.output((self.image(batch[key]) + self.side(batch["images"])).tanh())
+
+
+class SideEntryEncoder(Encoder):
+    def forward(self, images, batch: dict[str, torch.Tensor]):
+        side_inputs = batch["absent"] if "absent" in batch else batch["images"]
+        return self.output((self.image(batch["notes"]) + self.side(side_inputs)).tanh())
+
+
+@pytest.mark.parametrize("optimizer_type", OPTIMIZERS)
+@pytest.mark.parametrize(
+    "model_type", [WrittenEntryEncoder, ReplacedEntryEncoder, ComputedKeyEncoder, SideEntryEncoder]
+)
+def test_data_in_a_dictionary_with_a_placeholder_is_declared(model_type, optimizer_type):
+    images = torch.randn(1, WIDTH).expand(8, WIDTH)
+
+    def create_inputs():
+        return images, {"images": images.clone(), "notes": torch.randn(8, WIDTH)}
+
+    assert declare_blocks(create_inputs, optimizer_type, model_type=model_type) == {"encoder": 1}
 
 
 class RecurrentEncoder(Encoder):

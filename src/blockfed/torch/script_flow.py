@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 from torch import ScriptMethod, Tensor, jit, nn
@@ -20,7 +21,7 @@ Sources = set[int | str | None]  # None is a buffer that is in no block
 
 @dataclass
 class ScriptCalls:
-    """The calls of one module in a round. An argument is identified by its index."""
+    """The calls of one module in a round. An argument, or an entry of one, has an index."""
 
     module: nn.Module
     call_count: int = 0
@@ -33,11 +34,26 @@ class ScriptCalls:
         forward: Any = self.module.forward
         names = [argument.name for argument in forward.schema.arguments[1:]]
         values = dict(zip(names, args, strict=False)) | kwargs
-        return {
+        arguments = {
             index: values[name]
             for index, name in enumerate(names)
             if not isinstance(values.get(name), int | float | str | None)
         }
+        if not any(isinstance(value, dict) for value in arguments.values()):
+            return arguments
+        for (index, key), entry_index in self.entry_indexes.items():
+            if key in (entries := values.get(names[index], {})):
+                arguments[entry_index] = entries[key]
+            arguments.pop(index, None)
+        return arguments
+
+    @cached_property
+    def entry_indexes(self) -> dict[tuple[int, object], int]:
+        """By argument and key. They follow the indexes of the arguments."""
+        graph: Any = self.module.inlined_graph
+        _, *arguments = graph.inputs()
+        entries = dict.fromkeys(entry for entry, _ in _list_entry_reads(arguments))
+        return {entry: index for index, entry in enumerate(entries, len(arguments))}
 
 
 class ScriptFlow:
@@ -51,9 +67,12 @@ class ScriptFlow:
         nodes, (root, *arguments) = list(_walk_nodes(graph)), graph.inputs()
         self._attributes: dict[int, Any] = {root.unique(): calls.module}  # by value ID
         self._sources: dict[int, Sources] = defaultdict(set)  # likewise
-        for index in calls.fixed_indexes | calls.data_indexes | calls.activation_indexes:
-            is_activation = index in calls.activation_indexes
-            self._sources[arguments[index].unique()] = {UNKNOWN if is_activation else index}
+        values = [*enumerate(arguments)]
+        values += [(calls.entry_indexes[entry], x) for entry, x in _list_entry_reads(arguments)]
+        sources: dict[int, Sources] = {x: {x} for x in calls.fixed_indexes | calls.data_indexes}
+        sources |= {index: {UNKNOWN} for index in calls.activation_indexes}
+        # The reads of one entry share a set, because the module may write to that tensor.
+        self._sources |= {value.unique(): sources[x] for x, value in values if x in sources}
         self._resolve_attributes(nodes, owners)
         self._propagate_sources(nodes)
         for node in nodes:
@@ -100,6 +119,18 @@ class ScriptFlow:
 def has_script_forward(module: nn.Module) -> bool:
     """A subclass of `ScriptModule` may have a `forward` in Python, and then has no graph."""
     return isinstance(module, jit.ScriptModule) and isinstance(module.forward, ScriptMethod)
+
+
+def _list_entry_reads(arguments: list[Any]) -> Iterator[tuple[tuple[int, object], Any]]:
+    """Yield an argument's index, a key and its value, for dictionaries with only constant keys."""
+    for index, argument in enumerate(arguments):
+        nodes = [use.user for use in argument.uses() if use.user.kind() != "aten::__contains__"]
+        if argument.type().kind() == "DictType" and all(
+            node.kind() == "aten::__getitem__"
+            and node.inputsAt(1).node().kind() == "prim::Constant"
+            for node in nodes
+        ):
+            yield from (((index, node.inputsAt(1).toIValue()), node.output()) for node in nodes)
 
 
 def _walk_nodes(graph: Any) -> Iterator[Any]:
