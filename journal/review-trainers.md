@@ -8,7 +8,7 @@ Independent tests, by models, left these leads.
 | DeepSpeed's expert parallelism is overwritten | Reproduced and [refused](bug-deepspeed-experts.md) |
 | A newer checkpoint is not recognized at another world size | Reproduced on `PrivateHistory` alone, and [fixed](bug-displaced-private-blocks.md) |
 | A trained constant output layer gets no warning | Reproduced and fixed. The site looked only at the tables that it detects itself, and now also at the schema's. |
-| Tokens count as examples under Lightning | Reproduced, 400 for 8, and open, with a warning. The loader's mean batch size would be right there, but far too low for a sampler that oversamples, which lifts `max_local_epochs`. A callback cannot see the sampled indexes. |
+| Tokens count as examples under Lightning | Reproduced, 400 for 8, and [fixed](bug-packed-tokens.md) for a single `DataLoader` |
 | A loop's Gloo groups are never destroyed | Reproduced and [fixed](bug-gloo-group-leak.md) |
 | SIGKILL before `record_update` drops a finished private update | True, as an existing test asserts. The update was not stored yet, so this is a crash before `submit` has returned. Its message named a wrong cause, and now names both. |
 | A pickled module with frozen statistics needs blockfed | True by design, and now documented: a copy in another process must stay frozen. |

@@ -139,25 +139,50 @@ class CommonModule(StepModule):
         return -self.network.common[batch_index]  # the loss omits the other blocks
 
 
-def create_packed_loader():
-    """Its one batch has 2 examples of 3 tokens."""
-    examples = list(torch.arange(6).view(2, 3))
-    return torch.utils.data.DataLoader(examples, batch_sampler=[[0, 1]], collate_fn=torch.cat)
+def create_packed_loader(loader_type=torch.utils.data.DataLoader, **options):
+    """Its batches have 2, 1 and 4 examples of 3 tokens."""
+    examples, indexes = list(torch.arange(21).view(7, 3)), [[0, 1], [2], [3, 4, 5, 6]]
+    return loader_type(examples, batch_sampler=indexes, collate_fn=torch.cat, **options)
 
 
-def test_batch_sampler_without_a_size_gets_a_warning(federation, caplog):
-    build_trainer(federation.enroll_site()).fit(LoggingModule(), create_packed_loader())
+class GeneratorLoader(torch.utils.data.DataLoader):
+    def __iter__(self):
+        yield from super().__iter__()
 
-    assert "pass count_examples" in caplog.text
+
+class LoaderReadingModule(ImageListModule):
+    def on_train_batch_end(self, *_):
+        if not self.trainer.train_dataloader.persistent_workers:
+            list(self.trainer.train_dataloader)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a callback sees no sampled index")
-def test_tokens_of_a_packed_batch_are_not_examples():
-    from blockfed.torch.lightning import _get_batch_size
+def test_unobserved_batch_sampler_without_a_size_gets_a_warning(federation, caplog):
+    loader = create_packed_loader(GeneratorLoader)
 
-    loader = create_packed_loader()
+    build_trainer(federation.enroll_site()).fit(ImageListModule(), loader)
 
-    assert _get_batch_size(loader, next(iter(loader)), 0) == 2
+    assert caplog.text.count("pass count_examples") == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its iterator shows no sampled index")
+def test_tokens_of_an_unobserved_loader_are_not_examples(federation):
+    trainer = build_trainer(federation.enroll_site(), {"rare": 7})
+    trainer.limit_train_batches = 1
+    trainer.fit(ImageListModule(), create_packed_loader(GeneratorLoader))
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 2}
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
+def test_tokens_of_a_packed_batch_are_not_examples(federation, caplog, options):
+    trainer = build_trainer(federation.enroll_site(), {"rare": 7})
+    trainer.fit_loop.max_epochs, trainer.limit_train_batches = 2, 2
+    trainer.fit(LoaderReadingModule(), create_packed_loader(**options))
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 6}
+    assert "pass count_examples" not in caplog.text
 
 
 def test_rounding_of_an_average_declares_no_untrained_block(federation):

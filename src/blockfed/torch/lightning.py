@@ -15,6 +15,7 @@ from torch import Tensor
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
+from blockfed.torch.sampled_batches import observe_sampled_batches, pop_sampled_size
 from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
 from blockfed.torch.weight_copies import link_average, reset_untrained_averages
@@ -35,6 +36,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     """
 
     _step_count = 0
+    _has_warned = False
 
     def __init__(
         self,
@@ -49,18 +51,13 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
         if self._is_in_site_call:
             raise BlockfedError(NESTED_RUN_MESSAGE)
+        observe_sampled_batches()
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._step_counter, self._step_count = StepCounter(pl_module), trainer.global_step
         for callback in trainer.callbacks:  # StochasticWeightAveraging and WeightAveraging
             if (average := getattr(callback, "_average_model", None)) is not None:
                 link_average(pl_module, average)
-        sampler = getattr(trainer.train_dataloader, "batch_sampler", None)
-        if not (sampler is None or self._count_examples or getattr(sampler, "batch_size", None)):
-            logger.warning(
-                "the batch sampler has no batch_size, so the first dimension of each batch counts "
-                "as its examples; if that counts tokens or patches, pass count_examples"
-            )
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
 
@@ -70,7 +67,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if self._count_examples:
             self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
         else:
-            batch_size = _get_batch_size(trainer.train_dataloader, batch, batch_index)
+            batch_size = _get_batch_size(self._count_sampled_rows(trainer, batch_index), batch)
             self.batch_counter.add_batch(batch_size * trainer.world_size)
         for layer, name, buffer in self._frozen_buffers:
             layer._buffers[name] = buffer  # StochasticWeightAveraging replaces it in its last epoch
@@ -99,6 +96,23 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if not self._is_in_site_call:  # else a nested run failed, and on_version has not returned
             self.end_training(exception)
 
+    def _count_sampled_rows(self, trainer: Trainer, batch_index: int) -> int:
+        """Return 0 if the number is unknown."""
+        loader = trainer.train_dataloader
+        if (sampler := getattr(loader, "batch_sampler", None)) is None:
+            return 0
+        if size := getattr(sampler, "batch_size", None):
+            remaining_count = get_length(find_sampler(loader)) - batch_index * size
+            return int(min(size, remaining_count) if remaining_count > 0 else size)
+        size = pop_sampled_size(_find_iterator(trainer))
+        if not (size or self._has_warned):
+            self._has_warned = True
+            logger.warning(
+                "the batch sampler has no batch_size, so the first dimension of each batch counts "
+                "as its examples; if that counts tokens or patches, pass count_examples"
+            )
+        return size
+
     def _sum_step_examples(self, trainer: Trainer) -> dict[str, int]:
         assert self.site is not None
         counts, self._step_examples = self._step_examples, Counter()
@@ -111,11 +125,17 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         return dict(zip(keys, totals.tolist(), strict=True))
 
 
-def _get_batch_size(data_loader: object, batch: Any, batch_index: int) -> int:
+def _find_iterator(trainer: Trainer) -> object:
+    """Return the iterator of the only training loader, or None."""
+    with contextlib.suppress(AttributeError, ValueError):
+        loop: Any = trainer.fit_loop
+        (iterator,) = loop._combined_loader._iterator.iterators
+        return iterator
+    return None
+
+
+def _get_batch_size(size: int, batch: Any) -> int:
     """A first dimension may count tokens or channels, and a collate function may drop examples."""
-    size = getattr(getattr(data_loader, "batch_sampler", None), "batch_size", None) or 0
-    if (remaining_count := get_length(find_sampler(data_loader)) - batch_index * size) > 0:
-        size = min(size, remaining_count)
     if size and _has_length(batch, size):
         return size
     sizes = [size]

@@ -1,0 +1,16 @@
+# Packed tokens counted as examples under Lightning
+
+**Found by** an independent test of the trainers, by a model. With a batch sampler without a `batch_size`, 8 examples counted as 400.
+
+**Cause.** A callback sees only the collated batch, whose first dimension counted tokens.
+
+**Fix.** The callback wraps the method with which PyTorch's iterators draw a batch's indexes, and reads their numbers in order from the trainer's iterator. Both are
+private names; if the trainer's iterator is not found, the callback warns and uses the first dimension, as before.
+
+**Rejected by reasoning.** The loader's mean batch size is far too low for a sampler that oversamples. Wrapping the sampler at `on_train_start` misses the batches that
+workers have already prefetched, and a second pass over the sampler advances its random state.
+
+**Tests.** `test_tokens_of_a_packed_batch_are_not_examples` in `tests/torch_adapter/test_lightning_hooks.py`, with persistent workers, truncated epochs and
+a hook that reads the same loader.
+
+**Still open** for a loader with its own iterator, and for several loaders. The tensor alone cannot decide: 6 rows are 6 examples in one program, and 2 packed ones in another.
