@@ -21,4 +21,12 @@ With PyTorch 2.13, most such restarts already failed in `init_process_group`, al
 `tests/torch_adapter/test_data_parallel.py`. The first used to make rank 1 wait until rank 0 had exited, which no gather can
 survive. Rank 1 now waits until the first timeout has passed, and the test also compares both shards' values.
 
-**Still open.** If only some ranks leave, the others are inside a step, and their shards are not saved.
+**If only some ranks leave,** the others are inside a step, but their threads still answer. When the ranks stop waiting, each thread sends its private
+shards to rank 0, which saves them when it leaves the loop, also if it was the blocked rank. A shard may be in the middle of a write, or hold an average for a validation, so each rank records a
+checksum after each private step, and all shards must match the checksums of the same step. A layer's buffers are those of rank 0.
+The continuous loop gathered nothing after an exception, even on every rank; it now takes this path, which leaves the shared blocks out.
+Tests: `test_sharded_private_block_is_saved_if_only_one_rank_leaves` and the later ones. None of this has run on a GPU, where a blocked rank copies on another
+stream, and NCCL may not release a blocked rank 0 before the launcher kills it.
+
+**Still open.** If the ranks are at different steps, or a shard was edited since, no consistent value exists on them. Keeping the previous step's shards would cost
+each job a copy of its private blocks in device memory.

@@ -254,6 +254,7 @@ class ContinuousSite:
             if not (is_consistent and termination.is_orderly(error)):
                 if self._ranks.is_owner:
                     self._merger.log_dropped_steps(f"the job ended with {error!r}")
+                self._ranks.gather_private_blocks()
                 return
             try:
                 if not self._holds_whole_version:
