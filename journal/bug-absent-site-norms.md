@@ -29,17 +29,35 @@ early expiry beside three newer samples was removed, and only the rule of 24 rou
 passed that test, but kept two rules. The cost: absent sites set the median for 48 rounds, and if most sites miss 24 rounds in which
 any site reports after a break, the median is that of the others.
 
-**Still open:** the first test's own case, in which four of nine sites return after 100 idle rounds and expect a new median in
-their fifth round. The fifth test has three of ten return after 26, and needs the old median in the fifth round, when the others
-finish. Only the length of the break and the number of sites differ, and neither says whether the others will return.
+**The drift.** That left the first test's own case: four of nine sites return after 100 idle rounds, and expect a new median in their fifth round.
+The fifth test has three of ten return, and needs the old one. The returning sites' own old norms tell them apart. `norm_drift.py` scales the absent sites' norms by that
+change when it computes the limit, so no sample, count or weight changes. The factor comes from the parent's ledger, so a new leader has the same one.
+It also serves a single site with K = 1, which was refused at 100 times the absent sites' norms.
 
-Not tried: the returning sites' own old samples show whether the scale has drifted. In the first test it has, and in the fifth test's
-slow start it has not. Scaling the absent sites' samples by the returning sites' median drift would tell those two apart, but an upward drift looks like
-a fault that all returning sites share.
+| Bound | Why |
+|---|---|
+| Half of the samples must be old | Without that, 31 honest updates of the comparison below were newly refused, at restarts of a schedule. With it, 5 are. |
+| A newly refused norm is over 300 times its site's last accepted one | Three sites with tiny norms cannot get the others refused. With 100, 28 honest updates were newly refused in 600 histories. |
+| A newly admitted norm is within 300 times its site's last accepted one | A 1,000-fold jump stays refused, also if every active site has it. |
+| Growth is the smallest of all active sites' | One unchanged site disproves it. |
+| A factor below 2 is ignored | Noise of 1.27 admitted a fault at the edge of the limit. |
 
-**Also open:** a single site with K = 1. Without the old samples it has no median, and every fault is committed; with
-them, an honest growth of 100 times is refused with a reason. Its own history is no reference, because its latest sample
-may be a refused one. The old samples therefore stay. They admit no fault that their removal would refuse.
+`python -m tests.coordinator.norm_histories 2000` runs both rules on 2,000 random histories of 100 rounds, with five patterns of participation and six
+learning rate schedules. In some, every active site is faulty, which neither rule can stop for long.
 
-**Test.** `tests/coordinator/test_sample_expiry.py`, and `tests/deterministic/test_accepted_updates.py`:
-`test_norms_of_absent_sites_leave_the_ledger`.
+| Updates | All | Wrong with both | Corrected | Newly wrong |
+|---|---|---|---|---|
+| Honest | 674,447 | 5,930 | 1,380 | 5 |
+| 1,000-fold faults | 41,422 | 7,718 | 166 | 20 |
+
+**What no rule can do.** The guard sees only norms, so two histories with the same norms get the same verdicts.
+
+- The first test's honest sites grow 200-fold at once, and none of their updates is accepted first. A drift from accepted norms alone therefore cannot pass it.
+  The same norms result from a 1,000-fold fault at every active site after a 5-fold decay. That is 16 of the 20 newly admitted faults, in one history. The other 4
+  followed faults that both rules had admitted. Such a fault was already admitted from the 25th round.
+- An honest 1,000-fold growth has the norms of a shared fault, and stays refused until the expiry.
+- A 1,000-fold fault after a 1,000-fold decay has the norms of a schedule that starts again, and stays admitted.
+- In the first 24 rounds, absent sites look like slow ones, and the limit is that of release 0.3.0.
+
+**Test.** `tests/coordinator/test_sample_expiry.py` and `test_norm_drift.py`; `tests/cluster/test_norm_guard.py`; `tests/deterministic/test_accepted_updates.py`:
+`test_norms_of_absent_sites_leave_the_ledger`. `tests/known_issues/test_absent_sites.py` has the open cases.

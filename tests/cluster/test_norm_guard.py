@@ -35,6 +35,22 @@ def test_norm_limit_grows_with_site_size_up_to_a_cap(tmp_path, size_ratio, norm_
             submit_delta(large_client, 0.01 * norm_ratio, MEDIAN_EXAMPLE_COUNT * size_ratio)
 
 
+def test_norm_limit_follows_the_active_sites_while_most_are_absent(tmp_path):
+    with Federation(tmp_path, replica_count=1) as federation:
+        clients = federation.add_clients(7)
+        for seed, client in enumerate(clients):
+            submit_noise(client, seed)
+        for _ in range(26):
+            federation.close_round()
+        for seed, client in enumerate(clients[:3]):
+            submit_noise(client, seed, scale=5e-4)
+        federation.close_round()
+
+        with pytest.raises(UpdateRefusedError, match="norm_outlier"):
+            submit_noise(clients[0], 0, scale=0.5)
+        submit_noise(clients[3], 3, scale=0.5)  # only 50 times its own last norm
+
+
 def submit_noise(client, seed, count=100, scale=0.01, overrides=None):
     """Return the trained tensors and the submission."""
     base = client.fetch_version(timeout=TIMEOUT)

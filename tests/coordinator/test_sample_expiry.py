@@ -1,5 +1,6 @@
 import pytest
 
+from blockfed.model.config import RoundConfig
 from blockfed.model.ledger import BlockHealth, Ledger, Quantity
 from blockfed.server.coordinator.sample_expiry import (
     MIN_SAMPLE_LIFETIME_ROUNDS,
@@ -28,8 +29,9 @@ def commit_rounds(
         bases = ledger.last_counted_bases | dict.fromkeys({"other_blocks", *counted_sites}, base)
         updates = tuple(map(create_update, counted_sites))
         child = ledger.replace(updates=updates, last_counted_bases=bases)
+        config = RoundConfig(max_staleness=max_staleness)
         child = expire_samples(
-            child, ledger, {"encoder": reporters}, base, max_staleness, lambda _: min_contributors
+            child, ledger, {"encoder": reporters}, base, config, lambda _: min_contributors
         )
         ledger = Ledger.decode(child.encode())
     return ledger
@@ -116,13 +118,3 @@ def test_old_norms_stay_if_only_one_of_two_active_sites_has_a_norm():
 
 def test_fault_of_a_single_site_that_advances_the_block_is_refused():
     assert judge_active_sites({"a": 1000}, 1, min_contributors=1) == {"a": NORM}
-
-
-@pytest.mark.xfail(strict=True, reason="the absent sites' norms are its only reference")
-def test_absent_sites_do_not_set_the_limit_of_a_single_site_that_advances_the_block():
-    assert judge_active_sites({"a": 200}, 90, min_contributors=1) == {}
-
-
-@pytest.mark.xfail(strict=True, reason="the other sites may be about to finish their updates")
-def test_absent_sites_leave_the_median_in_the_first_rounds_after_idle_rounds():
-    assert list_sampled_sites([*IDLE_ROUNDS, *[ACTIVE_SITES] * 4]) == ACTIVE_SITES

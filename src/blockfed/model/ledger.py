@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from pydantic import JsonValue
 
@@ -96,6 +96,20 @@ class Action(Record):
     arguments: dict[str, JsonValue]
 
 
+class NormHistory(NamedTuple):
+    """One site's earlier norms in a block. Each is 0 if the site has none."""
+
+    initial_norm: float  # its sample when the measurement of the drift started
+    accepted_norm: float  # of its last accepted update since then, or else `initial_norm`
+
+
+class NormDrift(Record):
+    """How a block's norms have changed since most of its sites last reported."""
+
+    factor: float = 1  # the guard's estimate for the sites that are not in `histories`
+    histories: dict[str, NormHistory] = {}  # by site that has reported since then
+
+
 class Ledger(Record):
     updates: tuple[AcceptedUpdate, ...] = ()
     blocks: dict[str, BlockHealth] = {}
@@ -116,6 +130,7 @@ class Ledger(Record):
     # By block, then by site: the rounds with reports that the site has missed since its samples
     # became old. Needs feature level 3.
     old_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
+    norm_drifts: Annotated[dict[str, NormDrift], OMIT_IF_EMPTY] = {}  # by block; feature level 3
 
     @property
     def last_round_health(self) -> dict[str, BlockHealth]:

@@ -107,6 +107,7 @@ async def build_version_without_updates(
         latest_samples=parent.ledger.latest_samples,
         sample_bases=parent.ledger.sample_bases,
         old_sample_round_counts=parent.ledger.old_sample_round_counts,
+        norm_drifts=parent.ledger.norm_drifts,
     )
     entries = clear_optimizer_state(entries, list_reset_blocks(context.state_store.actions))
     return await _build_record(context, entries, ledger, layout, rollback_of)
@@ -169,7 +170,7 @@ async def _build_record(
     )
     ledger = ledger.replace(evaluations=evaluations)
     if context.state_store.state.feature_level < 3:
-        ledger = ledger.replace(sample_bases={}, old_sample_round_counts={})
+        ledger = ledger.replace(sample_bases={}, old_sample_round_counts={}, norm_drifts={})
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
         parent, schema_digest, entries, ledger, time.time(), rollback_of, layout.extensions

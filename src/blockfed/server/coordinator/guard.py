@@ -15,6 +15,7 @@ from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.server.coordinator.norm_drift import DriftCorrection
 
 Samples = dict[str, dict[str, float]]  # by block, then by site
 _ReferenceKey = tuple[str, bool, bool]  # a block, `is_final`, and whether the update has a delta
@@ -49,6 +50,7 @@ class _Reference(NamedTuple):
     count_limit: norm_guard.CountLimit | None
     unreported_site_count: int  # of the sites that can still report in this round
     min_limits: _Limits  # without any allowance
+    drift_correction: DriftCorrection | None  # of the norm's limit
 
 
 class Guard:
@@ -57,7 +59,7 @@ class Guard:
     def __init__(self, layout: Layout, parent: Ledger) -> None:
         self.round_resetting_sites: set[str] = set()  # whose refusal has voided this round
         self.reporting_sites: defaultdict[str, set[str]] = defaultdict(set)  # this round, by block
-        self._layout = layout
+        self._layout, self._parent = layout, parent
         # The blocks and quantities that have lost their median at some time in this round.
         self._depleted: set[tuple[str, Quantity]] = set()
         stored = parent.latest_samples | {Quantity.NORM: parent.latest_norms}
@@ -368,12 +370,19 @@ class Guard:
             max_ratio = settings.rounds.max_count_ratio
             median_count = norm_guard.center_median(counts.values(), median_count, max_ratio)
             count_limit = norm_guard.CountLimit(counts.values(), median_count, max_ratio)
+        correction, min_median = None, medians.get(Quantity.NORM, math.inf)
+        drift = self._parent.norm_drifts.get(block)
+        if drift and drift.factor != 1 and Quantity.NORM in medians:
+            correction = DriftCorrection(
+                self._parent, block, samples[Quantity.NORM], self.reporting_sites[block], min_median
+            )
+            min_median = min(min_median, correction.scaled_median)
         min_limits = (
-            settings.rounds.max_norm_ratio * medians.get(Quantity.NORM, math.inf),
+            settings.rounds.max_norm_ratio * min_median,
             settings.rounds.max_norm_ratio * medians.get(Quantity.BUFFER_NORM, math.inf),
             count_limit.ordinary_limit if count_limit else math.inf,
         )
-        return _Reference(medians, count_limit, unreported_count, min_limits)
+        return _Reference(medians, count_limit, unreported_count, min_limits, correction)
 
 
 def _is_within_limits(update: AcceptedUpdate, block: str, limits: _Limits) -> bool:
@@ -404,7 +413,11 @@ def _check_norms(
         rounds.max_count_ratio,
     )
     for quantity, subject in NORM_SUBJECTS.items():
-        if quantity in quantities and ratios.get(quantity, 0) > rounds.max_norm_ratio * allowance:
+        is_outlier = ratios.get(quantity, 0) > rounds.max_norm_ratio * allowance
+        if quantity is Quantity.NORM and (correction := reference.drift_correction):
+            limit = correction.compute_limit(update.site, rounds.max_norm_ratio, allowance)
+            is_outlier = samples[quantity] > limit
+        if quantity in quantities and is_outlier:
             detail = (
                 f"the {subject} of block {block!r} has norm {samples[quantity]:.4g}, above the "
                 f"limit from the sites' median and max_norm_ratio={rounds.max_norm_ratio:g}"

@@ -2,8 +2,10 @@
 
 from collections.abc import Callable, Collection, Mapping
 
+from blockfed.model.config import RoundConfig
 from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.guard import Samples
+from blockfed.server.coordinator.norm_drift import measure_norm_drifts
 
 MIN_SAMPLE_LIFETIME_ROUNDS = 24
 
@@ -13,7 +15,7 @@ def expire_samples(
     parent: Ledger,
     reporting_sites: Mapping[str, Collection[str]],
     parent_number: int,
-    max_staleness: int,
+    config: RoundConfig,
     get_min_contributors: Callable[[str], int],
 ) -> Ledger:
     """Return `ledger` without old samples. `reporting_sites` has this round's, by block.
@@ -21,8 +23,9 @@ def expire_samples(
     A sample is old if its base is a lifetime before the block's newest one: a site that needs S
     rounds for each update has a last counted base of up to 2 S rounds ago. It expires once its
     site has missed a second lifetime of rounds with reports, so idle rounds expire nothing.
+    Until then, the result's `norm_drifts` corrects the norm limit.
     """
-    lifetime = max(2 * max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
+    lifetime = max(2 * config.max_staleness, MIN_SAMPLE_LIFETIME_ROUNDS)
     default_base = parent_number - lifetime - 1  # of a sample without a recorded base
     counts = ledger.latest_samples.get(Quantity.EXAMPLE_COUNT, {})
     expired_sites: dict[str, set[str]] = {}
@@ -69,12 +72,14 @@ def expire_samples(
                 remaining[block] = {s: value for s, value in values.items() if s not in sites}
         return {block: values for block, values in remaining.items() if values}
 
-    return ledger.replace(
+    ledger = ledger.replace(
         latest_norms=remove_expired(ledger.latest_norms),
         latest_samples={q: remove_expired(s) for q, s in ledger.latest_samples.items()},
         sample_bases=sample_bases,
         old_sample_round_counts=round_counts,
     )
+    drifts = measure_norm_drifts(ledger, parent, reporting_sites, config.max_norm_ratio, lifetime)
+    return ledger.replace(norm_drifts=drifts)
 
 
 def _has_sample_pairs(ledger: Ledger, block: str, recent_sites: set[str]) -> bool:

@@ -100,7 +100,7 @@ class SealedRound:
             self.round.parent.ledger,
             self.round.guard.reporting_sites,
             parent.number,
-            self.settings.rounds.max_staleness,
+            self.settings.rounds,
             lambda name: self.settings.get_min_contributors(layout.blocks[name].config),
         )
         # A freeze is intended, so it resets the count of holds that raises alerts.
