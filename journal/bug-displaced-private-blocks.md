@@ -25,6 +25,9 @@ Across processes it is undecidable. Let the file hold F and the module M. One si
 warms up a new head to M before every job, and F has all of its federated training. The directory and the module can have the same
 bytes at both, and need opposite answers. The file still wins, and M is preserved.
 
+The same holds in one process for any write that is no optimizer step. One program computes M from F by handwritten steps or a constraint; another restores an older
+checkpoint that equals M, as the manual advises before a loop. Both can write the same values with the same `copy_`. An error for both would stop the second, ordinary program at every start.
+
 **World size.** Under FSDP2, a fingerprint covers the first shard, so it never matched with another number of ranks.
 `private.steps` now has the shards' row counts, and the comparison uses those rows of the gathered tensors.
 

@@ -36,9 +36,13 @@ edit that only scales rows, as a decay does, no longer excuses a first edit that
 block of one layer, whose weight the block's `Trajectory` samples, normalizing or centering raised in 6 to 9 of 9 runs, also with 10 steps; rounding did not.
 `ConstraintEdits` now tests each edit for an exact scaling or shift of rows or columns. A tensor with only such edits has not jumped,
 unless an earlier state is itself such an edit of the version, and a block with no other edited tensor is not judged. It costs 0.27, 0.31 and
-0.26 ms for each edit of 300 tensors. Test: `test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is`. With one step
-in each round, that test's checkpoint is missed for three of its four constraints, although the new rule does not apply to it.
+0.26 ms for each edit of 300 tensors. Test: `test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is`.
 Excusing any edit that repeats at every step would also cover symmetrizing and orthogonalizing, but would hide a stale average that is copied in at every step.
+
+**A checkpoint before a constraint.** With one step in each round, that test's checkpoint was missed in 75 of 100 runs (25 seeds, 4 constraints): the constraint moves it as far as the
+version did, so no distance shows it. But the result is an exact scaling or shift of a stale state, and none of the previous values, which training does not produce. That now raises, and
+none of the 100 runs is missed. The rule needs 32 distinct elements and an observed step of that tensor, and any later edit other than a scaling or shift cancels it
+(`test_constrained_checkpoint_that_the_program_reverts_is_not_stale`). It runs only at a tensor's first other edit after a load.
 
 **What remains is undecidable.** Take any earlier checkpoint C, and a constraint set whose nearest point to the loaded version is C.
 A program that restores C and one that projects onto that set write the same values at the same time, and may continue with the same

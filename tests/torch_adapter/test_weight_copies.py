@@ -451,21 +451,23 @@ def train_beside_unconstrained_peer(constraint, step_count):
 def test_constraint_that_a_peer_ignores_is_not_stale_but_a_checkpoint_is(constraint, step_count):
     train_from_checkpoint = train_beside_unconstrained_peer(constraint, step_count)
 
-    if step_count > 1:
-        with pytest.raises(StaleWeightsError):
-            train_from_checkpoint()
+    with pytest.raises(StaleWeightsError):
+        train_from_checkpoint()
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="it is nearly the constrained version"
-)
-def test_checkpoint_before_a_normalization_raises_with_one_step_per_round():
-    torch.manual_seed(0)
-    for constraint in CONSTRAINTS:
-        train_from_checkpoint = train_beside_unconstrained_peer(constraint, step_count=1)
+@pytest.mark.parametrize("constraint", CONSTRAINTS)
+def test_constrained_checkpoint_that_the_program_reverts_is_not_stale(constraint):
+    site = Site(False, nn.Sequential(nn.Linear(16, 16)))
+    optimizer = torch.optim.SGD(site.model.parameters(), lr=0.05)
+    site.load_version(0.02)
+    site.train(optimizer, 1)
+    checkpoint = site.copy_state()["0.weight"]
+    version = site.load_version(0.02)["0.weight"]
+    for values in (CONSTRAINTS[constraint](checkpoint), version):
+        site.model[0].weight.data.copy_(values)
+        site.train(optimizer, 1)
 
-        with pytest.raises(StaleWeightsError):
-            train_from_checkpoint()
+    site.verify()
 
 
 SINGLE_PROJECTION = pytest.mark.xfail(

@@ -24,6 +24,8 @@ class ConstraintEdits:
         self._partners, self._loaded, self._states = partners, loaded, states
         self._has_edits = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
         self._has_other_edits = self._has_edits.clone()
+        # An edit wrote a scaled or shifted stale state, and every later one only scaled or shifted.
+        self.has_stale_state = self._has_edits.clone()
 
     @property
     def is_constrained(self) -> Tensor:
@@ -31,11 +33,27 @@ class ConstraintEdits:
         return self._has_edits & ~self._has_other_edits
 
     def record_edit(self, previous: Tensor, sample: Tensor) -> None:
-        is_edited = (sample != previous).any(1) & ~self._has_other_edits
-        if is_edited.any():
-            is_constraint = (self._match_kinds(previous, sample) & self._is_conclusive).any(0)
-            self._has_edits |= is_edited
-            self._has_other_edits |= is_edited & ~is_constraint
+        is_edited = (sample != previous).any(1) & (~self._has_other_edits | self.has_stale_state)
+        if not is_edited.any():
+            return
+        matches = self._match_kinds(previous, sample)
+        if (is_replaced := is_edited & ~matches.any(0)).any():
+            is_stale = self._match_states(sample)
+            self.has_stale_state = is_stale.where(is_replaced, self.has_stale_state)
+        self._has_edits |= is_edited
+        self._has_other_edits |= is_edited & ~(matches & self._is_conclusive).any(0)
+
+    def _match_states(self, sample: Tensor) -> Tensor:
+        """Return by tensor whether `sample` is a scaled or shifted stale state, but equals none.
+
+        Equal elements, as in a constant or a pruned tensor, would match without such a cause.
+        """
+        result = torch.zeros_like(self._has_edits)
+        for state in self._states.unbind(1):
+            matches = self._match_kinds(state, sample) & self._is_conclusive
+            result |= matches.any(0) & (state != self._loaded).any(1)
+        is_copy = torch.isclose(self._states, sample[:, None], TOLERANCE, 0).all(2).any(1)
+        return result & ~is_copy & (sample.sort().values.diff() != 0).all(1)
 
     @cached_property
     def _is_conclusive(self) -> Tensor:

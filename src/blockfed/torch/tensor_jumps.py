@@ -163,9 +163,11 @@ class TensorJumpCheck:
         return set(itertools.compress(self.sampler.names, self._constraints.is_constrained))
 
     def find_reverted_tensors(self) -> list[str]:
-        names, is_constrained = [], self._constraints.is_constrained
+        is_constrained = self._constraints.is_constrained
+        is_stale = self._constraints.has_stale_state & self._is_stepped & self._are_steps_observed
+        names = list(itertools.compress(self.sampler.names, is_stale))
         for index, jump in self._jumps.items():
-            if is_constrained[index]:
+            if is_constrained[index] or is_stale[index]:
                 continue
             # A version may violate a constraint that the site's earlier states satisfy.
             if jump.may_be_projection and self._edit_counts[index] >= MIN_CONSTRAINT_EDIT_COUNT:
