@@ -9,4 +9,4 @@ An independent test of secure aggregation, by a model, found two faults of the [
 
 **Fix.** A limit starts only if the applied weight dominated. It lasts while the site's last count times its multiplier would, and the leader remembers that count from each ledger.
 
-**Test.** `tests/coordinator/test_masking_hints.py`.
+The limit was later [removed](bug-withheld-block.md), with its tests.

@@ -182,8 +182,7 @@ def test_site_that_keeps_holding_a_block_sits_out_one_round(
     def submit_updates():
         for index in range(3):
             masked.submit_update(index)
-        with override_parameters(block_weight_limits={}):  # as release 0.3.0 does
-            masked.submit_update(3, count)
+        masked.submit_update(3, count)
 
     policy_path = masked.directories[3] / "policy.toml"
     policy = policy_path.read_text()
@@ -211,33 +210,17 @@ def commit_counts(masked, counts):
     return hold_reasons, ledger.updates[-1].weights["fusion"]
 
 
-@pytest.mark.parametrize("counts", [[100, 100, 100, 1300], [100, 100, 1000]])
-def test_dominant_site_is_limited_for_as_long_as_it_dominates(unshared_federation, counts):
-    masked, limit = unshared_federation, 1024 if len(counts) == 4 else 512
-    for _ in range(2):
-        assert commit_counts(masked, counts) == (["mask_sum_withheld"] * 2, counts[-1])
+def test_dominant_site_keeps_its_weight_until_the_operator_lowers_it(unshared_federation):
+    masked, counts = unshared_federation, [100, 100, 1000]
+    for _ in range(4):
+        assert commit_counts(masked, counts) == (["mask_sum_withheld"] * 2, 1000)
 
-    for _ in range(2):
-        base = masked.fetch_version()
-        assert commit_counts(masked, counts) == ([None, None], limit)
-        tensor_sets = [add_noise(base, index) for index in range(len(counts))]
-        assert_is_mean(masked.fetch_version(), "fusion.weight", tensor_sets, [*counts[:-1], limit])
+    masked.cluster.operator.update_site(masked.directories[2].name, weight_multiplier=0.5)
 
-    larger_counts = [*(2 * count for count in counts[:-1]), counts[-1]]
-    assert commit_counts(masked, larger_counts) == ([None, None], limit)
-    assert commit_counts(masked, larger_counts) == ([None, None], counts[-1])
-
-
-def test_block_weight_limit_ends_at_the_minimum_of_the_policy(masked):
-    with override_parameters(block_weight_limits={"fusion": 1}):
-        assert commit_counts(masked, [100] * 3) == ([None, None], pytest.approx(100 / 13**0.5))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the policy bounds a site's weight")
-def test_block_advances_beside_a_site_that_its_policy_keeps_dominant(unshared_federation):
-    results = [commit_counts(unshared_federation, [100, 100, 4000]) for _ in range(3)]
-
-    assert results[-1][0] == [None, None]
+    base = masked.fetch_version()
+    assert commit_counts(masked, counts) == ([None, None], 500)
+    tensor_sets = [add_noise(base, index) for index in range(3)]
+    assert_is_mean(masked.fetch_version(), "fusion.weight", tensor_sets, [100, 100, 500])
 
 
 def register_site(masked, weight_limit):

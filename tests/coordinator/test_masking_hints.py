@@ -1,26 +1,17 @@
-"""The weight limits and wide chunks that the leader derives from successive ledgers."""
+"""The wide chunks that the leader announces."""
 
 from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
-from blockfed.model.codec import Encoding
 from blockfed.model.config import SecureAggregationConfig
-from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
-from blockfed.protocol.masks import MaskLimits, contains_chunk
-from blockfed.protocol.membership import SiteRecord
+from blockfed.model.ledger import Ledger
+from blockfed.protocol.masks import contains_chunk
 from blockfed.server.coordinator.masking_hints import MaskingHints
 from tests.coordinator.test_wide_chunks import build_layout
 
 LAYOUT = build_layout()
-LIMITS = MaskLimits(
-    service_key="0" * 64,
-    min_contributors=3,
-    max_weight_share=0.8,
-    weight_limits={"large": 4096},
-    weight_capacity=2**16,
-)
 
 
 class Leader:
@@ -33,67 +24,9 @@ class Leader:
         )
         self.hints = MaskingHints(self.state_store)
 
-    def commit_round(self, counts, *, weight=None, weight_factor=1, is_held=False):
-        """`weight` is the one that site `large` has applied."""
-        updates = tuple(
-            AcceptedUpdate(
-                site=site,
-                update_id="",
-                base_version=0,
-                example_counts={"trunk": count},
-                weight_factor=weight_factor,
-                norms={},
-                metrics={},
-                encoding=Encoding.MASKED,
-                applied_weights={"trunk": weight if site == "large" and weight else count},
-            )
-            for site, count in counts.items()
-        )
-        health = BlockHealth(hold_reason=HoldReason.MASK_SUM_WITHHELD, consecutive_holds=2)
-        self.state_store.round.number += 1
-        self.state_store.round.parent.ledger = Ledger(
-            updates=updates, blocks={"trunk": health} if is_held else {}
-        )
-
-    def fetch_limit(self, name="large"):
-        site = SiteRecord(name=name, credential_id="id", modalities=())
-        return self.hints.refresh_weight_limits(site, LIMITS).get("trunk")
-
     def fetch_wide_chunks(self):
         chunk_set = self.hints.refresh_wide_chunks(SecureAggregationConfig(enabled=True), 2**16)
         return [chunk for chunk in LAYOUT.chunks if contains_chunk(chunk_set, chunk.index)]
-
-
-def test_staleness_at_the_acceptance_neither_prevents_nor_ends_a_limit():
-    leader, counts = Leader(), {"large": 1000, "a": 100, "b": 100}
-
-    leader.commit_round(counts, weight_factor=0.5**0.5, is_held=True)
-    assert leader.fetch_limit() == 512
-    leader.commit_round(counts, weight=512, weight_factor=0.5**0.5)
-    assert leader.fetch_limit() == 512
-
-
-def test_hold_for_another_reason_starts_no_limit():
-    leader = Leader()
-
-    leader.commit_round({"large": 1000, "a": 100, "b": 100}, weight=707, is_held=True)
-
-    assert leader.fetch_limit() is None
-
-
-@pytest.mark.parametrize(
-    ("count", "other_count", "expected"), [(2000, 150, 1024), (2000, 190, None), (1700, 150, None)]
-)
-def test_limit_of_an_absent_site_follows_its_last_count(count, other_count, expected):
-    leader, others = Leader(), dict.fromkeys("abc", 150)
-    leader.commit_round({"large": 2000} | others, is_held=True)
-    assert leader.fetch_limit() == 1024
-    leader.commit_round({"large": count} | others, weight=1024)
-    assert leader.fetch_limit("a") is None
-
-    leader.commit_round(dict.fromkeys("abc", other_count))
-
-    assert leader.fetch_limit() == expected
 
 
 @pytest.mark.parametrize(

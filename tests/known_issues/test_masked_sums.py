@@ -74,3 +74,17 @@ def test_other_members_count_beside_a_wrong_mask(tmp_path, monkeypatch):
         record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
 
     assert get_hold_reasons(record) == {}
+
+
+def test_block_of_k_sites_advances_beside_a_dominant_one(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        directories = [cluster.enroll_site(f"site-{index}") for index in range(3)]
+        for _ in range(3):
+            for directory, count in zip(directories, [100, 100, 1000], strict=True):
+                with Client(directory) as client:
+                    base = client.fetch_version(timeout=TIMEOUT)
+                    tensors = {"weight": np.full(100, 0.01, np.float32)}
+                    client.submit_update(base, tensors, {"trunk": count}, timeout=TIMEOUT)
+            record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
+
+    assert get_hold_reasons(record) == {}

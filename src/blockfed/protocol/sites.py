@@ -273,8 +273,6 @@ class MaskingParameters(Record):
     # If the open round has accepted updates with another capacity than `weight_capacity`:
     round_capacity: Annotated[PositiveNumber | None, OMIT_IF_EMPTY] = None
     may_use_round_capacity: Annotated[bool, OMIT_IF_EMPTY] = False  # refused in any later round
-    # For the blocks that the site's full weight would hold. Its policy's minimum has precedence.
-    block_weight_limits: Annotated[dict[str, PositiveNumber], OMIT_IF_EMPTY] = {}
 
 
 class VersionRequest(WitnessReport):

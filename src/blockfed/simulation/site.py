@@ -179,7 +179,7 @@ class SimulatedSite:
         parameters = await self._connection.leader.call(GET_MASKING_PARAMETERS, Empty())
         mask = UpdateMask(
             self._connection.directory,
-            parameters.replace(block_weight_limits={}),  # the reference has only the full weights
+            parameters,
             self._version.number,
             self._profile.schema_digest,
         )

@@ -95,21 +95,11 @@ class UpdateMask:
     def is_weight_limited(self, example_count: int) -> bool:
         return example_count * self._parameters.weight_multiplier > self._weight_limit
 
-    def list_limited_blocks(self, example_counts: Mapping[str, int]) -> list[str]:
-        """Return the blocks whose weights `block_weight_limits` lowers."""
-        return [
-            block
-            for block, count in example_counts.items()
-            if self.compute_weight(block, count) < self.compute_weight(None, count)
-        ]
-
-    def compute_weight(self, block: str | None, example_count: int) -> float:
-        """Staleness and a block's limit end at the policy's minimum, so they cause no refusal."""
+    def compute_weight(self, example_count: int) -> float:
+        """The discount for staleness ends at the policy's minimum, so it causes no refusal."""
         weight = min(example_count * self._parameters.weight_multiplier, self._weight_limit)
         min_weight, _ = self._policy.compute_weight_range(example_count)
-        block_limit = self._parameters.block_weight_limits.get(block or "", math.inf)
-        lowered_weight = min(compute_weight_factor(weight, self.staleness), block_limit)
-        return max(lowered_weight, min(weight, min_weight))
+        return max(compute_weight_factor(weight, self.staleness), min(weight, min_weight))
 
     def mask_chunk(self, chunk: Chunk, values: Values, example_count: int) -> tuple[Payload, float]:
         """Return the payload and the squared norm of `values`, or raise ValueRangeError."""
@@ -117,7 +107,7 @@ class UpdateMask:
             values,
             self._seed,
             chunk.index,
-            weight=self.compute_weight(chunk.block, example_count),
+            weight=self.compute_weight(example_count),
             scale=self._scales[chunk.kind],
             max_value=self.max_values[chunk.kind],
             is_wide=contains_chunk(self.wide_chunks, chunk.index),
@@ -130,7 +120,7 @@ class UpdateMask:
 
         A wide payload needs that too, because one narrow member makes a sum lose its fractions.
         """
-        factor = self.compute_weight(chunk.block, example_count) / self._scales[chunk.kind]
+        factor = self.compute_weight(example_count) / self._scales[chunk.kind]
         words, coarse_tensors = (
             np.frombuffer(masked.content, np.uint32).reshape(-1, len(values)),
             [],
@@ -162,7 +152,7 @@ class UpdateMask:
         return assign_update_id(self._directory, content_id, self.derive_update_id(content_id))
 
     def attach_envelope(self, layout: Layout, declaration: Declaration) -> Declaration:
-        weights = {b: self.compute_weight(b, n) for b, n in declaration.example_counts.items()}
+        weights = {b: self.compute_weight(n) for b, n in declaration.example_counts.items()}
         header = EnvelopeHeader(
             service_key=self._parameters.service_key,
             site=self._parameters.site,
@@ -244,13 +234,6 @@ class MaskingEncoder(DeltaEncoder):
                 "update %s has less weight than its example counts: they exceed the site's "
                 "weight_limit, which the organization that runs the mask service can raise",
                 update_id,
-            )
-        if blocks := self._mask.list_limited_blocks(declaration.example_counts):
-            logger.warning(
-                "update %s has less weight than its example counts in blocks %s: the mask service "
-                "withholds a sum in which one site has most of the weight",
-                update_id,
-                format_names(blocks),
             )
         return self._mask.attach_envelope(self._layout, declaration).replace(
             update_id=update_id,

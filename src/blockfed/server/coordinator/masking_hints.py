@@ -5,12 +5,10 @@ from collections import Counter
 
 from blockfed.codec.masked import compute_scale
 from blockfed.model.config import SecureAggregationConfig
-from blockfed.protocol.masks import MaskLimits, encode_chunk_set
-from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.masks import encode_chunk_set
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.wide_chunks import WIDE_FEATURE_LEVEL, select_wide_chunks
-from blockfed.server.coordinator.withholding import compute_weight_limits
 
 
 class MaskingHints:
@@ -21,25 +19,6 @@ class MaskingHints:
         self._fraction_bytes: Counter[str] = Counter()  # that `wide_chunks` adds, by block
         self._state_store = state_store
         self._wide_inputs: object = None
-        self._weight_limits: dict[str, dict[str, float]] = {}  # by site and block
-        self._example_counts: dict[str, dict[str, int]] = {}  # the latest, by site and block
-        self._counted_round_number = -1
-
-    def refresh_weight_limits(self, site: SiteRecord, limits: MaskLimits) -> dict[str, float]:
-        open_round, name = self._state_store.round, site.name
-        ledger = open_round.parent.ledger
-        # A site may be absent from the ledger that precedes its own request.
-        if self._counted_round_number != open_round.number:
-            self._counted_round_number = open_round.number
-            for update in ledger.updates:
-                self._example_counts.setdefault(update.site, {}).update(update.example_counts)
-        # Without staleness: a site applies that of its masking, which no ledger has.
-        counts = self._example_counts.get(name, {})
-        full_weights = {block: count * site.weight_multiplier for block, count in counts.items()}
-        self._weight_limits[name] = compute_weight_limits(
-            ledger, limits, name, self._weight_limits.get(name, {}), full_weights
-        )
-        return self._weight_limits[name]
 
     def compute_round_fraction_bytes(self) -> int:
         """Return the bytes that `wide_chunks` adds to one update of every site."""

@@ -1,12 +1,10 @@
 """Finds a site that alone makes the mask service withhold a block, round after round. Pure.
 
-No server can lower a masked weight, so the leader asks a dominant site to. If that does not help,
-the site sits out one round, because a void before each seal would double every upload. Both follow
-from the previous ledger, before the update is accepted.
+A masked weight is fixed, so the site sits out one round: a void before each seal would double every
+upload. That follows from the previous ledger, before the update is accepted.
 """
 
 import math
-from collections.abc import Mapping
 
 from blockfed.model.config import Settings
 from blockfed.model.ledger import HoldReason, Ledger
@@ -14,7 +12,6 @@ from blockfed.protocol.masks import EnvelopeHeader, MaskLimits
 from blockfed.server.coordinator.round import OpenRound
 
 MIN_CONSECUTIVE_HOLDS = 2  # a single hold may be due to which sites took part
-WEIGHT_MARGIN = 7 / 8  # for a round in which the other sites have less weight
 
 
 def list_withheld_blocks(ledger: Ledger) -> list[str]:
@@ -24,42 +21,6 @@ def list_withheld_blocks(ledger: Ledger) -> list[str]:
         if health.hold_reason is HoldReason.MASK_SUM_WITHHELD
         and health.consecutive_holds >= MIN_CONSECUTIVE_HOLDS
     ]
-
-
-def compute_weight_limits(
-    ledger: Ledger,
-    limits: MaskLimits,
-    site: str,
-    old_limits: Mapping[str, float],
-    full_weights: Mapping[str, float],
-) -> dict[str, float]:
-    """Return, by block, a weight with which `site` does not dominate the others in `ledger`.
-
-    A limit starts after repeated holds, and lasts while the site's entry in `full_weights` would
-    dominate. It is a power of two, which conceals the other sites' counts.
-    """
-    own, share = ledger.updates_by_site.get(site), limits.max_weight_share
-    blocks = list_withheld_blocks(ledger) if own else []
-    weight_limits = {}
-    for block in sorted({*blocks, *old_limits}) if share < 1 else ():
-        is_buffer_only = own is not None and block in own.buffer_only_blocks
-        others = [
-            update.weights[block]
-            for update in ledger.updates
-            if update is not own
-            and block in update.weights
-            and (is_buffer_only or block not in update.buffer_only_blocks)
-        ]
-        if len(others) + 1 < max(limits.min_contributors, 2):  # the round shows nothing
-            if block in old_limits:
-                weight_limits[block] = old_limits[block]
-            continue
-        max_weight = math.fsum(others) * share / (1 - share)
-        full_weight = min(full_weights.get(block, 0), limits.weight_limits.get(site, 0))
-        applied_weight = own.weights.get(block, 0) if own else 0
-        if full_weight > max_weight and (block in old_limits or applied_weight > max_weight):
-            weight_limits[block] = 2.0 ** math.floor(math.log2(WEIGHT_MARGIN * max_weight))
-    return weight_limits
 
 
 def describe_withholding(

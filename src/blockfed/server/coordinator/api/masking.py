@@ -39,5 +39,4 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
         max_delta=config.max_delta,
         max_buffer_value=config.max_buffer_value,
         wide_chunks=context.masking_hints.refresh_wide_chunks(config, limits.weight_capacity),
-        block_weight_limits=context.masking_hints.refresh_weight_limits(site, limits),
     )
