@@ -30,7 +30,7 @@ from blockfed.testing.history.events import OBSERVER, Accept, Failure, Fetch, Ou
 from blockfed.testing.history.probe import PRIVATE_BLOCK, PRIVATE_MARKER
 from blockfed.testing.record import Recorder, read_events
 from blockfed.torch import join_federation
-from blockfed.torch.resume import Resumption
+from blockfed.torch.held_blocks import KeptBlocks
 
 KILL_PROBABILITY = 0.05
 
@@ -127,6 +127,26 @@ class TorchSite(logging.Handler):
         self.private_values[-1] = self.sequence
 
 
+def drop_held_progress(record_outcome):
+    """The checker identifies an update by its pattern, and kept progress would add an earlier one.
+
+    Only progress that the loop is entitled to keep is dropped, so the checker sees any other.
+    """
+
+    def record_and_drop(kept, outcome, drop_reason, version, *arguments):
+        record_outcome(kept, outcome, drop_reason, version, *arguments)
+        counted_blocks = outcome.counted_blocks if outcome else ()
+        held_blocks = [
+            name
+            for name, block in kept.blocks.items()
+            if block.parameter_digest == version.parameter_digests[name]
+            and (block.is_omitted or name not in counted_blocks)
+        ]
+        kept.discard_blocks(() if drop_reason else held_blocks)
+
+    return mock.patch.object(KeptBlocks, "record_outcome", record_and_drop)
+
+
 def run_site(directory, name):
     torch.set_num_threads(1)
     site, logger = (
@@ -135,8 +155,7 @@ def run_site(directory, name):
     )
     logger.addHandler(site)
     logger.setLevel(logging.INFO)
-    # The checker identifies an update by its pattern, and kept progress would add an earlier one.
-    with mock.patch.object(Resumption, "_resume_blocks"):
+    with drop_held_progress(KeptBlocks.record_outcome):
         site.run_rounds()
 
 

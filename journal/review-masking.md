@@ -12,9 +12,8 @@ An independent test of masking, by a model, left these leads.
 | Before the first placement, the selection of wide chunks assumes unlimited budgets | True by reading, and now harmless: workers [stage such an update alone](bug-wide-update-size.md). Narrow chunks would cost a first round its precision. |
 | The upload stagger ignores wide chunks | Reproduced and fixed: `test_upload_stagger_counts_wide_chunks`. |
 | A second client's retry compares its draft's scale, not the stored one, and does not mask again | Reproduced and fixed: `test_retry_of_a_stored_update_masks_again_after_a_registration`. |
-| The history checker permitted any power of two as a weight after one hold | Fixed. It needs two holds, a last count that still dominates, and the power of two that the others' weights give. |
+| The history checker permitted any power of two as a weight after one hold | Fixed. The limit is removed, and [the checker](review-fault-tests.md) permits no lower weight. |
 | A retry's fallback replaces a promoted mask | Reproduced and [fixed](bug-fallback-masking.md). |
-| The history checker permits a second limit after one hold, and 12 holds without a limit | Reproduced, and open: `test_each_limit_starts_after_two_holds`. The leader starts and ends a limit only at a site's request, and forgets it in a failover. A rule for that needs masked fault runs to exclude false reports, and was not attempted. |
 
 ## A wrong mask
 

@@ -189,6 +189,7 @@ class SiteProgram:
             self._workload.record(events.Store, self.name, sequence=update.event.sequence)
             await self._wait_for_outcome(update, pending)
         if update.declaration and self._draw_anomaly(0.1):  # a retry must give the same outcome
+            self._workload.record(events.Retry, self.name, sequence=update.event.sequence)
             await self._submit_update(site, update)
 
     async def _resume_update(self, site, leader, update):

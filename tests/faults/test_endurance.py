@@ -1,6 +1,7 @@
 """Many rounds: garbage collection during a fetch, and resources that must stay flat."""
 
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from unittest import mock
@@ -80,6 +81,13 @@ def test_fetch_across_garbage_collection_gives_a_whole_version_or_a_typed_error(
     assert scenario.run_directory.check_record() == []  # compares it with the observer's copy
 
 
+def measure_file(path):
+    """Return its size. An attestation's numbers, such as the version's, count as one digit each."""
+    if path.name == attestation.FILE_NAME:
+        return len(re.sub(rb"(?<=:) ?\d+", b"0", path.read_bytes()))
+    return os.path.getsize(path)
+
+
 def measure_resources(scenario):
     """Return each node's resident bytes, open files, and bytes on disk outside its history."""
     scenario.wait_for_replicas()
@@ -92,8 +100,7 @@ def measure_resources(scenario):
             for path in node.data_directory.glob(f"{name}/*")
         ]
         files += [p for p in node.data_directory.iterdir() if p.is_file()]
-        # A worker's attestation holds no chunk, and grows with the digits of the version number.
-        disk_bytes = sum(os.path.getsize(p) for p in files if p.name != attestation.FILE_NAME)
+        disk_bytes = sum(map(measure_file, files))
         usage[node.name] = process.memory_info().rss, process.num_fds(), disk_bytes
     return usage
 

@@ -4,7 +4,7 @@ import pytest
 
 from blockfed.model.evaluation import MetricSummary
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import OPERATOR, Exit, Report, Summary, Threshold
+from blockfed.testing.history.events import OPERATOR, Exit, Pause, Report, Summary, Threshold
 from tests.faults.test_history_checker import ModelServer
 
 
@@ -46,6 +46,57 @@ def test_summary_counts_each_acknowledged_report_once(counted_indexes, expected_
         summary = summary.add_value(index / 4, 1 << index)
     metrics = {"auc": summary} if counted_indexes else {}
     server.record_event(Summary(actor=OPERATOR, number=0, metrics=metrics))
+
+    assert list_promises(server) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("counts", "applied_counts", "is_valid"),
+    [
+        ([1, 128], [1, 128], True),
+        ([1, 128], [1, 9], False),
+        ([1, 2, 8192], [1, 2, 2000], True),
+        ([1, 2, 8192], [1, 2, 8192], False),
+        ([1, 2, 8192], [1, 2], False),
+        ([1, 2, 512, 8192], [1, 2, 512, 4635], True),
+        ([1, 2, 1024, 8192], [1, 2, 1024, 8192], True),
+    ],
+)
+def test_summary_limits_a_count_only_as_documented(counts, applied_counts, is_valid):
+    server, summary = ModelServer(), MetricSummary()
+    for index, count in enumerate(counts):
+        fields = {"value": index / 4, "example_count": count, "is_acknowledged": True}
+        server.record_event(Report(actor=f"site-{index}", number=0, metric="auc", **fields))
+    for index, count in enumerate(applied_counts):
+        summary = summary.add_value(index / 4, count)
+    server.record_event(Summary(actor=OPERATOR, number=0, metrics={"auc": summary}))
+
+    assert list_promises(server) == (set() if is_valid else {"evaluation"})
+
+
+@pytest.mark.parametrize(
+    ("sealed_count", "later_count", "number", "expected_promises"),
+    [
+        pytest.param(0, 0, 0, set(), id="no_commit"),
+        pytest.param(1, 0, 1, set(), id="sealed_round"),
+        pytest.param(1, 0, 0, {"pause"}, id="unsealed_round"),
+        pytest.param(1, 1, 1, {"pause"}, id="second_round"),
+        pytest.param(0, 1, 1, {"pause"}, id="sealed_during_the_pause"),
+    ],
+)
+def test_only_a_sealed_round_commits_during_a_pause(
+    sealed_count, later_count, number, expected_promises
+):
+    server = ModelServer()
+    updates = [server.submit_update(index) for index in range(3 * sealed_count)]
+    started_at = len(server.events) - 0.25
+    for _ in range(sealed_count):
+        server.commit_version(updates)
+    for _ in range(later_count):
+        server.run_round()
+    interval = {"started_at": started_at, "finished_at": len(server.events)}
+    server.events.append(Pause(actor=OPERATOR, number=number, **interval))
+    server.run_round()
 
     assert list_promises(server) == expected_promises
 

@@ -6,12 +6,14 @@ from blockfed.testing.history import check_history
 from blockfed.testing.history.events import (
     OPERATOR,
     Accept,
+    Disconnect,
     Fault,
     LatestRead,
     Outcome,
     Persist,
     Registration,
     Resume,
+    Retry,
     Scan,
     SealedLoss,
     Store,
@@ -20,7 +22,15 @@ from blockfed.testing.history.events import (
 from tests.faults.test_history_checker import PROBE, ModelServer
 
 
-def check_round(counts, applied_counts=None, *, is_held=False, events=()):
+def submit_updates(server, counts):
+    fields = {"sequence": len(server.events), "base_version": server.latest}
+    return [
+        server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
+        for i, n in enumerate(counts)
+    ]
+
+
+def check_round(counts, applied_counts=None, *, is_held=False, events=(), later_events=()):
     """Return the violated promises of a round whose first update has staleness 3."""
     server, updates = ModelServer(), []
     for _ in range(3):
@@ -35,6 +45,8 @@ def check_round(counts, applied_counts=None, *, is_held=False, events=()):
     for event in events:
         server.record_event(event)
     server.commit_version(updates, lambda _, members: [] if is_held else members)
+    for event in later_events:
+        server.record_event(event)
     violations = check_history(PROBE.replace(is_masked=True), server.events)
     return {violation.promise for violation in violations}
 
@@ -84,20 +96,36 @@ def test_lost_sealed_update_justifies_only_the_hold_of_its_blocks(number, block,
 OWNER_LOSS = Fault(actor=OPERATOR, name="kill_worker", workers={"worker-0"})
 BACKUP_LOSS = OWNER_LOSS.replace(workers={"worker-1"})
 PERSISTENCE, RESUMPTION = Persist(actor="site-0", sequence=1), Resume(actor="site-0", sequence=1)
+EXIT, LOSS = Disconnect(actor="site-0", site="site-0"), [OWNER_LOSS, BACKUP_LOSS]
+PAUSE = Disconnect(actor=OPERATOR, site="site-0", is_pause=True)
+CLAIM = SealedLoss(actor=OPERATOR, number=4, blocks={"trunk"}, is_from_ledger=True)
 
 
 @pytest.mark.parametrize(
-    ("events", "promises"),
+    ("events", "later_events", "promises"),
     [
-        pytest.param([OWNER_LOSS, BACKUP_LOSS, RESUMPTION], set(), id="offline"),
-        pytest.param([OWNER_LOSS, BACKUP_LOSS, PERSISTENCE, RESUMPTION], set(), id="late_exit"),
-        pytest.param([OWNER_LOSS, BACKUP_LOSS], {"P4"}, id="online"),
-        pytest.param([OWNER_LOSS, OWNER_LOSS, RESUMPTION], {"P4"}, id="intact_backup"),
-        pytest.param([PERSISTENCE, OWNER_LOSS, BACKUP_LOSS, RESUMPTION], {"P4"}, id="persisted"),
+        pytest.param([EXIT, *LOSS], [RESUMPTION, CLAIM], set(), id="offline"),
+        pytest.param([*LOSS, EXIT, PERSISTENCE], [RESUMPTION, CLAIM], set(), id="late_exit"),
+        pytest.param([*LOSS, PAUSE], [CLAIM], set(), id="paused"),
+        pytest.param(LOSS, [CLAIM], {"P4"}, id="online"),
+        pytest.param(LOSS, [EXIT, RESUMPTION, CLAIM], {"P4"}, id="offline_after_the_commit"),
+        pytest.param([EXIT, RESUMPTION, *LOSS], [CLAIM], {"P4"}, id="offline_before_the_loss"),
+        pytest.param([PAUSE, *LOSS], [RESUMPTION, CLAIM], {"P4"}, id="paused_before_the_loss"),
+        pytest.param(
+            [*LOSS, OWNER_LOSS.replace(name="pause_sites"), PAUSE.replace(site="site-5")],
+            [CLAIM],
+            {"P4"},
+            id="another_site_is_paused",
+        ),
+        pytest.param([EXIT, *LOSS], [RESUMPTION], {"P4"}, id="another_hold_reason"),
+        pytest.param([EXIT, OWNER_LOSS, OWNER_LOSS], [CLAIM], {"P4"}, id="intact_backup"),
+        pytest.param([EXIT, PERSISTENCE, *LOSS], [RESUMPTION, CLAIM], {"P4"}, id="persisted"),
     ],
 )
-def test_hold_needs_two_lost_workers_and_a_member_that_cannot_resend(events, promises):
-    assert check_round([10, 10, 10], is_held=True, events=events) == promises
+def test_hold_needs_two_lost_workers_and_a_member_that_cannot_resend(
+    events, later_events, promises
+):
+    assert check_round([10] * 3, is_held=True, events=events, later_events=later_events) == promises
 
 
 def test_plaintext_update_at_a_server_is_reported():
@@ -129,28 +157,36 @@ def test_registration_justifies_only_the_refusal_of_an_update_that_is_not_accept
 
 
 @pytest.mark.parametrize(
-    ("held_round_counts", "promises"),
+    ("kinds", "promises"),
     [
-        pytest.param([[100, 10, 10]] * 2, set(), id="dominant"),
-        pytest.param([[10], [100, 10, 10]], set(), id="first_hold_for_another_reason"),
-        pytest.param([[100, 10, 10]], {"P7"}, id="one_hold"),
-        pytest.param([[10, 100, 10]] * 2, {"P7"}, id="another_site_dominates"),
-        pytest.param([[100]] * 2, {"P7"}, id="too_few_contributors"),
-        pytest.param([[100, 10]] * 2, {"P7"}, id="too_few_other_contributors"),
+        (["retry", "commit"], set()),
+        (["retry", "registration", "refusal", "retry", "commit"], set()),
+        (["refusal"], set()),
+        (["commit"], {"P7"}),
+        (["retry", "refusal"], {"P7"}),
+        (["retry", "registration", "refusal", "commit"], {"P7"}),
+        (["hidden_commit", "retry", "outcome"], {"P7"}),
     ],
 )
-def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts, promises):
+def test_envelope_refusal_is_final_until_the_site_submits_again(kinds, promises):
     server = ModelServer()
-    server.commit_version([server.submit_update(index, ["trunk"]) for index in range(3)])
-    for counts in held_round_counts:
-        fields = {"sequence": len(server.events), "base_version": server.latest}
-        updates = [
-            server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
-            for i, n in enumerate(counts)
-        ]
-        server.commit_version(updates, lambda *_: [])
-    server.refuse_update(server.submit_update(0, ["trunk"]), "invalid_envelope")
-    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+    update = server.submit_update(0, ["trunk"])
+    others = [server.submit_update(index, ["trunk"]) for index in (1, 2)]
+    fields = {"actor": update.actor, "sequence": update.sequence}
+    events = {
+        "registration": Registration(actor=OPERATOR),
+        "refusal": Outcome(**fields, refusal_reason="invalid_envelope"),
+        "retry": Retry(**fields),
+        "outcome": Outcome(**fields, version_number=1, counted_blocks={"trunk"}),
+    }
+    for kind in ("registration", "refusal", *kinds):
+        if kind in events:
+            server.record_event(events[kind])
+        elif kind == "commit":
+            server.commit_version([update, *others])
+        else:
+            server.commit_version([update, *others])
+            del server.events[-4]  # the outcome of `update`
 
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
@@ -161,36 +197,25 @@ DOMINATED = [100, 10, 10]
 
 
 @pytest.mark.parametrize(
-    ("held_counts", "later_counts", "weight", "promises"),
+    ("held_round_counts", "count", "promises"),
     [
-        pytest.param([DOMINATED] * 2, [], 64, set(), id="limit"),
-        pytest.param([DOMINATED] * 2, [], 60, {"P3"}, id="no_power_of_two"),
-        pytest.param([DOMINATED] * 2, [], 32, {"P3"}, id="lower_power_of_two"),
-        pytest.param([DOMINATED] * 2, [], 16, {"P3"}, id="below_the_policy"),
-        pytest.param([DOMINATED], [], 64, {"P3"}, id="one_hold"),
-        pytest.param([[10, 10, 10]] * 2, [], 64, {"P3", "P4"}, id="never_dominant"),
-        pytest.param([DOMINATED] * 2, [7, 7, 7], 64, set(), id="absent_and_dominant"),
-        pytest.param([DOMINATED] * 2, [9, 9, 9], 64, {"P3"}, id="absent_and_not_dominant"),
+        pytest.param([DOMINATED] * 2, 100, set(), id="dominant"),
+        pytest.param([[10], DOMINATED], 100, set(), id="first_hold_for_another_reason"),
+        pytest.param([DOMINATED], 100, {"P7"}, id="one_hold"),
+        pytest.param([DOMINATED] * 2, 80, {"P7"}, id="no_longer_dominant"),
+        pytest.param([DOMINATED, DOMINATED, []], 100, {"P7"}, id="not_in_the_last_round"),
+        pytest.param([[500, 100, 10]] * 2, 500, {"P7"}, id="held_without_the_site_too"),
+        pytest.param([[10, 100, 10]] * 2, 100, {"P7"}, id="another_site_dominates"),
+        pytest.param([[100]] * 2, 100, {"P7"}, id="too_few_contributors"),
+        pytest.param([[100, 10]] * 2, 100, {"P7"}, id="too_few_other_contributors"),
     ],
 )
-def test_only_a_site_that_keeps_dominating_may_have_a_limit(
-    held_counts, later_counts, weight, promises
-):
+def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts, count, promises):
     server = ModelServer()
-
-    def submit_updates(counts, first_index=0):
-        fields = {"sequence": len(server.events), "base_version": server.latest}
-        return [
-            server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
-            for i, n in enumerate(counts, first_index)
-        ]
-
-    for counts in held_counts:
-        server.commit_version(submit_updates(counts), lambda *_: [])
-    if later_counts:
-        server.commit_version(submit_updates(later_counts, 1))
-    first, *others = submit_updates(DOMINATED)
-    server.commit_version([first.replace(example_counts={"trunk": weight}), *others])
+    server.commit_version([server.submit_update(index, ["trunk"]) for index in range(3)])
+    for counts in held_round_counts:
+        server.commit_version(submit_updates(server, counts), lambda *_: [])
+    server.refuse_update(*submit_updates(server, [count]), "invalid_envelope")
     server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
 
     violations = check_history(PROBE.replace(is_masked=True), server.events)
@@ -198,40 +223,25 @@ def test_only_a_site_that_keeps_dominating_may_have_a_limit(
     assert {violation.promise for violation in violations} == promises
 
 
-HOLD, BALANCED = (DOMINATED, None), ([100, 50, 50], 100)
-LENIENT_CHECKER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the checker does not track a limit's lifetime"
-)
-
-
-@pytest.mark.parametrize(
-    ("rounds", "is_valid"),
-    [
-        pytest.param([HOLD, HOLD, (DOMINATED, 64)], True, id="limit"),
-        pytest.param(
-            [HOLD, HOLD, ([100, 50, 50], 64), BALANCED, BALANCED, HOLD, (DOMINATED, 64)],
-            False,
-            id="second_limit_after_one_hold",
-            marks=LENIENT_CHECKER,
-        ),
-        pytest.param([HOLD] * 12, False, id="no_limit", marks=LENIENT_CHECKER),
-    ],
-)
-def test_each_limit_starts_after_two_holds(rounds, is_valid):
-    """Each round has the example counts, and the first site's weight or None for a hold."""
+@pytest.mark.parametrize("weight", [64, 32])
+@pytest.mark.parametrize("hold_count", [1, 2, 3])
+def test_holds_permit_no_lower_weight(hold_count, weight):
     server = ModelServer()
-    for counts, weight in rounds:
-        fields = {"sequence": len(server.events), "base_version": server.latest}
-        first, *others = updates = [
-            server.record_event(Submit(actor=f"site-{i}", example_counts={"trunk": n}, **fields))
-            for i, n in enumerate(counts)
-        ]
-        if weight is None:
-            server.commit_version(updates, lambda *_: [])
-        else:
-            server.commit_version([first.replace(example_counts={"trunk": weight}), *others])
-    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+    for _ in range(hold_count):
+        server.commit_version(submit_updates(server, DOMINATED), lambda *_: [])
+    first, *others = submit_updates(server, DOMINATED)
+    server.commit_version([first.replace(example_counts={"trunk": weight}), *others])
 
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
-    assert bool(violations) != is_valid
+    assert {violation.promise for violation in violations} == {"P3"}
+
+
+def test_earlier_holds_justify_no_hold_of_a_balanced_block():
+    server = ModelServer()
+    for counts in ([10, 100, 10], [10, 100, 10], [350, 100, 10]):
+        server.commit_version(submit_updates(server, counts), lambda *_: [])
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert list(map(str, violations)) == ["P4: version 3 holds trunk with 3 contributors"]

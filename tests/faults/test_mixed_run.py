@@ -65,6 +65,20 @@ def test_checker_derives_holds_from_the_block_that_needs_one_contributor(
     assert [v.promise for v in violations] == ([] if is_held == must_hold else ["P4"])
 
 
+def test_checker_reports_a_contributor_whose_steps_are_in_only_one_block():
+    probe = Probe(continuous_site_count=3)
+    old, new, unheld = (
+        probe.encode_steps({STEP_TENSOR: np.float32(weights) / 3})
+        for weights in ([0, 0, 0], [1, 1, 0], [1, 1, 1])
+    )
+    first = Fetch(actor=OBSERVER, number=0, blocks={}, steps=old, unheld_steps=old)
+    second = first.replace(number=1, steps=new, unheld_steps=unheld)
+
+    [violation] = check_steps(probe, History(probe, [first, second]))
+
+    assert violation.detail == "version 1 advances encoder.steps without steps [0] of continuous-2"
+
+
 def test_checker_reports_a_connection_limit_that_does_not_exist():
     events = [
         ConnectionLimit(actor="site-0", actual_limit=None),

@@ -27,7 +27,7 @@ from blockfed.testing.history.events import (
     Steps,
     Submit,
 )
-from blockfed.testing.history.probe import UNHELD_BLOCK
+from blockfed.testing.history.probe import STEP_BLOCK, UNHELD_BLOCK
 from blockfed.testing.record import Recorder, RecordReader
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -59,6 +59,7 @@ class Experiment:
         self.random = random.Random(self.plan.seed)
         self.required_version_count = 0  # to be committed while the current fault lasts
         self.extension_count = 0
+        self.added_site_count = 0
         self._reader = RecordReader(run_directory.record_directory, "site-*")
         self._step_reader = RecordReader(run_directory.record_directory, "continuous-*")
         self._observer_reader = RecordReader(run_directory.record_directory, OBSERVER)
@@ -83,9 +84,17 @@ class Experiment:
 
         wait_until(has_progressed, f"{version_count} versions with new updates")
 
-    def wait_for_continuous_bases(self, initial_number: int) -> None:
-        """Wait until each continuous site has committed training on a later version than this."""
-        absent_names, number = set(self.plan.probe.continuous_site_names), initial_number
+    def wait_for_continuous_updates(self) -> None:
+        """Wait until each continuous site has committed a new step, and trained on a new version.
+
+        Both of its deltas must not be zero, and its block must advance unless it has fewer than K
+        sites: while a fault slows them, they may miss each other's rounds.
+        """
+        if not (absent_names := set(self.plan.probe.continuous_site_names)):
+            return
+        number = initial_number = self.get_status().latest.number
+        min_contributors = self.plan.probe.min_contributors
+        list_uncounted_sites = self._follow_steps(is_unheld=True)
 
         def are_committed() -> bool:
             nonlocal number
@@ -93,44 +102,28 @@ class Experiment:
             while number < latest_number:
                 number += 1
                 ledger = self.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).ledger
-                absent_names.difference_update(
-                    update.site
-                    for update in ledger.updates
-                    if update.base_version > initial_number and update.norms.get(UNHELD_BLOCK)
-                )
-            return not absent_names
-
-        interval = self.plan.round_seconds
-        if absent_names and not poll_until(are_committed, RECOVERY_TIMEOUT_SECONDS, interval):
-            detail = f"new bases of {sorted(absent_names)} within {RECOVERY_TIMEOUT_SECONDS} s"
-            raise TimeoutError(f"expected {detail}")
-
-    def wait_for_continuous_steps(self, *, is_fault_active: bool = False) -> None:
-        """Wait until a version holds, of each continuous site, a step that it took from now on.
-
-        While a fault slows the sites, they may miss each other's rounds. With `is_fault_active`,
-        this therefore reads the block that needs one contributor.
-        """
-        started_at, names = time.monotonic(), self.plan.probe.continuous_site_names
-        first_indexes: dict[str, int] = {}
-        uncounted_names = set(names)
-
-        def are_counted() -> bool:
-            for event in self._step_reader.read_new_events():
-                if isinstance(event, Steps) and event.started_at > started_at:
-                    first_indexes.setdefault(event.actor, event.first_index)
-            for event in self._observer_reader.read_new_events():
-                if not isinstance(event, Fetch):
-                    continue
-                if content := event.unheld_steps if is_fault_active else event.steps:
-                    rows = dict(zip(names, self.plan.probe.decode_steps(content), strict=True))
-                    uncounted_names.difference_update(
-                        name for name, index in first_indexes.items() if rows[name][index:].any()
+                updates = [update for update in ledger.updates if update.norms.get(STEP_BLOCK)]
+                if len(updates) < min_contributors or ledger.blocks[STEP_BLOCK].step_norm:
+                    absent_names.difference_update(
+                        update.site
+                        for update in updates
+                        if update.base_version > initial_number and update.norms.get(UNHELD_BLOCK)
                     )
-            return not uncounted_names
+            return not (list_uncounted_sites() or absent_names)
 
-        if names and not poll_until(are_counted, RECOVERY_TIMEOUT_SECONDS):
-            detail = f"new steps of {sorted(uncounted_names)} within {RECOVERY_TIMEOUT_SECONDS} s"
+        if not poll_until(are_committed, RECOVERY_TIMEOUT_SECONDS, self.plan.round_seconds):
+            names = sorted(absent_names.union(list_uncounted_sites()))
+            raise TimeoutError(
+                f"expected new updates of {names} within {RECOVERY_TIMEOUT_SECONDS} s"
+            )
+
+    def wait_for_continuous_steps(self) -> None:
+        """Wait until a version holds, of each continuous site, a step that it took from now on."""
+        if not self.plan.probe.continuous_site_names:
+            return
+        list_uncounted_sites = self._follow_steps(is_unheld=False)
+        if not poll_until(lambda: not list_uncounted_sites(), RECOVERY_TIMEOUT_SECONDS):
+            detail = f"new steps of {list_uncounted_sites()} within {RECOVERY_TIMEOUT_SECONDS} s"
             raise TimeoutError(f"expected {detail}")
 
     def wait_for_step(self) -> None:
@@ -203,6 +196,31 @@ class Experiment:
 
     def record_failure(self, detail: str) -> None:
         self.recorder.append(Failure(actor=OPERATOR, detail=detail))
+
+    def _follow_steps(self, *, is_unheld: bool) -> Callable[[], list[str]]:
+        """Return a function that lists the continuous sites with no counted step from now on.
+
+        With `is_unheld`, it reads the block that needs one contributor.
+        """
+        started_at, names = time.monotonic(), self.plan.probe.continuous_site_names
+        first_indexes: dict[str, int] = {}
+        uncounted_names = set(names)
+
+        def list_uncounted_sites() -> list[str]:
+            for event in self._step_reader.read_new_events():
+                if isinstance(event, Steps) and event.started_at > started_at:
+                    first_indexes.setdefault(event.actor, event.first_index)
+            for event in self._observer_reader.read_new_events():
+                if not isinstance(event, Fetch):
+                    continue
+                if content := event.unheld_steps if is_unheld else event.steps:
+                    rows = dict(zip(names, self.plan.probe.decode_steps(content), strict=True))
+                    uncounted_names.difference_update(
+                        name for name, index in first_indexes.items() if rows[name][index:].any()
+                    )
+            return sorted(uncounted_names)
+
+        return list_uncounted_sites
 
     def _read_record(self) -> int:
         """Index the sites' new events, and return the count of updates so far."""

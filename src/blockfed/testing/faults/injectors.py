@@ -15,7 +15,7 @@ from blockfed.model.record import compute_digest
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.targets import Nodes
-from blockfed.testing.history.events import OPERATOR, Isolation, Rollback
+from blockfed.testing.history.events import OPERATOR, Disconnect, Isolation, Rollback
 
 
 @contextmanager
@@ -234,8 +234,10 @@ def add_worker(experiment: Experiment, _: Nodes) -> Iterator[None]:
 def kill_sites(experiment: Experiment, _: Nodes) -> Iterator[None]:
     sites = experiment.random.sample(experiment.plan.probe.site_names, 3)
     experiment.wait_for_step()
+    started_at = time.monotonic()
     for site in sites:
         experiment.load.signal_site(site, signal.SIGKILL)
+    _record_disconnects(experiment, sites, started_at)
     yield
 
 
@@ -249,19 +251,32 @@ def crash_rare_sites(
     probe = experiment.plan.probe
     sites = experiment.random.sample(probe.site_names[: probe.rare_site_count], 3)
     experiment.wait_for_step()
-    with experiment.load.stop_sites(sites), inject(experiment, nodes):
-        yield
+    started_at = time.monotonic()
+    with experiment.load.stop_sites(sites):
+        _record_disconnects(experiment, sites, started_at)
+        with inject(experiment, nodes):
+            yield
 
 
 @contextmanager
 def pause_sites(experiment: Experiment, _: Nodes) -> Iterator[None]:
     sites = experiment.random.sample(experiment.plan.probe.site_names, 3)
     experiment.wait_for_step()
+    started_at = time.monotonic()
     for site in sites:
         experiment.load.signal_site(site, signal.SIGSTOP)
     yield
     for site in sites:
         experiment.load.signal_site(site, signal.SIGCONT)
+    _record_disconnects(experiment, sites, started_at, is_pause=True)
+
+
+def _record_disconnects(
+    experiment: Experiment, sites: list[str], started_at: float, *, is_pause: bool = False
+) -> None:
+    for site in sites:
+        event = Disconnect(actor=OPERATOR, site=site, is_pause=is_pause)
+        experiment.recorder.append(event, started_at)
 
 
 @contextmanager

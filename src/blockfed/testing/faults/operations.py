@@ -14,13 +14,14 @@ from blockfed.site.client import Client, Submission
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.injectors import kill_nodes, pause_nodes
 from blockfed.testing.faults.targets import Nodes
-from blockfed.testing.history.events import OPERATOR, Extension, Registration, Threshold
+from blockfed.testing.history.events import OPERATOR, Extension, Pause, Registration, Threshold
 
 PAUSED_ROUND_COUNT = 3  # in this time the sites that had not submitted yet do so, and exit
 OLD_DISK_SECONDS = 40  # longer than a restarted replica waits for absent ones
 OUTLIER_DELTA = 1e6
 LONG_ROUND_SECONDS = 3600
 THRESHOLD_BLOCK = "encoder.text"
+MIN_CAPACITY_SITE_COUNT = 16  # the scales of a smaller roster are those of this many sites
 
 
 @contextmanager
@@ -43,10 +44,17 @@ def pause_rounds(experiment: Experiment) -> Iterator[int]:
     experiment.wait_for_step()
     experiment.run_directory.exit_path.touch()
     set_paused(True)
-    wait_until(lambda: not experiment.get_status().is_sealed, "the sealed round to commit")
-    number = experiment.get_status().latest.number
+    paused_at, status = time.monotonic(), experiment.get_status()
+    number, is_masked = status.latest.number, experiment.plan.probe.is_masked
+    if is_masked and status.is_sealed:  # this round alone commits during the pause
+        number += 1
+        wait_until(lambda: experiment.get_status().latest.number >= number, "the sealed round")
     yield number + 1
+    if is_masked:  # long enough for a further round to be sealed and committed
+        end_time = paused_at + PAUSED_ROUND_COUNT * experiment.plan.round_seconds
+        time.sleep(max(end_time - time.monotonic(), 0))
     check_latest_number(number)
+    experiment.recorder.append(Pause(actor=OPERATOR, number=number), paused_at)
     experiment.run_directory.exit_path.unlink(missing_ok=True)
     set_paused(False)
 
@@ -64,7 +72,11 @@ def _enroll_client(experiment: Experiment) -> Client:
     """Return a client of a new site. It has no slot, so no version with its update decodes."""
     started_at = time.monotonic()
     directory = experiment.cluster.enroll_site(f"faulty-{secrets.token_hex(4)}", ["text"])
-    if experiment.plan.probe.is_masked:
+    old_count = len(experiment.plan.actor_names) + experiment.added_site_count
+    experiment.added_site_count += 1
+    # All weight limits are equal, so the capacity doubles when the roster exceeds a power of two.
+    is_capacity_changed = old_count >= MIN_CAPACITY_SITE_COUNT and old_count.bit_count() == 1
+    if experiment.plan.probe.is_masked and is_capacity_changed:
         experiment.recorder.append(Registration(actor=OPERATOR), started_at)
     return Client(directory)
 

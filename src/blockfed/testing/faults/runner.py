@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal
 
 from blockfed.client.connection import CONNECTION_FILE_NAME
+from blockfed.model.ledger import HoldReason
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION
 from blockfed.protocol.operators import VersionNumber
@@ -34,7 +35,7 @@ from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
-from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, Summary
+from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, SealedLoss, Summary
 from blockfed.testing.record import read_events
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
@@ -92,6 +93,7 @@ def run_faults(
                 _fetch_as_unenrolled_site(experiment)
                 load.finish()
                 _read_summaries(experiment)
+                _read_sealed_losses(experiment)
             except TimeoutError as error:
                 experiment.record_failure(str(error))
             _check_exits(experiment)
@@ -105,9 +107,7 @@ def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
     with _inject_fault(experiment, name, mode):
         if is_progress_required:
             experiment.wait_for_progress(SUSTAINED_VERSION_COUNT)
-            number = experiment.get_acknowledged_number()
-            experiment.wait_for_continuous_steps(is_fault_active=True)
-            experiment.wait_for_continuous_bases(number)
+            experiment.wait_for_continuous_updates()
         elif mode == "nested":
             time.sleep(experiment.random.uniform(0, OUTAGE_SECONDS / 2))
             with _inject_fault(experiment, experiment.random.choice([*NESTED_FAULT_TYPES]), mode):
@@ -153,6 +153,20 @@ def _scan_for_plaintext(experiment: Experiment) -> None:
         event = Scan(actor=OPERATOR, location=node.name, has_private_marker=False)
         has_update = disks.has_plaintext_update(node.directory, node.pid)
         experiment.recorder.append(event.replace(has_plaintext_update=has_update))
+
+
+def _read_sealed_losses(experiment: Experiment) -> None:
+    """Record the ledgers' claims. The checker also needs a member that could not resend."""
+    last_number = experiment.get_status().latest.number if experiment.plan.probe.is_masked else 0
+    for number in range(1, last_number + 1):
+        record = experiment.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS)
+        if blocks := frozenset(
+            block
+            for block, health in record.ledger.blocks.items()
+            if health.hold_reason is HoldReason.SEALED_UPDATE_LOST
+        ):
+            event = SealedLoss(actor=OPERATOR, number=number, blocks=blocks, is_from_ledger=True)
+            experiment.recorder.append(event)
 
 
 def _read_summaries(experiment: Experiment) -> None:

@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import time
+from collections.abc import Callable
 from functools import partial
 from logging.handlers import BufferingHandler
 from pathlib import Path
@@ -22,12 +23,14 @@ from blockfed.storage.files import write_file_durably
 from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.history.events import (
     Accept,
+    Disconnect,
     Exit,
     Failure,
     Fetch,
     Outcome,
     Report,
     Resume,
+    Retry,
     Store,
     Submit,
 )
@@ -49,7 +52,16 @@ class RecordingSite:
         self._timeout = self.plan.call_timeout_seconds
         self.run_directory = run_directory
         self._directory = run_directory.sites_directory / name
-        self._update_count = sum(isinstance(event, Submit) for event in self.earlier_events)
+        updates = [event for event in self.earlier_events if isinstance(event, Submit)]
+        self._update_count = len(updates)
+        self._updates_by_base = {update.base_version: update for update in updates}  # the last one
+        # Those whose last submission has an outcome.
+        self._final_sequences: set[int] = set()
+        for event in self.earlier_events:
+            if isinstance(event, Outcome):
+                self._final_sequences.add(event.sequence)
+            elif isinstance(event, Retry):
+                self._final_sequences.discard(event.sequence)
         self._kept_version: tuple[Version, Fetch] | None = None
         self.client = Client(self._directory)
 
@@ -58,6 +70,10 @@ class RecordingSite:
 
     def __exit__(self, *exception_info: object) -> None:
         self.client.close(persist=False)
+
+    def record_disconnect(self) -> None:
+        """Call it before the client is closed or killed with an update that has no outcome."""
+        self.recorder.append(Disconnect(actor=self.name, site=self.name))
 
     def reopen_client(self) -> None:
         self.client.close(persist=False)
@@ -125,6 +141,7 @@ class RecordingSite:
             defect=defect,
         )
         self._update_count += 1
+        self._updates_by_base[base.number] = update
         self.recorder.append(update)
         return update
 
@@ -133,7 +150,9 @@ class RecordingSite:
     ) -> Submission | None:
         """Return the submission once it is accepted, or None if it is refused."""
         started_at = time.monotonic()
-        if not (submission := self.start_update(update, base, on_progress)):
+        # Alternately by one call, and by two, which also show when the update was masked.
+        send = self.client.start_update if update.sequence % 2 else self.client.submit_update
+        if not (submission := self._send_update(send, update, base, on_progress)):
             return None
         try:
             submission.wait_until_accepted(self._timeout - (time.monotonic() - started_at))
@@ -147,22 +166,7 @@ class RecordingSite:
         self, update: Submit, base: Version, on_progress: ProgressCallback | None = None
     ) -> Submission | None:
         """Return the submission once it is in the outbox, or None if it is refused."""
-        started_at = time.monotonic()
-        tensors = self.plan.probe.create_trained_tensors(base.tensors, update)
-        try:
-            submission = self.client.start_update(
-                base,
-                tensors,
-                update.example_counts,
-                buffer_only_blocks=update.buffer_only_blocks,
-                timeout=self._timeout,
-                on_progress=on_progress,
-            )
-        except UpdateRefusedError as error:
-            self._record_refusal(update, error, started_at)
-            return None
-        self.recorder.append(Store(actor=self.name, sequence=update.sequence), started_at)
-        return submission
+        return self._send_update(self.client.start_update, update, base, on_progress)
 
     def wait_for_outcome(self, update: Submit, submission: Submission | None) -> None:
         if submission is None:
@@ -174,7 +178,7 @@ class RecordingSite:
             self._record_refusal(update, error, started_at)
         else:
             event = Outcome(actor=self.name, sequence=update.sequence, **outcome.model_dump())
-            self.recorder.append(event, started_at)
+            self._record_outcome(event, started_at)
 
     def exit_client(self, update: Submit) -> None:
         """Close the client as a batch job does, which persists the accepted `update`."""
@@ -182,6 +186,7 @@ class RecordingSite:
         handler.addFilter(lambda record: "is not persisted" in record.getMessage())
         logger = logging.getLogger(persistence.__name__)
         logger.addHandler(handler)
+        self.record_disconnect()
         self.client.close()
         logger.removeHandler(handler)
         event = Exit(actor=self.name, sequence=update.sequence, is_persisted=not handler.buffer)
@@ -195,7 +200,7 @@ class RecordingSite:
             number=version.number,
             metric=metric,
             value=(index + version.number) % 10 / 10,
-            example_count=1 << self.plan.probe.site_count | 1 << index,
+            example_count=1 << index,
         )
         self.recorder.append(event)
         try:
@@ -208,15 +213,69 @@ class RecordingSite:
         else:
             self.recorder.append(event.replace(is_acknowledged=True))
 
+    def resume_earlier_updates(self) -> None:
+        """Learn the outcome of each update of earlier processes that is pending, or has none."""
+        updates = [event for event in self.earlier_events if isinstance(event, Submit)]
+        pending_bases = self._compare_final_updates(updates[-1] if updates else None)
+        for update in updates[-MAX_PENDING_COUNT:]:
+            is_pending = update is updates[-1] and update.base_version in pending_bases
+            if is_pending or update.sequence not in self._final_sequences:
+                self.resume_update(update)
+
     def resume_update(self, update: Submit) -> None:
         """Learn an update's outcome in a new client: from the outbox, else by a retry."""
-        self.recorder.append(Resume(actor=self.name, sequence=update.sequence))
         self.reopen_client()
-        pending = [
-            s for s in self.client.pending_submissions if s.base_version == update.base_version
-        ]
-        submission = pending[0] if pending else self.submit_update(update, self._load_base(update))
-        self.wait_for_outcome(update, submission)
+        self.recorder.append(Resume(actor=self.name, sequence=update.sequence))
+        submission = self._compare_final_updates(update).get(update.base_version)
+        self.wait_for_outcome(
+            update, submission or self.submit_update(update, self._load_base(update))
+        )
+
+    def _compare_final_updates(self, resumed: Submit | None) -> dict[int, Submission]:
+        """Record the outcome of each pending submission again, if its update already has one.
+
+        Returns the others by base version, and that of `resumed` in any case.
+        """
+        submissions = {}
+        for submission in self.client.pending_submissions:
+            update = self._updates_by_base.get(base := submission.base_version)
+            if update is None or base in submissions:
+                detail = f"the outbox has an unexpected update with base version {base}"
+                self.recorder.append(Failure(actor=self.name, detail=detail))
+            elif update.sequence not in self._final_sequences or (
+                resumed and resumed.base_version == base
+            ):
+                submissions[base] = submission
+            else:
+                self.wait_for_outcome(update, submission)
+        return submissions
+
+    def _send_update(
+        self,
+        send: Callable[..., Submission],
+        update: Submit,
+        base: Version,
+        on_progress: ProgressCallback | None,
+    ) -> Submission | None:
+        if update.sequence in self._final_sequences:
+            self.recorder.append(Retry(actor=self.name, sequence=update.sequence))
+            self._final_sequences.remove(update.sequence)
+        started_at = time.monotonic()
+        tensors = self.plan.probe.create_trained_tensors(base.tensors, update)
+        try:
+            submission = send(
+                base,
+                tensors,
+                update.example_counts,
+                buffer_only_blocks=update.buffer_only_blocks,
+                timeout=self._timeout,
+                on_progress=on_progress,
+            )
+        except UpdateRefusedError as error:
+            self._record_refusal(update, error, started_at)
+            return None
+        self.recorder.append(Store(actor=self.name, sequence=update.sequence), started_at)
+        return submission
 
     def _check_kept_version(self) -> None:
         """Record a failure if later fetches have changed the tensors of the kept version."""
@@ -231,6 +290,10 @@ class RecordingSite:
 
     def _record_refusal(self, update: Submit, error: UpdateRefusedError, started_at: float) -> None:
         event = Outcome(actor=self.name, sequence=update.sequence, refusal_reason=error.reason)
+        self._record_outcome(event, started_at)
+
+    def _record_outcome(self, event: Outcome, started_at: float) -> None:
+        self._final_sequences.add(event.sequence)
         self.recorder.append(event, started_at)
 
     def _get_base_path(self, sequence: int) -> Path:

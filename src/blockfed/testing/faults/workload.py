@@ -17,7 +17,7 @@ from blockfed.client.version_cache import Version
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.faults.plan import RunDirectory
 from blockfed.testing.faults.proxy import limit_connections
-from blockfed.testing.faults.site import MAX_PENDING_COUNT, RecordingSite
+from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history.events import (
     OBSERVER,
     READER,
@@ -25,7 +25,6 @@ from blockfed.testing.history.events import (
     Failure,
     Fetch,
     LatestRead,
-    Outcome,
     Submit,
 )
 from blockfed.testing.history.probe import PRIVATE_BLOCK
@@ -68,13 +67,7 @@ class Trainer:
         self._observed_number = -1
 
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
-        updates = [event for event in self._site.earlier_events if isinstance(event, Submit)]
-        final_sequences = {e.sequence for e in self._site.earlier_events if isinstance(e, Outcome)}
-        pending_bases = {s.base_version for s in self._site.client.pending_submissions}
-        for update in updates[-MAX_PENDING_COUNT:]:
-            is_pending = update is updates[-1] and update.base_version in pending_bases
-            if is_pending or update.sequence not in final_sequences:
-                self._site.resume_update(update)
+        self._site.resume_earlier_updates()
         weights = EXTENDED_BEHAVIOR_WEIGHTS if self._plan.is_extended else BEHAVIOR_WEIGHTS
         if self._plan.has_overlapping_updates:
             weights = weights | {"overlap": OVERLAP_WEIGHT}
@@ -103,6 +96,7 @@ class Trainer:
         update = self._create_update(base, behavior)
         submission = site.submit_update(update, base, self._build_callback(behavior))
         if submission and behavior == "offline":
+            site.record_disconnect()
             site.client.close(persist=False)
             self._sleep_rounds(self._random.uniform(1, 2 * max_staleness))
             site.resume_update(update)
@@ -132,6 +126,7 @@ class Trainer:
         submissions.append((second, site.start_update(second, next_base)))
         is_offline = self._random.random() < 0.3
         if is_offline:
+            site.record_disconnect()
             site.client.close(persist=self._random.random() < 0.5)
             self._sleep_rounds(self._random.uniform(0, 1))
             site.reopen_client()
@@ -175,6 +170,7 @@ class Trainer:
 
         def crash_process(completed_bytes: int, total_bytes: int) -> None:
             if completed_bytes >= crash_fraction * total_bytes:
+                self._site.record_disconnect()
                 os.kill(os.getpid(), signal.SIGKILL)
 
         def delay_upload(_completed_bytes: int, _total_bytes: int) -> None:

@@ -29,6 +29,7 @@ from blockfed.testing.history.versions import (
     check_durability,
     check_fetches,
     check_isolations,
+    check_pauses,
     check_revisions,
 )
 
@@ -56,6 +57,7 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *check_counted_updates(history, contributions),
         *check_rounds(history, contributions),
         *check_isolations(history, contributions),
+        *check_pauses(history),
         *check_outcomes(history, contributions),
         *check_acceptances(history),
         *check_exits(history),

@@ -66,8 +66,23 @@ class Persist(BaseEvent):
     sequence: int
 
 
+class Retry(BaseEvent):
+    """A site is about to submit the content of an earlier update again."""
+
+    kind: Literal["retry"] = "retry"
+    sequence: int
+
+
+class Disconnect(BaseEvent):
+    """The client of `site` is closed or killed until its next `Resume`, or paused meanwhile."""
+
+    kind: Literal["disconnect"] = "disconnect"
+    site: str
+    is_pause: bool = False
+
+
 class Resume(BaseEvent):
-    """A new client takes over an update whose first client was closed or killed."""
+    """A new client has taken over an update whose first client was closed or killed."""
 
     kind: Literal["resume"] = "resume"
     sequence: int
@@ -120,7 +135,7 @@ class Report(BaseEvent):
     number: int
     metric: str
     value: float
-    example_count: int  # its lowest set bit is unique to the site
+    example_count: int  # a power of two that is unique to the site
     is_acknowledged: bool = False
 
 
@@ -173,18 +188,24 @@ class Threshold(BaseEvent):
 
 
 class SealedLoss(BaseEvent):
-    """The round of version `number` lost its accumulators after the seal, which may hold blocks.
-
-    Only a simulation, which sees the store's transactions, can record this.
-    """
+    """The round of version `number` lost its accumulators after the seal, which may hold blocks."""
 
     kind: Literal["sealed_loss"] = "sealed_loss"
     number: int
     blocks: frozenset[str]  # those of the updates that were not resent
+    # A ledger's claim needs evidence from the sites. A simulation sees the store's transactions.
+    is_from_ledger: bool = False
+
+
+class Pause(BaseEvent):
+    """For the whole interval the rounds were paused. Only a round that was sealed may commit."""
+
+    kind: Literal["pause"] = "pause"
+    number: int  # of that round, or else of the latest version at the start
 
 
 class Registration(BaseEvent):
-    """The mask service's roster has grown, which may have changed the scales."""
+    """The mask service's roster has grown so far that the scales have changed."""
 
     kind: Literal["registration"] = "registration"
 
@@ -249,6 +270,8 @@ Event = Annotated[
     | Store
     | Accept
     | Persist
+    | Retry
+    | Disconnect
     | Resume
     | Outcome
     | Exit
@@ -260,6 +283,7 @@ Event = Annotated[
     | LatestRead
     | Threshold
     | SealedLoss
+    | Pause
     | Registration
     | Rollback
     | Extension

@@ -19,6 +19,7 @@ from blockfed.testing.history.events import (
     LatestRead,
     Outcome,
     Persist,
+    Retry,
     Rollback,
     Store,
     Submit,
@@ -26,7 +27,7 @@ from blockfed.testing.history.events import (
 )
 
 EventType = TypeVar("EventType", bound=BaseEvent)
-UpdateEvent = TypeVar("UpdateEvent", bound=Store | Accept | Persist | Exit)
+UpdateEvent = TypeVar("UpdateEvent", bound=Accept | Persist | Exit)
 
 
 class Violation(NamedTuple):
@@ -85,21 +86,17 @@ class History:
         self.is_masked = is_masked
         self.events = events
         self.updates = {UpdateKey(e.actor, e.sequence): e for e in self.get_events(Submit)}
-        self.outcomes: dict[UpdateKey, Outcome] = {}  # the first one, or that of a new envelope
-        for outcome in self.get_events(Outcome):
-            key = UpdateKey(outcome.actor, outcome.sequence)
-            if key not in self.outcomes or self.is_envelope_refusal(self.outcomes[key]):
-                self.outcomes[key] = outcome
-        self.stores = _index_first_events(self.get_events(Store))
+        self.outcomes: dict[UpdateKey, Outcome] = {}  # the first one of the last masking
+        self.stores: dict[UpdateKey, Store] = {}  # likewise
+        self.remaskings: dict[
+            UpdateKey, Retry
+        ] = {}  # the start of that one, unless it is the first
+        self.changed_outcomes: list[tuple[Outcome, Outcome]] = []  # the first and a later one
         self.acceptances = _index_first_events(self.get_events(Accept))
         exits = [event for event in self.get_events(Exit) if event.is_persisted]
         persistences: list[Persist | Exit] = [*self.get_events(Persist), *exits]
         self.persistences = _index_first_events(persistences)
-        for outcome in filter(self.is_envelope_refusal, self.get_events(Outcome)):
-            key = UpdateKey(outcome.actor, outcome.sequence)
-            self.stores.pop(key, None)  # it was masked again at an unknown time
-            if key not in self.acceptances:
-                self.persistences.pop(key, None)
+        self._index_outcomes()
         self.acknowledgements = [
             Acknowledgement(number, event)
             for event in events
@@ -123,7 +120,7 @@ class History:
         return [event for event in self.events if isinstance(event, event_type)]
 
     def is_envelope_refusal(self, outcome: Outcome) -> bool:
-        """Return whether the same content, masked again, is a new update."""
+        """Return whether a `Retry` of the same content masks it again, as a new update."""
         return self.is_masked and outcome.refusal_reason is RefusalReason.INVALID_ENVELOPE
 
     def get_min_examples(self, number: int, block: str) -> int:
@@ -151,11 +148,11 @@ class History:
             name in blocks and blocks[name].patterns for name in self.get_block_names(number)
         )
 
-    def find_known_number(self, update: Submit, actor: str | None = None) -> int:
-        """Return the highest version that `actor`, or else anyone, knew of before `update`."""
-        times, numbers = self._known_numbers.get((update.clock, actor), ([], []))
-        index = bisect.bisect_left(times, update.started_at)
-        return max(update.base_version, numbers[index - 1] if index else 0)
+    def find_known_number(self, event: BaseEvent, actor: str | None = None) -> int:
+        """Return the highest version that `actor`, or else anyone, knew of before `event`."""
+        times, numbers = self._known_numbers.get((event.clock, actor), ([], []))
+        index = bisect.bisect_left(times, event.started_at)
+        return numbers[index - 1] if index else 0
 
     def find_max_latest_number(self, event: BaseEvent) -> int:
         """Return an upper bound of the latest version at the end of `event`, from later reads."""
@@ -186,6 +183,26 @@ class History:
         for _, numbers in timelines.values():
             numbers[::-1] = list(accumulate(reversed(numbers), min))
         return timelines
+
+    def _index_outcomes(self) -> None:
+        """An outcome is final, unless it refuses an envelope and the site then submits again."""
+        refusals: dict[UpdateKey, Outcome] = {}  # of the updates that were masked again
+        for event in self.events:
+            if not isinstance(event, Store | Retry | Outcome):
+                continue
+            key = UpdateKey(event.actor, event.sequence)
+            if isinstance(event, Store):
+                self.stores.setdefault(key, event)
+            elif isinstance(event, Outcome):
+                if (first := self.outcomes.setdefault(key, event)).describe() != event.describe():
+                    self.changed_outcomes.append((first, event))
+            elif key in self.outcomes and self.is_envelope_refusal(self.outcomes[key]):
+                refusals[key], self.remaskings[key] = self.outcomes.pop(key), event
+                self.stores.pop(key, None)
+        for outcome in filter(self.is_envelope_refusal, self.get_events(Outcome)):
+            if (key := UpdateKey(outcome.actor, outcome.sequence)) not in self.acceptances:
+                self.persistences.pop(key, None)
+        self.outcomes = refusals | self.outcomes
 
     def _find_rollbacks(self) -> dict[int, int]:
         """Return each rollback's target by version. Content identifies an unacknowledged one."""

@@ -5,23 +5,33 @@ from collections.abc import Iterator
 
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.contributions import Contributions
-from blockfed.testing.history.events import Accept, Fetch, Outcome, Registration, Rollback, Submit
+from blockfed.testing.history.events import (
+    Accept,
+    Fetch,
+    Outcome,
+    Registration,
+    Retry,
+    Rollback,
+    Submit,
+)
 from blockfed.testing.history.index import History, UpdateKey, Violation
-from blockfed.testing.history.masking import may_dominate_block
+from blockfed.testing.history.masking import may_exclude_update
 
 
 def check_outcomes(history: History, contributions: Contributions) -> Iterator[Violation]:
-    for outcome in history.get_events(Outcome):
-        key = UpdateKey(outcome.actor, outcome.sequence)
-        first = history.outcomes[key].describe()
-        if first != outcome.describe() and not history.is_envelope_refusal(outcome):
-            yield Violation("P7", f"{key} was {first}, then {outcome.describe()}")
+    for first, later in history.changed_outcomes:
+        key = UpdateKey(first.actor, first.sequence)
+        yield Violation("P7", f"{key} was {first.describe()}, then {later.describe()}")
+    for key, retry in history.remaskings.items():
+        number = history.outcomes[key].version_number
+        if number is not None and number <= history.find_known_number(retry):
+            yield Violation("P7", f"{key} was refused, but is in version {number} before its retry")
     for key, update in history.updates.items():
         if key in history.outcomes:
             yield from _compare_with_values(key, update, history.outcomes[key], contributions)
         elif history.is_complete:
             yield Violation("P7", f"{key} has no final outcome")
-    yield from _check_refusal_reasons(history, contributions)
+    yield from _check_refusal_reasons(history)
 
 
 def _compare_with_values(
@@ -48,7 +58,7 @@ def _compare_with_values(
             yield Violation("P7", f"{key} was {outcome.describe()}, but the values show {values}")
 
 
-def _check_refusal_reasons(history: History, contributions: Contributions) -> Iterator[Violation]:
+def _check_refusal_reasons(history: History) -> Iterator[Violation]:
     # A site's next read of the latest version bounds the round that refused its update.
     next_latest_numbers: dict[str, int] = {}
     for event in reversed(history.events):
@@ -57,21 +67,13 @@ def _check_refusal_reasons(history: History, contributions: Contributions) -> It
         elif isinstance(event, Outcome) and event.refusal_reason is not None:
             key = UpdateKey(event.actor, event.sequence)
             bound = next_latest_numbers.get(event.actor)
-            if key in history.updates and not _is_justified(
-                history, contributions, key, event, bound
-            ):
+            if key in history.updates and not _is_justified(history, key, event, bound):
                 promise = "P4" if event.refusal_reason is RefusalReason.STALE_BASE_VERSION else "P7"
                 base = history.updates[key].base_version
                 yield Violation(promise, f"{key} (base {base}) was wrongly {event.describe()}")
 
 
-def _is_justified(
-    history: History,
-    contributions: Contributions,
-    key: UpdateKey,
-    outcome: Outcome,
-    bound: int | None,
-) -> bool:
+def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int | None) -> bool:
     update = history.updates[key]
     match outcome.refusal_reason:
         case RefusalReason.STALE_BASE_VERSION:
@@ -96,37 +98,30 @@ def _is_justified(
                 for other_key, other in history.updates.items()
             )
         case RefusalReason.INVALID_ENVELOPE if history.is_masked and update.defect is None:
-            return _may_refuse_envelope(history, contributions, key, outcome)
+            return _may_refuse_envelope(history, key, outcome)
     return outcome.refusal_reason is update.defect
 
 
-def _may_refuse_envelope(
-    history: History, contributions: Contributions, key: UpdateKey, outcome: Outcome
-) -> bool:
+def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> bool:
     """Only before its acceptance: after a change of the scales, or if it keeps holding a block."""
-    update = history.updates[key]
+    update, is_refused = history.updates[key], False
+    masking: Submit | Retry = update  # precedes the masking that `outcome` refuses
     for event in itertools.takewhile(lambda event: event is not outcome, history.events):
-        is_own = isinstance(event, Accept | Outcome) and (event.actor, event.sequence) == key
-        if is_own and not (isinstance(event, Outcome) and history.is_envelope_refusal(event)):
+        if not isinstance(event, Accept | Retry | Outcome) or (event.actor, event.sequence) != key:
+            continue
+        if isinstance(event, Retry):
+            masking, is_refused = event if is_refused else masking, False
+        elif isinstance(event, Outcome) and history.is_envelope_refusal(event):
+            is_refused = True
+        else:
             return False
     overlaps_registration = any(
-        event.clock != update.clock
-        or (update.started_at < event.finished_at and event.started_at < outcome.finished_at)
+        not (event.precedes(masking) or outcome.precedes(event))
         for event in history.get_events(Registration)
     )
+    first_number = max(update.base_version, history.find_known_number(masking, key.site))
     return overlaps_registration or any(
-        _is_second_hold(contributions, number, block)
-        and may_dominate_block(history, number, block, other_key)
-        for other_key, other in history.outcomes.items()
-        if other_key.site == key.site
-        and (number := other.version_number or -1) >= update.base_version
-        for block in other.held_blocks.intersection(update.example_counts)
-    )
-
-
-def _is_second_hold(contributions: Contributions, number: int, block: str) -> bool:
-    """Return whether the version before `number` can have held `block` too."""
-    return number > 1 and (
-        block not in contributions.advanced_blocks.get(number - 1, ())
-        or (number - 1, block) in contributions.held_parameters
+        may_exclude_update(history, number, block, update)
+        for number in range(first_number, history.find_max_latest_number(outcome) + 1)
+        for block in update.example_counts
     )

@@ -1,13 +1,19 @@
 """Checks that the cluster keeps what it acknowledged: persisted updates and evaluations."""
 
+import itertools
 import math
+import statistics
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from blockfed.model.evaluation import MetricSummary
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import Exit, Report, Summary
 from blockfed.testing.history.index import History, UpdateKey, Violation
+
+MAX_COUNT_RATIO = 200  # to the median; the default of `rounds.max_count_ratio`
+MIN_MEDIAN_COUNT = 10
+MAX_TOTAL_RATIO = 9  # to the other sites' total
 
 
 def check_exits(history: History) -> Iterator[Violation]:
@@ -21,18 +27,33 @@ def check_exits(history: History) -> Iterator[Violation]:
 
 
 def check_reports(history: History) -> Iterator[Violation]:
-    """Each summary counts every acknowledged report once. Its count's bits name the sites."""
+    """Each summary counts every acknowledged report once, and any other at most once."""
     reports: dict[int, dict[str, dict[str, Report]]] = defaultdict(lambda: defaultdict(dict))
     for report in sorted(history.get_events(Report), key=lambda report: report.is_acknowledged):
         reports[report.number][report.metric][report.actor] = report
     for event in history.get_events(Summary):
         for metric in reports[event.number].keys() | event.metrics.keys():
-            summary, expected = event.metrics.get(metric, MetricSummary()), MetricSummary()
-            for report in reports[event.number][metric].values():
-                site_bit = report.example_count & -report.example_count
-                if report.is_acknowledged or site_bit & summary.example_count:
-                    expected = expected.add_value(report.value, report.example_count)
-            are_counts_equal = summary.replace(mean=0) == expected.replace(mean=0)
-            if not (are_counts_equal and math.isclose(summary.mean, expected.mean)):
-                detail = f"{metric} of version {event.number} has {summary}; expected {expected}"
+            summary = event.metrics.get(metric, MetricSummary())
+            sent = reports[event.number][metric].values()
+            required = [report for report in sent if report.is_acknowledged]
+            optional = [report for report in sent if not report.is_acknowledged]
+            subsets = itertools.combinations(optional, max(summary.site_count - len(required), 0))
+            if not any(
+                summary.replace(mean=0) == expected.replace(mean=0)
+                and math.isclose(summary.mean, expected.mean)
+                for expected in (_summarize_reports([*required, *subset]) for subset in subsets)
+            ):
+                expectation = f"the acknowledged reports give {_summarize_reports(required)}"
+                detail = f"{metric} of version {event.number} has {summary}; {expectation}"
                 yield Violation("evaluation", detail)
+
+
+def _summarize_reports(reports: Sequence[Report]) -> MetricSummary:
+    """Apply the documented limit on a count. With up to 14 sites, no count is left out."""
+    summary, limit = MetricSummary(), math.inf
+    if len(counts := sorted(report.example_count for report in reports)) > 1:
+        limit = MAX_COUNT_RATIO * max(statistics.median_low(counts), MIN_MEDIAN_COUNT)
+        limit = max(limit, MAX_TOTAL_RATIO * sum(min(count, limit) for count in counts[:-1]))
+    for report in reports:
+        summary = summary.add_value(report.value, int(min(report.example_count, limit)))
+    return summary

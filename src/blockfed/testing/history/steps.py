@@ -32,11 +32,21 @@ def check_steps(probe: Probe, history: History) -> Iterator[Violation]:
         if is_held != (count < probe.min_contributors):
             verb = "holds" if is_held else "advances"
             yield Violation("P4", f"version {number} {verb} {STEP_BLOCK} with {count} contributors")
+        # The other block is never held, so its steps are the new ones of the same updates.
+        is_missing = (changes > _get_tolerance(probe)) & ~is_changed
+        for site, row in zip(probe.continuous_site_names, is_missing, strict=True):
+            if not is_held and (indexes := np.flatnonzero(row).tolist()):
+                detail = f"version {number} advances {STEP_BLOCK} without steps {indexes} of {site}"
+                yield Violation("P6", detail)
+
+
+def _get_tolerance(probe: Probe) -> float:
+    return LOSSLESS_TOLERANCE if probe.encodings == EncodingConfig() else QUANTIZED_TOLERANCE
 
 
 def _check_block(probe: Probe, history: History, contents: dict[int, bytes]) -> Iterator[Violation]:
     """A step enters one version, with at most its site's weight, and no later one changes it."""
-    tolerance = LOSSLESS_TOLERANCE if probe.encodings == EncodingConfig() else QUANTIZED_TOLERANCE
+    tolerance = _get_tolerance(probe)
     for number, content in contents.items():
         if not (old_content := contents.get(history.rollbacks.get(number, number - 1))):
             continue

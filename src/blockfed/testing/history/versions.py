@@ -10,6 +10,7 @@ from blockfed.testing.history.events import (
     Fetch,
     Isolation,
     LatestRead,
+    Pause,
 )
 from blockfed.testing.history.index import History, Violation, is_latest_read
 
@@ -111,3 +112,22 @@ def check_isolations(history: History, contributions: Contributions) -> Iterator
         if len(new_numbers) < isolation.min_version_count:
             counts = f"{len(new_numbers)} of at least {isolation.min_version_count} versions"
             yield Violation("P5", f"the majority committed {counts} {subject}")
+
+
+def check_pauses(history: History) -> Iterator[Violation]:
+    """A pause lets only a sealed round commit, whose members were submitted before it."""
+    for pause in history.get_events(Pause):
+        subject = f"a pause at version {pause.number}"
+        for number, event in history.acknowledgements:
+            is_before_end = event.clock == pause.clock and event.finished_at < pause.finished_at
+            if number > pause.number and is_before_end:
+                yield Violation("pause", f"version {number} followed {subject}")
+        for key, outcome in history.outcomes.items():
+            update, version = history.updates.get(key), outcome.version_number
+            is_later = (
+                update and update.clock == pause.clock and update.started_at > pause.started_at
+            )
+            if version is not None and version <= pause.number and is_later:
+                yield Violation(
+                    "pause", f"version {version} counts {key}, which followed {subject}"
+                )

@@ -1,0 +1,24 @@
+# Fault tests that had become looser than in 0.3.0
+
+A review by a model compared the fault tests with those of 0.3.0. Most changes had followed a fix of the servers, and
+permitted more than that fix needs. Each stricter check of the history has a synthetic history that the earlier one accepted.
+
+| What passed | Requirement now | Test in `tests/faults/` |
+|---|---|---|
+| A hold, after faults of two workers, if a member resumed its update at any time or any site was paused. The ledger's reason was no longer read. | The ledger names the loss, and that member was closed, killed or paused between those faults and the commit. | `test_hold_needs_two_lost_workers_and_a_member_that_cannot_resend` |
+| A lower weight after two holds, which also justified later holds | Only staleness lowers a weight. The servers no longer have that limit. | `test_holds_permit_no_lower_weight`, `test_earlier_holds_justify_no_hold_of_a_balanced_block` |
+| Any outcome after `invalid_envelope` | The site has recorded a retry in between, and the version is newer than that retry. | `test_envelope_refusal_is_final_until_the_site_submits_again` |
+| `invalid_envelope` after any registration, or for an update that no longer dominated | The registration changes the scales, or the leader's whole rule applies. | `test_envelope_refusal_needs_two_holds_and_a_dominant_site` |
+| Two waits of 90 s for continuous sites, from an older version, with a zero delta in the block that can be held | One wait, from the latest version. If that block advances, it has every new step of its contributors. | `test_checker_reports_a_contributor_whose_steps_are_in_only_one_block` |
+| Any number of versions during a pause, until no round was sealed | Only a round that was sealed when the pause was acknowledged, without a later update. A masked pause lasts three rounds again. | `test_only_a_sealed_round_commits_during_a_pause` |
+| Evaluations whose counts differed less than twofold | Counts from 1 to 128, or to 8,192 with 14 sites. `max_count_ratio` keeps its default, so the checker applies the documented limit. | `test_summary_limits_a_count_only_as_documented` |
+| An older, final update in the outbox was ignored. | Its outcome is recorded again, and must be the same. | `test_final_update_in_the_outbox_must_keep_its_outcome` |
+| `fault_torch_loop.py` skipped the whole resumption of saved progress. | It runs, and only the progress of an unchanged, uncounted block is dropped afterwards. | |
+| No fault run called `Client.submit_update`. | Updates alternate between it and `start_update`. | |
+| A worker's attestation could grow without bound. | Only its numbers may gain digits. | `test_endurance.py` |
+
+**Not adopted.** Waiting three rounds at the start of a masked pause, as in 0.3.0, would let every update be accepted before
+the registration that follows. The wait is at the end instead.
+
+**Still not checked.** The checker permits the refusal of a site that keeps holding a block, but does not require it. Any time
+offline between the faults and the commit justifies a lost sealed update, because a resend has no time bound on a loaded machine.
