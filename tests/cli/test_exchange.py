@@ -1,14 +1,19 @@
+import asyncio
 import json
 import subprocess
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import ml_dtypes
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
+from blockfed.cli.exchange import submit_update
 from blockfed.client.version_file import BASE_VERSION_KEY
+from blockfed.site.site import Site
 from blockfed.storage.model_file import ModelFile
 from blockfed.testing import LocalCluster
 from tests.support import build_command, write_init_inputs
@@ -106,6 +111,22 @@ def test_update_is_counted_once_after_a_newer_fetch(cluster, site):
     deltas = {name: set((last[name] - base[name]).flatten().tolist()) for name in last}
     assert deltas == {"xray": {2}, "fusion": {2}, "mri": {0}, "frozen": {0}}
     assert last["xray"].dtype == ml_dtypes.bfloat16
+
+
+def test_timeout_also_limits_the_persistence_at_the_end(cluster, site):
+    trained_path = fetch_and_train(site)
+
+    async def persist_slowly(_):
+        await asyncio.sleep(90)
+
+    with (
+        mock.patch.object(Site, "persist_updates", persist_slowly),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        command = executor.submit(submit_update, site, trained_path, ["xray=10"], timeout=3)
+        assert isinstance(command.exception(60), TimeoutError)
+
+    assert run_command("submit", site, trained_path, *COUNT, cluster=cluster)["counted_blocks"]
 
 
 def test_base_file_replaces_dropped_metadata(cluster, site):

@@ -354,6 +354,58 @@ def test_stopped_client_gets_the_outcome_of_a_fallback_that_another_one_sent(uns
     assert stopped_submission.update_id == submission.update_id == member.update_id
 
 
+def test_retry_that_overlaps_the_promotion_of_its_fallback_counts_once(unshared_federation):
+    masked, directory = unshared_federation, unshared_federation.directories[3]
+    base = store_update_that_misses_its_round(masked)
+    is_encoded = asyncio.Event()
+
+    async def wait_until_encoded(*_):
+        await is_encoded.wait()
+
+    async def promote_fallback(delivery, **_):
+        """Runs once the retry's draft has the ID of the first masking."""
+        is_encoded.set()
+        for update in list(delivery.pending_updates.values()):
+            await update.wait_until_accepted()
+
+    with (
+        mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_encoded),
+        Client(directory) as client,
+        mock.patch.object(UpdateDelivery, "resume_updates", promote_fallback),
+    ):
+        arguments = client.reopen_version(base.id), add_noise(base, 3), dict.fromkeys(BLOCKS, 100)
+        retry = client.submit_update(*arguments, timeout=TIMEOUT)
+        number = masked.cluster.close_round(TIMEOUT)
+
+        assert retry.wait(TIMEOUT).version_number == number
+    (member,) = masked.cluster.operator.get_record(number, TIMEOUT).ledger.updates
+    assert member.update_id == retry.update_id
+
+
+@pytest.mark.xfail(strict=True, raises=UpdateRefusedError, reason="docs/known-issues.md")
+def test_refused_update_can_be_submitted_after_its_scale_has_returned(unshared_federation):
+    masked = unshared_federation
+    base, client = masked.fetch_version(), masked.clients[0]
+    arguments = base, add_noise(base, 0), dict.fromkeys(BLOCKS, 100)
+    is_changed = threading.Event()
+
+    async def wait_until_changed(*_):
+        await asyncio.to_thread(is_changed.wait, TIMEOUT)
+
+    register_site(masked, 1)
+    with mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_changed):
+        submission = client.start_update(*arguments, timeout=TIMEOUT)
+        register_site(masked, 100 * masked.parameters.weight_limit)
+        is_changed.set()
+        with pytest.raises(UpdateRefusedError, match="invalid_envelope"):
+            submission.wait(TIMEOUT)
+    register_site(masked, 1)
+
+    retry = client.submit_update(*arguments, timeout=TIMEOUT)
+
+    assert masked.cluster.close_round(TIMEOUT) == retry.wait(TIMEOUT).version_number
+
+
 def test_promotion_keeps_an_already_promoted_mask(unshared_federation):
     masked, directory = unshared_federation, unshared_federation.directories[3]
     store_update_that_misses_its_round(masked)

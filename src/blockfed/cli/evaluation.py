@@ -5,10 +5,9 @@ from typing import Annotated
 
 import typer
 
-from blockfed.cli.exchange import WaitOption, parse_assignments
+from blockfed.cli.exchange import WaitOption, open_client, parse_assignments
 from blockfed.cli.options import SiteDirectoryArgument
 from blockfed.errors import ConfigurationError
-from blockfed.site.client import Client
 from blockfed.site.exchange import read_version_id
 
 
@@ -28,6 +27,6 @@ def report_evaluation(
         raise ConfigurationError(
             f"{fetched_file} names no version; pass the file that `blockfed fetch` wrote"
         )
-    with Client(site_directory) as client:
+    with open_client(site_directory, timeout) as client:
         client.report_evaluation(version, metrics, example_counts, timeout=timeout)
     print(f"Recorded the evaluation of version {version.number}.")

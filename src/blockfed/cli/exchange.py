@@ -1,6 +1,7 @@
 """A site's round through safetensors files."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -34,6 +35,16 @@ WaitOption = Annotated[
 ]
 
 
+@contextmanager
+def open_client(site_directory: Path, timeout: float | None) -> Iterator[Client]:
+    """Yield a client whose `close` waits for at most `timeout` seconds."""
+    client = Client(site_directory)
+    try:
+        yield client
+    finally:
+        client.close(timeout=timeout)
+
+
 def fetch_version(
     site_directory: SiteDirectoryArgument,
     output: OutputFileOption,
@@ -60,7 +71,10 @@ def fetch_version(
                 output, name, timeout=timeout, on_progress=on_progress
             )
     else:
-        with Client(site_directory) as client, show_transfer("Fetching") as on_progress:
+        with (
+            open_client(site_directory, timeout) as client,
+            show_transfer("Fetching") as on_progress,
+        ):
             version = client.wait_for_version(
                 -1 if after is None else after,
                 site_blocks_only=site_blocks_only,
@@ -112,7 +126,7 @@ def submit_update(
         preview = dry_run.preview_update(**arguments)
         print_result(preview, str(preview), as_json)
         return
-    with Client(site_directory) as client, show_transfer("Submitting") as on_progress:
+    with open_client(site_directory, timeout) as client, show_transfer("Submitting") as on_progress:
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
         arguments |= _select_blocks(
             client.get_schema(timeout), version, trained_file, example_counts

@@ -271,7 +271,7 @@ class Client(VersionReader):
             except UpdateRefusedError as error:
                 if not (
                     error.reason is RefusalReason.INVALID_ENVELOPE
-                    and await self._site.has_outdated_scales(update.entry.declaration)
+                    and await self._site.is_masking_outdated(update.entry.declaration)
                 ):
                     raise
                 update = await start_update(may_mask_again=False)

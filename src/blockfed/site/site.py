@@ -33,6 +33,7 @@ from blockfed.site.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
+from blockfed.site.masked_update_ids import is_update_id_assigned
 from blockfed.site.masking import fetch_masking_parameters, select_capacity
 from blockfed.site.missing_base import create_base_error
 from blockfed.site.outbox import Outbox, OutboxEntry, derive_fallback_id
@@ -284,8 +285,11 @@ class Site:
         await asyncio.shield(storing)
         return update
 
-    async def has_outdated_scales(self, declaration: Declaration) -> bool:
-        """Return whether the mask service's roster has changed the scales of a masked update."""
+    async def is_masking_outdated(self, declaration: Declaration) -> bool:
+        """Return whether a fallback has replaced a masked update, or its scales have changed."""
+        fallback_id = derive_fallback_id(declaration.update_id)
+        if await asyncio.to_thread(is_update_id_assigned, self._directory, fallback_id):
+            return True
         profile, envelope = await self.get_profile(), declaration.envelope
         masking = await fetch_masking_parameters(self._directory, self._leader, profile)
         if masking is None or envelope is None:
