@@ -7,6 +7,7 @@ import signal
 
 import pytest
 import torch
+from safetensors.torch import load_file
 
 from blockfed import BlockfedError, Client
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT
@@ -113,6 +114,56 @@ def test_sigterm_submits_the_progress_and_restores_the_handler(federation, loade
 
     assert federation.fetch_values("common", 3) == [1, 1, 0]
     assert signal.getsignal(signal.SIGTERM) == handler
+
+
+class TerminatedValidationModule(StepModule):
+    def validation_step(self, batch, batch_index):
+        if not self.trainer.sanity_checking:
+            signal.raise_signal(signal.SIGTERM)
+
+
+class SwappingModule(TerminatedValidationModule):
+    def on_validation_start(self):
+        for parameter in self.parameters():
+            parameter.data /= 2
+
+
+class PruningModule(StepModule):
+    """SIGTERM follows a validation with a permanent edit."""
+
+    def validation_step(self, batch, batch_index):
+        pass
+
+    def on_validation_start(self):
+        for parameter in self.parameters():
+            parameter.data[0] = 0
+
+    def on_validation_end(self):
+        if not self.trainer.sanity_checking:
+            signal.raise_signal(signal.SIGTERM)
+
+
+@pytest.mark.parametrize(
+    ("module_class", "average_index", "expected_values"),
+    [
+        (TerminatedValidationModule, 0, [1, 1, 1, 0]),
+        (TerminatedValidationModule, 1, [1, 1, 1, 0]),
+        (SwappingModule, None, [1, 1, 1, 0]),
+        (PruningModule, None, [0, 1, 1, 0]),
+    ],
+)
+def test_sigterm_undoes_only_the_edit_of_an_unfinished_validation(
+    federation, loader, module_class, average_index, expected_values
+):
+    trainer = build_trainer(site_directory := federation.enroll_site())
+    if average_index is not None:
+        trainer.callbacks.insert(average_index, lightning.pytorch.callbacks.WeightAveraging())
+    with pytest.raises(SystemExit):
+        trainer.fit(module_class(), loader, loader)
+    federation.commit_updates()
+
+    private_values = load_file(site_directory / "private.safetensors")["local"][:4].tolist()
+    assert federation.fetch_values("common", 4) == private_values == expected_values
 
 
 class ImageListModule(StepModule):

@@ -15,9 +15,11 @@ from torch import Tensor
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
+from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.sampled_batches import observe_sampled_batches, pop_sampled_size
 from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
+from blockfed.torch.validation_backup import ValidationBackup
 from blockfed.torch.weight_copies import link_average, reset_untrained_averages
 
 NESTED_RUN_MESSAGE = (
@@ -37,6 +39,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
 
     _step_count = 0
     _has_warned = False
+    _backup: ValidationBackup | None = None  # during a validation
 
     def __init__(
         self,
@@ -86,6 +89,19 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         reset_untrained_averages(pl_module)  # before a callback copies them into the module
 
+    def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        if self.site is None or not self.site._ranks.is_owner or is_sharded_module(pl_module):
+            return
+        has_average = any(hasattr(callback, "_swap_models") for callback in trainer.callbacks)
+        if has_average or any(map(_has_validation_hook, (pl_module, *trainer.callbacks))):
+            try:
+                self._backup = ValidationBackup(self.site._model, self._site_directory, has_average)
+            except OSError as error:
+                logger.warning("the weights were not copied before the validation: %s", error)
+
+    def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._backup = None
+
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self.record_metrics(trainer.callback_metrics)
         self.end_training()
@@ -93,7 +109,13 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     def on_exception(
         self, trainer: Trainer, pl_module: LightningModule, exception: BaseException
     ) -> None:
-        if not self._is_in_site_call:  # else a nested run failed, and on_version has not returned
+        if self._is_in_site_call:  # a nested run failed, and on_version has not returned
+            return
+        backup, self._backup = self._backup, None
+        try:
+            if backup:
+                backup.restore_tensors()
+        finally:
             self.end_training(exception)
 
     def _count_sampled_rows(self, trainer: Trainer, batch_index: int) -> int:
@@ -132,6 +154,13 @@ def _find_iterator(trainer: Trainer) -> object:
         (iterator,) = loop._combined_loader._iterator.iterators
         return iterator
     return None
+
+
+def _has_validation_hook(owner: Callback | LightningModule) -> bool:
+    """Return whether `owner` runs the program's code at the start of a validation."""
+    hooks = (owner.on_validation_start, owner.on_validation_epoch_start)
+    modules = (str(getattr(hook, "__module__", "")) for hook in hooks)
+    return any(not name.startswith(("lightning.", __name__)) for name in modules)
 
 
 def _get_batch_size(size: int, batch: Any) -> int:
