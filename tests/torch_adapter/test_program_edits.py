@@ -49,7 +49,9 @@ def take_steps(parameter, step_count, optimizer=None):
     """Each step adds `STEP_SIZE` to the mean."""
     optimizer = optimizer or torch.optim.SGD([parameter], lr=STEP_SIZE)
     for _ in range(step_count):
-        parameter.grad = -torch.linspace(0.5, 1.5, parameter.numel()).view_as(parameter)
+        parameter.grad = (
+            -torch.linspace(0.5, 1.5, parameter.numel()).view_as(parameter).to(parameter)
+        )
         optimizer.step()
 
 
@@ -110,10 +112,7 @@ def test_sigterm_keeps_steps_of_master_weights_beside_an_older_copy(tmp_path):
         assert federation.commit_steps()["weight"].mean() == pytest.approx(22, abs=0.05)
 
 
-UNSAMPLED_EDIT = pytest.mark.xfail(strict=True, reason="the merge changes no sampled element")
-
-
-@pytest.mark.parametrize("is_permanent", [True, pytest.param(False, marks=UNSAMPLED_EDIT)])
+@pytest.mark.parametrize("is_permanent", [True, False])
 def test_sigterm_counts_an_adapter_of_a_fused_projection_once(tmp_path, is_permanent):
     model = create_adapter_model(is_adapter_zero=True, base_row_count=48, adapter_row_count=32)
     with EditFederation(tmp_path, model) as federation:
@@ -129,6 +128,44 @@ def test_sigterm_counts_an_adapter_of_a_fused_projection_once(tmp_path, is_perma
 
         total = sum(steps.sum() for steps in federation.commit_steps().values())
     assert total / model.adapter.numel() == pytest.approx(4, abs=0.05)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_sigterm_in_a_second_validation_resets_the_merge(tmp_path, dtype):
+    model = create_adapter_model()
+    model.adapter.data /= 20
+    with (
+        EditFederation(tmp_path, model) as federation,
+        contextlib.suppress(SystemExit),
+        enter_round(model.to(dtype), federation.site_directory),
+    ):
+        base = model.base.clone()
+        merge_adapter(model, is_permanent=False)
+        model.base.data -= model.adapter.data  # leaves rounding errors
+        take_steps(model.adapter, 1)
+        merge_adapter(model, is_permanent=False)
+        terminate_and_wait()
+
+    assert torch.equal(model.base, base)
+
+
+@pytest.mark.parametrize("has_later_step", [False, True])
+def test_sigterm_keeps_a_permanent_merge_of_some_rows(tmp_path, has_later_step):
+    model = create_adapter_model(is_adapter_zero=True, base_row_count=48, adapter_row_count=48)
+    with (
+        EditFederation(tmp_path, model) as federation,
+        contextlib.suppress(SystemExit),
+        enter_round(model, federation.site_directory),
+    ):
+        model.adapter.grad = torch.ones(48, 16) * (torch.arange(48) < 16)[:, None]  # the queries
+        (optimizer := torch.optim.SGD([model.adapter], lr=STEP_SIZE)).step()
+        merge_adapter(model)
+        base = model.base.clone()
+        if has_later_step:
+            optimizer.step()
+        terminate_and_wait()
+
+    assert torch.equal(model.base, base)
 
 
 def test_sigterm_keeps_the_pruning_of_a_vector(tmp_path):
