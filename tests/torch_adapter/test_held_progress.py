@@ -413,7 +413,6 @@ def test_progress_outlasts_an_edit_without_a_step(federation, has_sigterm, value
     assert model.rare[:4].tolist() == [2, 1, 2, value]
 
 
-@pytest.mark.xfail(strict=True, reason="by value, it is an adapter that was merged and reset")
 def test_progress_returns_after_a_reload_of_part_of_a_block(cluster, enroll_site):
     model, counts = MultimodalModel(), {"report": 16, "xray": 16}
     layer = model.encoders["xray"][0]

@@ -223,6 +223,74 @@ def test_held_adapter_returns_after_a_reload_beside_its_frozen_base(tmp_path):
     assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.05)
 
 
+def create_layers_model():
+    model = create_model(encoder=(16, 16), head=(16, 16), bias=(16,))
+    model.bias.data.zero_()
+    return model
+
+
+def run_two_rounds(tmp_path, model, train_round):
+    """Return the site's steps by tensor. The first round is held."""
+    with EditFederation(tmp_path, model, 2) as federation:
+        for is_held in (True, False):
+            with enter_round(model, federation.site_directory) as training_round:
+                train_round(is_held)
+                training_round.submit(COUNTS)
+            if not is_held:
+                federation.submit_peer_update()
+            steps = federation.commit_steps()
+    return {name: round(2 * float(values.mean()), 1) for name, values in steps.items()}
+
+
+def take_module_steps(model, optimizers, step_count):
+    for _ in range(step_count):
+        for parameter in model.parameters():
+            parameter.grad = -torch.ones_like(parameter)
+        for optimizer in optimizers:
+            optimizer.step()
+
+
+@pytest.mark.parametrize(("optimizer_count", "later_step_count"), [(1, 4), (3, 4), (1, 0)])
+def test_reloaded_head_keeps_its_held_progress(tmp_path, caplog, optimizer_count, later_step_count):
+    def train_round(is_held):
+        state = {name: model[name].detach().clone() for name in ("head", "bias")}
+        take_module_steps(model, optimizers, 4)
+        if not is_held:
+            for name, values in state.items():
+                model[name].data.copy_(values)
+            take_module_steps(model, optimizers, later_step_count)
+
+    parameters = list((model := create_layers_model()).parameters())
+    groups = [parameters[index::optimizer_count] for index in range(optimizer_count)]
+    optimizers = [torch.optim.SGD(group, lr=STEP_SIZE) for group in groups]
+
+    steps = run_two_rounds(tmp_path, model, train_round)
+
+    head_steps = 4 + later_step_count
+    assert steps == {"encoder": 4 + head_steps, "head": head_steps, "bias": head_steps}
+    assert "not added again" not in caplog.text
+
+
+@pytest.mark.parametrize("is_adapter_zero", [False, True])
+def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero):
+    """After the merge, the adapter returns to the version twice."""
+
+    def train_round(is_held):
+        start = model.adapter.detach().clone()
+        take_module_steps(model, optimizers, 4)
+        if not is_held:
+            model.base.data += model.adapter.data - start
+            for _ in range(2):
+                model.adapter.data.copy_(start)
+                take_module_steps(model, optimizers, 1)
+
+    model = create_adapter_model(is_adapter_zero).requires_grad_()
+    optimizers = [torch.optim.SGD(model.parameters(), lr=STEP_SIZE)]
+
+    assert run_two_rounds(tmp_path, model, train_round) == {"base": 10 + 8, "adapter": 1}
+    assert "not added again" in caplog.text
+
+
 def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
     model = create_model(encoder=(16, 16), head=(16, 16))
     model.encoder.data[0, 0] = 1  # its pruning is a change away from the progress

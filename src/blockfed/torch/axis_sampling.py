@@ -3,8 +3,9 @@
 An adapter of a fused projection changes only such a range.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -71,10 +72,10 @@ class AxisSampler:
     def select_names(self, mask: Tensor) -> list[str]:
         return [self.names[index] for index in mask.nonzero()[:, 0].tolist()]
 
-    def build_mask(self, names: Collection[str]) -> Tensor:
-        """Return which elements of a sample belong to `names`."""
-        is_selected = torch.tensor([name in names for name in self.names], device="cpu")
-        return is_selected.repeat_interleave(torch.tensor(self._lengths, device="cpu"))
+    def reduce_mask(self, mask: Tensor) -> Tensor:
+        """Return, by tensor, whether any of its elements is set in a sample's `mask`."""
+        offsets = np.cumsum([0, *self._lengths[:-1]])
+        return torch.from_numpy(np.logical_or.reduceat(mask.numpy(), offsets))
 
 
 def _build_indexes(shape: torch.Size) -> list[_Index]:

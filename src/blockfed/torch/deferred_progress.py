@@ -25,6 +25,8 @@ from blockfed.torch.distance_estimate import DistanceCorrection
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
+from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.reload_log import ReloadLog
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import add_change, select_tensors
@@ -124,7 +126,11 @@ class DeferredProgress:
         self._probes: dict[str, _Probe] = {}  # by block
         self._schedule: RestoreSchedule | None = None
         self.is_ignoring_steps = False
+        self._reloads: ReloadLog | None = None
+        self._loaded_paths = dict(self._paths)
         if self._values:
+            self._reloads = ReloadLog(binding.model)  # first, because the schedule reads it
+            observe_steps(self)
             self._schedule = RestoreSchedule(tracker, self.restore_before_step, self._has_reset)
 
     @property
@@ -137,7 +143,7 @@ class DeferredProgress:
 
     def discard_progress(self) -> None:
         self._values, self._base, self._probes, self._schedule = {}, {}, {}, None
-        self._version_arrays = {}
+        self._version_arrays, self._reloads = {}, None
 
     def close(self) -> None:
         """Free the round's base."""
@@ -154,6 +160,7 @@ class DeferredProgress:
         self.claim_progress()
         live, due_names = self._find_live_tensors(), []
         results: dict[str, Tensor] = {}
+        self._mark_reloaded_names(live)
         names = [
             name for name in live if self._paths[name] in paths or not live[name].requires_grad
         ]
@@ -176,6 +183,9 @@ class DeferredProgress:
         self.claim_progress()
         live, due_names = self._find_live_tensors(), []
         results: dict[str, Tensor] = {}
+        if self._reloads:
+            self._reloads.record_edits()
+        self._mark_reloaded_names(live)
         names = [name for name in live if blocks is None or self._blocks[name] in blocks]
         for block, new_names in self._group_due_names(names, live).items():
             changed_names = [name for name in new_names if self._has_changed(name, live[name])]
@@ -191,7 +201,15 @@ class DeferredProgress:
                     continue
                 self._values = {k: v for k, v in self._values.items() if k not in changed_names}
             due_names += [name for name in new_names if name not in changed_names]
-        return self._write_tensors(results | self._add_progress(due_names, live), live)
+        paths = self._write_tensors(results | self._add_progress(due_names, live), live)
+        self._log_resets(names)
+        return paths
+
+    def record_step(self, optimizer: Optimizer) -> None:
+        if self._list_reset_names():
+            ids, live = set(map(id, list_parameters(optimizer))), self._find_live_tensors()
+            tensors = {name: get_trained_tensor(tensor) for name, tensor in live.items()}
+            self._log_resets([k for k, x in tensors.items() if id(x) in ids or not x.requires_grad])
 
     def record_restore(self) -> None:
         """Call it again once the written tensors have reached the shards."""
@@ -221,6 +239,38 @@ class DeferredProgress:
         return {
             name: tensors.get(self._paths[name], binding.tensors[name]) for name in self._values
         }
+
+    def _list_reset_names(self) -> list[str]:
+        """Return those whose samples have returned to the round's start since their restore."""
+        paths = self._reloads.reset_paths if self._reloads else ()
+        return [name for name in self._values if self._loaded_paths[name] in paths] if paths else []
+
+    def _mark_reloaded_names(self, live: Mapping[str, Tensor]) -> None:
+        """Make the reloaded part of a block due again, if no parameter can have its progress.
+
+        Constant tensors alone may be an adapter whose base is outside the module.
+        """
+        if not self._reloads or self._reloads.has_other_edits:
+            return
+        names = [x for x in self._list_reset_names() if self._is_reset(x, live[x])]
+        if any((live[name] != live[name].flatten()[0]).any() for name in names):
+            blocks = {self._blocks[name] for name in names}
+            if not any(self._has_changed_base(block, names) for block in blocks):
+                self._restored_names.difference_update(names)
+
+    def _log_resets(self, names: Collection[str]) -> None:
+        """Call it once `names` have had their chance of a restore."""
+        if not self._reloads:
+            return
+        if reset_names := self._restored_names.intersection(self._list_reset_names(), names):
+            logger.warning(
+                "the program reset %s to the round's start, and their uncounted training is not "
+                "added again, because another parameter may have received it, or because several "
+                "ranks had already taken %d steps",
+                format_names(reset_names),
+                CHECKED_STEP_COUNT,
+            )
+        self._reloads.reset_paths.difference_update(self._loaded_paths[name] for name in names)
 
     def _group_due_names(
         self, names: Collection[str], live: Mapping[str, Tensor]
@@ -286,7 +336,7 @@ class DeferredProgress:
 
     def _has_reset(self) -> bool:
         """Reads one element of each block, so it can run before every step."""
-        return any(
+        return bool(self._list_reset_names()) or any(
             float(tensor.detach()[index]) == value for tensor, index, value in self._probes.values()
         )
 
@@ -350,7 +400,11 @@ class DeferredProgress:
                 self._add_probe(name, live[name], results[name])
             if not torch.equal(live[name], self._base[name].to(live[name])):
                 self._edit_digests[name] = _compute_digest(live[name])
+        assert self._reloads is not None
+        self._reloads.record_start()
         copy_tensors(results, live, self._session.binding.model)
+        self._reloads.record_write()
+        self._reloads.reset_paths.difference_update(self._loaded_paths[name] for name in names)
         self._session.revert_check.record_progress({self._blocks[name] for name in names})
         return {self._paths[name] for name in names}
 
