@@ -12,7 +12,8 @@ from safetensors.torch import load_file
 
 from blockfed.torch import join_continuously, join_federation
 from blockfed.torch.callback import ContinuousCallback
-from blockfed.torch.termination import EXIT_STATUS
+from blockfed.torch.session import SiteSession
+from blockfed.torch.termination import EXIT_STATUS, termination
 from tests.torch_adapter.step_model import (
     COUNTS,
     TIMEOUT,
@@ -118,6 +119,29 @@ def test_next_job_continues_a_terminated_round(federation, start_process, has_ch
 
     assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
     assert update.step_count == 3
+
+
+def terminate_slow_break(site_directory):
+    """SIGTERM arrives in the save that follows `break`, and its timeout expires there."""
+    save_state = SiteSession.save_after_interruption
+
+    def save_slowly(session):
+        signal.raise_signal(signal.SIGTERM)
+        termination._timer.join()
+        save_state(session)
+
+    SiteSession.save_after_interruption = save_slowly
+    for training_round in join_federation(model := StepModel(), site_directory):
+        train_step(model, 0)
+        training_round.submit(COUNTS)
+        break
+
+
+def test_sigterm_during_break_ends_the_process(federation, start_process):
+    process = start_process(terminate_slow_break, site_directory := federation.enroll_site())
+
+    assert wait_for_exit_code(process) == -signal.SIGTERM
+    assert (site_directory / "progress.safetensors").exists()
 
 
 def terminate_evaluation(site_directory, version_number):

@@ -66,6 +66,10 @@ class Termination:
         self._wait_seconds = RANK_STEP_WAIT_SECONDS if has_ranks else STEP_WAIT_SECONDS
         try:
             yield
+        except SystemExit as error:
+            # After `break`, Python ignores an exception from the loop's generator.
+            self._has_raised &= not _is_closing_generator(error)
+            raise
         finally:
             with contextlib.suppress(ValueError):  # after a fork
                 self._exit_callbacks.remove(end_loop)
@@ -172,6 +176,10 @@ def defer_interrupt() -> Iterator[Callable[[], bool]]:
         signal.signal(signal.SIGINT, signal.default_int_handler)
         if numbers:
             raise KeyboardInterrupt
+
+
+def _is_closing_generator(error: BaseException) -> bool:
+    return isinstance(error.__context__, GeneratorExit)
 
 
 def _is_main_thread() -> bool:
