@@ -311,10 +311,8 @@ def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
     assert means == pytest.approx([4, 8], abs=0.05)
 
 
-@pytest.mark.xfail(
-    raises=StaleWeightsError, strict=True, reason="the module's initial values were zero too"
-)
-def test_zeroed_adapter_is_not_stale(tmp_path):
+@pytest.mark.parametrize("later_step_count", [0, 2])
+def test_zeroed_adapter_is_not_stale(tmp_path, later_step_count):
     model = create_adapter_model(is_adapter_zero=True)
     with (
         EditFederation(tmp_path, create_adapter_model()) as federation,
@@ -322,6 +320,27 @@ def test_zeroed_adapter_is_not_stale(tmp_path):
     ):
         take_steps(model.adapter, 6)
         merge_adapter(model)
-        take_steps(model.adapter, 2)
+        take_steps(model.adapter, later_step_count)
 
         assert training_round.submit(COUNTS | {"trunk": 100})
+
+
+@pytest.mark.parametrize("other_edit", ["none", "teacher", "checkpoint"])
+def test_zeroed_adapter_is_stale_without_a_merge(tmp_path, other_edit):
+    model = create_adapter_model(is_adapter_zero=True)
+    initial_base = model.base.data.normal_().clone()
+    with (
+        EditFederation(tmp_path, create_adapter_model()) as federation,
+        enter_round(model, federation.site_directory) as training_round,
+    ):
+        for index in range(8):
+            take_steps(model.adapter, 1)
+            if other_edit == "teacher":
+                model.base.data.lerp_(model.adapter.data, 0.01)
+            if index == 5:
+                model.adapter.data.zero_()
+            if index == 5 and other_edit == "checkpoint":
+                model.base.data.copy_(initial_base)
+
+        with pytest.raises(StaleWeightsError):
+            training_round.submit(COUNTS | {"trunk": 100})

@@ -165,16 +165,17 @@ class RevertCheck:
 
     def verify(self, binding: ModelBinding) -> None:
         """Raise `StaleWeightsError` unless the module has kept the last load."""
-        reasons, constrained_names = {}, set()
+        reasons, constrained_names, has_merge = {}, set(), False
         if self._tensor_check:
             self._tensor_check.sampler.select_tensors(binding.tensors)
             self._tensor_check.finish_samples()
             constrained_names = self._tensor_check.find_constrained_tensors()
+            has_merge = self._tensor_check.has_merged_adapter()
         for block, sampler in self._samplers.items():
             sampler.record_final_values(binding.tensors)
             if constrained_names and set() < sampler.find_edited_tensors() <= constrained_names:
                 continue
-            if share := sampler.trajectory.compute_reverted_share():
+            if share := sampler.trajectory.compute_reverted_share(ignores_zeroing=has_merge):
                 reasons[block] = f"jumped {share:.0%} of the way back to its values before a load"
             elif sampler.trajectory.is_pulled_back:
                 reasons[block] = "moved toward its values before a load between optimizer steps"

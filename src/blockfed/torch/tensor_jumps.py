@@ -129,6 +129,8 @@ class TensorJumpCheck:
         self._step_start = self._step_end = loaded  # of the last step
         self._is_stepped = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
         self._edit_counts, self._last_edits = torch.zeros(len(loaded), dtype=torch.int64), loaded
+        # By tensor, between steps: edited while another was zeroed, and edited at another time.
+        self._is_merge_edit, self._is_other_edit = torch.zeros(2, len(loaded), dtype=torch.bool)
         self._is_write_expected, self._are_steps_observed = False, True
         self._pending: list[tuple[Tensor, bool, bool]] = []
         self._jumps: dict[int, _Jump] = {}  # the last one of each tensor
@@ -154,13 +156,18 @@ class TensorJumpCheck:
             self._read_pending_samples()
 
     def finish_samples(self) -> None:
-        """Call it before the next two methods."""
+        """Call it before the next three methods."""
         self.take_sample(follows_step=False)
         self._read_pending_samples()
 
     def find_constrained_tensors(self) -> set[str]:
         """Return the tensors that only a normalization or a centering changed between steps."""
         return set(itertools.compress(self.sampler.names, self._constraints.is_constrained))
+
+    def has_merged_adapter(self) -> bool:
+        """Return whether a frozen tensor has changed, and only when another one was zeroed."""
+        is_base = self._is_merge_edit & ~self._is_other_edit
+        return any(not x.requires_grad for x in itertools.compress(self.sampler.tensors, is_base))
 
     def find_reverted_tensors(self) -> list[str]:
         is_constrained = self._constraints.is_constrained
@@ -195,10 +202,18 @@ class TensorJumpCheck:
             elif not is_expected:
                 self._find_jumps(previous, self._current)
                 self._count_edits(previous, self._current)
+                self._record_merge(previous, self._current)
                 self._constraints.record_edit(previous, self._current)
             self._minimum.clamp_max_(self._current)
             self._maximum.clamp_min_(self._current)
         self._pending = []
+
+    def _record_merge(self, previous: Tensor, sample: Tensor) -> None:
+        is_edited, is_zero = (sample != previous).any(1), ~sample.any(1)
+        if (is_edited & is_zero).any():
+            self._is_merge_edit |= is_edited & ~is_zero
+        else:
+            self._is_other_edit |= is_edited
 
     def _count_edits(self, previous: Tensor, sample: Tensor) -> None:
         """A checkpoint that is restored repeatedly counts once.

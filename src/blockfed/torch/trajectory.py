@@ -51,6 +51,7 @@ class _Jump(NamedTuple):
     distance_ratio: float
     change_index: int
     excess_share: float = 0  # see `_find_stale_averages`
+    is_zeroing: bool = False
 
     def is_continued(self, previous: Tensor, sample: Tensor, interval: Interval) -> bool:
         """Return whether a following change has a similar norm or rate, as training steps do."""
@@ -147,20 +148,22 @@ class Trajectory:
             self._range[1].clamp_min_(sample)
         elif not jumps:  # `_last_step` keeps the old range
             self._range = sample.minimum(self._range[0]), sample.maximum(self._range[1])
-        self._jumps += jumps
+        self._jumps += [jump._replace(is_zeroing=not sample.any()) for jump in jumps]
         self._last_norms.append(norm)
         self._last_interval = interval
         if interval is Interval.GRADIENT_STEP:
             self._last_step = sample, self._range, self._change_count
 
-    def compute_reverted_share(self) -> float:
+    def compute_reverted_share(self, ignores_zeroing: bool = False) -> float:
         """Return the share of the way to an earlier state that a jump has left undone, or 0."""
-        shares = [jump.excess_share for jump in self._jumps]
-        if self._last_step:  # an average with a short lag replaces the last step without a jump
+        jumps = [jump for jump in self._jumps if not (ignores_zeroing and jump.is_zeroing)]
+        shares = [jump.excess_share for jump in jumps]
+        # An average with a short lag replaces the last step without a jump.
+        if self._last_step and (self._current.any() or not ignores_zeroing):
             step_end, value_range, _ = self._last_step
             if (excess := _compute_excess(self._current, value_range)).any():
                 shares += [x.excess_share for x in self._find_stale_averages(step_end, 0, excess)]
-        for jump in self._jumps:
+        for jump in jumps:
             share = self._project(self._current, jump.state)
             if share >= MIN_REVERTED_SHARE and not jump.excess_share:
                 shares.append(share)
