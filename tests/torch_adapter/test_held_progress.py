@@ -102,11 +102,6 @@ def train_with_two_optimizers(model, index):
     torch.optim.SGD([model.rare], lr=1).step()
 
 
-TOGGLED_PARAMETER = pytest.mark.xfail(
-    raises=RuntimeError, strict=True, reason="it gets its progress like a frozen parameter"
-)
-
-
 def train_with_toggled_parameter(model, index):
     optimizer = torch.optim.SGD([model.rare], lr=1)
     model.zero_grad()
@@ -162,7 +157,7 @@ def train_teacher(model, index):
         train_teacher,
         train_pruned_module,
         train_after_untracked_reload,
-        pytest.param(train_with_toggled_parameter, marks=TOGGLED_PARAMETER),
+        train_with_toggled_parameter,
     ],
     ids=[
         "masters",

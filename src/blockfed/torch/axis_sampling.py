@@ -14,7 +14,7 @@ from blockfed.torch.host_copy import get_trained_tensor
 
 MAX_AXIS_ELEMENT_COUNT = 256  # evenly spaced; of 12,288 rows, two or more in each head of 128
 
-_Index = tuple[int | slice, ...]
+_Index = tuple[int | slice | None, ...]
 
 
 class AxisSampler:
@@ -80,8 +80,9 @@ class AxisSampler:
 
 def _build_indexes(shape: torch.Size) -> list[_Index]:
     if not shape:
-        return [(None,)]  # type: ignore[list-item]
-    center, indexes = [size // 2 for size in shape], []
+        return [(None,)]
+    center = [size // 2 for size in shape]
+    indexes: list[_Index] = []
     for axis, size in enumerate(shape):
         if size > 1 or not axis:
             stride = -(-size // MAX_AXIS_ELEMENT_COUNT) | 1  # odd, for interleaved rows

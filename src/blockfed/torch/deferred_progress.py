@@ -128,6 +128,8 @@ class DeferredProgress:
         self.is_ignoring_steps = False
         self._reloads: ReloadLog | None = None
         self._loaded_paths = dict(self._paths)
+        self._use_counts = {name: _get_use_count(parameters[name]) for name in self._values}
+        self._stepped_paths: set[frozenset[str]] = set()  # of each optimizer
         if self._values:
             self._reloads = ReloadLog(binding.model)  # first, because the schedule reads it
             observe_steps(self)
@@ -161,9 +163,8 @@ class DeferredProgress:
         live, due_names = self._find_live_tensors(), []
         results: dict[str, Tensor] = {}
         self._mark_reloaded_names(live)
-        names = [
-            name for name in live if self._paths[name] in paths or not live[name].requires_grad
-        ]
+        frozen_names = self._list_frozen_names(live, frozenset(paths))
+        names = [name for name in live if self._paths[name] in paths or name in frozen_names]
         for new_names in self._group_due_names(names, live).values():
             if self._has_repeated_progress(new_names, live):
                 self._restored_names.update(new_names)
@@ -238,6 +239,20 @@ class DeferredProgress:
                 self._paths[name] = paths.get(id(binding.tensors[name]), path)
         return {
             name: tensors.get(self._paths[name], binding.tensors[name]) for name in self._values
+        }
+
+    def _list_frozen_names(self, live: Mapping[str, Tensor], paths: frozenset[str]) -> set[str]:
+        """At an optimizer's first step, omit those that a pending backward pass may still need.
+
+        An autograd graph holds references to them, so their use count has grown since the load.
+        """
+        is_first_step = paths not in self._stepped_paths
+        self._stepped_paths.add(paths)
+        return {
+            name
+            for name, tensor in live.items()
+            if not tensor.requires_grad
+            if not (is_first_step and _get_use_count(tensor) > self._use_counts[name])
         }
 
     def _list_reset_names(self) -> list[str]:
@@ -422,6 +437,10 @@ def _measure_distance(
     """`values` are rounded as a load would round them."""
     pairs = ((live[name].detach().cpu(), values[name].to(live[name].dtype)) for name in names)
     return sum(float((first.float() - second.float()).square().sum()) for first, second in pairs)
+
+
+def _get_use_count(tensor: Tensor) -> int:
+    return int(tensor._use_count())  # type: ignore[attr-defined]
 
 
 def _compute_digest(tensor: Tensor) -> bytes:
