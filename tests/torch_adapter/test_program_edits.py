@@ -85,7 +85,8 @@ class EditFederation(contextlib.ExitStack):
         version = self._peer.fetch_version(timeout=TIMEOUT)
         for values in version.tensors.values():
             values[-1] += 1e-6
-        counts = {block.name: 100 for block in self._peer.get_schema(TIMEOUT).blocks}
+        blocks = self._peer.get_schema(TIMEOUT).blocks
+        counts = {block.name: 100 for block in blocks if not block.private}
         self._peer.submit_update(version, version.tensors, counts, timeout=TIMEOUT)
 
     def commit_steps(self):
@@ -93,7 +94,7 @@ class EditFederation(contextlib.ExitStack):
         number = self.cluster.close_round(TIMEOUT)
         tensors = self._peer.fetch_version(number, timeout=TIMEOUT).tensors
         return {
-            k: (torch.tensor(tensors[k]) - x) / STEP_SIZE for k, x in self._initial_state.items()
+            k: (torch.tensor(x) - self._initial_state[k]) / STEP_SIZE for k, x in tensors.items()
         }
 
 
@@ -289,6 +290,28 @@ def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero
 
     assert run_two_rounds(tmp_path, model, train_round) == {"base": 10 + 8, "adapter": 1}
     assert "not added again" in caplog.text
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("blocks", [ONE_BLOCK, TWO_BLOCKS], ids=["one-block", "two-blocks"])
+def test_held_adapter_returns_after_a_validation_and_a_reload(tmp_path, blocks, dtype):
+    model = create_adapter_model()
+    model.adapter.data /= 20
+    with EditFederation(tmp_path, model, 2, blocks) as federation:
+        for is_held in (True, False):
+            with enter_round(model.to(dtype), federation.site_directory) as training_round:
+                merge_adapter(model, is_permanent=False)
+                model.base.data -= model.adapter.data  # leaves rounding errors
+                state = copy.deepcopy(model.state_dict())
+                take_steps(model.adapter, 3)
+                model.load_state_dict(state)
+                take_steps(model.adapter, 4)
+                training_round.submit(COUNTS)
+            if not is_held:
+                federation.submit_peer_update()
+            steps = federation.commit_steps()
+
+    assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.1)
 
 
 def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):

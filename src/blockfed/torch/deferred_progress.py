@@ -19,6 +19,7 @@ from torch.optim.optimizer import Optimizer
 
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
+from blockfed.site.rounding import is_accumulated_rounding
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import Arrays
 from blockfed.torch.distance_estimate import DistanceCorrection
@@ -26,6 +27,7 @@ from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
 from blockfed.torch.host_copy import get_trained_tensor
+from blockfed.torch.mode_switch import remove_mode_switch
 from blockfed.torch.reload_log import ReloadLog
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession
@@ -36,6 +38,7 @@ from blockfed.torch.weight_copies import copy_tensors
 
 CHECKED_STEP_COUNT = 2  # of each optimizer; a trial step may be undone by an untracked write
 MAX_REPLACED_RATIO = 2  # of the norm of the program's change to that of the progress
+MAX_ROUNDED_SHARE = 1 / 3  # of a 16-bit tensor's elements; a merge changes most of them
 UNOBSERVED_TRAINING = "training that blockfed could not observe has replaced it"
 
 logger = logging.getLogger(__name__)
@@ -166,9 +169,10 @@ class DeferredProgress:
         frozen_names = self._list_frozen_names(live, frozenset(paths))
         names = [name for name in live if self._paths[name] in paths or name in frozen_names]
         for new_names in self._group_due_names(names, live).values():
-            if self._has_repeated_progress(new_names, live):
+            edited = {name: remove_mode_switch(live[name], self._base[name]) for name in new_names}
+            if self._has_repeated_progress(new_names, edited):
                 self._restored_names.update(new_names)
-                results |= self._merge_repeated_progress(new_names, live)
+                results |= self._merge_repeated_progress(new_names, live, edited)
             else:
                 due_names += new_names
         return self._write_tensors(results | self._add_progress(due_names, live), live)
@@ -189,12 +193,16 @@ class DeferredProgress:
         self._mark_reloaded_names(live)
         names = [name for name in live if blocks is None or self._blocks[name] in blocks]
         for block, new_names in self._group_due_names(names, live).items():
-            changed_names = [name for name in new_names if self._has_changed(name, live[name])]
-            if self._has_repeated_progress(changed_names, live) and (
-                is_interrupted or all(self._has_only_progress(x, live[x]) for x in changed_names)
+            edited = {  # in 16 bits, unobserved steps may be as small as the switch's rounding
+                x: remove_mode_switch(live[x], self._base[x]) if live[x].itemsize > 2 else live[x]
+                for x in new_names
+            }
+            changed_names = [name for name in new_names if self._has_changed(name, edited[name])]
+            if self._has_repeated_progress(changed_names, edited) and (
+                is_interrupted or all(self._has_only_progress(x, edited[x]) for x in changed_names)
             ):
                 self._restored_names.update(changed_names)
-                results |= self._merge_repeated_progress(changed_names, live)
+                results |= self._merge_repeated_progress(changed_names, live, edited)
             elif changed_names:
                 log_drop([block], UNOBSERVED_TRAINING)
                 if not any(self._blocks[name] == block for name in self._restored_names):
@@ -295,11 +303,20 @@ class DeferredProgress:
         for name in names:
             groups.setdefault(self._blocks[name], []).append(name)
         for block, group in groups.items():
-            restored_names = self._restored_names.intersection(group)
-            is_reset = restored_names and all(self._is_reset(x, live[x]) for x in restored_names)
-            if is_reset and not self._has_changed_base(block, group):
+            restored = {name: live[name] for name in group if name in self._restored_names}
+            if self._are_reset(restored) and not self._has_changed_base(block, group):
                 self._restored_names.difference_update(group)
         return {k: [x for x in v if x not in self._restored_names] for k, v in groups.items()}
+
+    def _are_reset(self, live: Mapping[str, Tensor]) -> bool:
+        """Beside a reset tensor, a frozen one may keep the rounding errors of a validation."""
+        has_reset = False
+        for name in sorted(live, key=lambda name: not live[name].requires_grad):
+            if self._is_reset(name, live[name]):
+                has_reset = True
+            elif live[name].requires_grad or not _has_only_drifted(live[name], self._base[name]):
+                return False
+        return has_reset
 
     def _is_reset(self, name: str, live: Tensor) -> bool:
         """Return whether it equals the version, or its edited values from before the restore."""
@@ -321,8 +338,7 @@ class DeferredProgress:
                 continue
             if name in self._values and torch.equal(live, self._values[name].to(live)):
                 continue
-            change = classify_change(self._version_arrays[name], convert_to_array(live))
-            if change.kind > ChangeKind.NONE:
+            if not _has_only_drifted(live, convert_to_tensor(self._version_arrays[name])):
                 return True
         return False
 
@@ -362,23 +378,24 @@ class DeferredProgress:
         self._probes[self._blocks[name]] = _Probe(live, index, float(current[index]))
 
     def _merge_repeated_progress(
-        self, names: Collection[str], live: Mapping[str, Tensor]
+        self, names: Collection[str], live: Mapping[str, Tensor], edited: Mapping[str, Tensor]
     ) -> dict[str, Tensor]:
         """Return the tensors that change. The program's change and the progress overlap.
 
         The progress already has a repeated edit and an older checkpoint, so it replaces them,
         except for pruned elements. A far larger change is unobserved training, and is kept.
+        `edited` is `live` without an optimizer's mode switch, which is kept too.
         """
         values = {name: self._values[name].to(live[name].dtype) for name in names}
-        change, progress = (_measure_distance(names, x, self._base) for x in (live, values))
+        change, progress = (_measure_distance(names, x, self._base) for x in (edited, values))
         is_replaced = change <= MAX_REPLACED_RATIO**2 * progress
         results, conflicting_names = {}, []
         for name, value in values.items():
-            current, base = live[name].detach().cpu(), self._base[name].to(value.dtype)
+            current, base = edited[name].detach().cpu(), self._base[name].to(value.dtype)
             is_conflict = (current != base) & (current != value) & (value != base) & (current != 0)
             result = torch.where((current == base) | (is_conflict & is_replaced), value, current)
             if not torch.equal(result, current):
-                results[name] = result
+                results[name] = add_change(result, live[name], current, 1).cpu()
             if is_conflict.any():
                 conflicting_names.append(name)
         if conflicting_names and is_replaced:
@@ -437,6 +454,20 @@ def _measure_distance(
     """`values` are rounded as a load would round them."""
     pairs = ((live[name].detach().cpu(), values[name].to(live[name].dtype)) for name in names)
     return sum(float((first.float() - second.float()).square().sum()) for first, second in pairs)
+
+
+def _has_only_drifted(live: Tensor, base: Tensor) -> bool:
+    """Return whether a cast, or merging and unmerging an adapter, can have produced `live`."""
+    arrays = convert_to_array(base), convert_to_array(live)
+    if classify_change(*arrays).kind is ChangeKind.NONE:
+        return True
+    if live.itemsize > 2:
+        return is_accumulated_rounding(*arrays)
+    current, loaded = live.detach().cpu().float(), base.to(live.dtype).float()
+    errors, magnitudes = (current - loaded).abs(), loaded.abs()
+    tolerance = torch.finfo(live.dtype).eps * (magnitudes + magnitudes.median())
+    is_rare = int(errors.count_nonzero()) <= MAX_ROUNDED_SHARE * live.numel()
+    return is_rare and bool((errors <= tolerance).all())
 
 
 def _get_use_count(tensor: Tensor) -> int:
