@@ -1,6 +1,7 @@
 """Checks that no step counts twice, and that SIGKILL or a documented rule explains each lost one.
 
-Only the versions, the ledgers, the faults and the sites' actions are evidence. Warnings are not.
+Only the versions, the ledgers, the faults, the sites' actions and their modules' values are
+evidence. Warnings are not.
 """
 
 import json
@@ -22,6 +23,8 @@ from benchmarks.loop_faults.site_jobs import (
 )
 
 MAX_STALENESS = 8
+FAULT_DELAY_SECONDS = 0.5  # from the time of a partition in the log until it is in effect
+NO_STEP = {"limited": ()}  # SIGKILL came before the step's event
 
 
 class Run:
@@ -32,6 +35,7 @@ class Run:
         self.versions = list(map(load_file, paths))
         config = tomllib.loads((directory / "federation.toml").read_text())
         self.max_epochs = config.get("training", {}).get("max_local_epochs", math.inf)
+        self.round_seconds = config["rounds"]["duration_seconds"]
         self.rollbacks = {x["number"] for x in self.faults if x["kind"] == "rollback"}
         self.extensions = {x["number"] for x in self.faults if x["kind"] == "extend"}
         self.shares = {(x["version"], x["block"], x["site"]): x["share"] for x in rows}
@@ -59,6 +63,9 @@ class BlockHistory:
         self.site, self.block = f"site-{index}", f"{modality}_encoder"
         self.steps = {x["step"]: x for x in events if x["type"] == "step"}
         self.updates = [x for x in events if x["type"] == "update"]
+        self.last_sightings = {  # by step, the last step after which the module held it
+            step: event for event in self.steps.values() for step in event["in_module"][modality]
+        }
         self.counted_versions = {}  # by step; set by `count_factors`
 
     def count_factors(self, violations):
@@ -70,7 +77,8 @@ class BlockHistory:
             for step in map(int, np.flatnonzero(delta)):
                 factor = delta[step] / share
                 is_valid = 0 < factor < 1.001 and abs(math.remainder(math.log2(factor), 1)) < 0.01
-                if step in factors or not is_valid:
+                is_limited = step in self.steps and self.block in self.steps[step]["limited"]
+                if step in factors or is_limited or not is_valid:
                     violations.append(f"{self.site} {self.block} {step=} {number=} {factor=}")
                 factors[step] += factor
                 self.counted_versions[step] = number
@@ -83,6 +91,8 @@ class BlockHistory:
         if self.block in event["frozen"]:
             return self.explain_freeze(event)
         offers = [x for x in self.updates if step in x["steps"].get(self.modality, ())]
+        if any(self.has_counted(x) for x in offers):
+            return None
         last = offers[-1] if offers else event  # the step's last known location
         later_updates = [x for x in self.updates if x["time"] > last["time"]]
         if not later_updates:
@@ -90,7 +100,11 @@ class BlockHistory:
             is_held = number and self.is_unchanged(number - 1, number)
             return "held in the last update" if is_held else None
         following = later_updates[0]
-        between = [x for x in self.events if last["time"] < x["time"] < following["time"]]
+        sighting = self.last_sightings.get(step, event)
+        start_time = max(last["time"], sighting["time"])
+        next_steps = (x for x in self.steps.values() if x["time"] > start_time)
+        end_time = next(next_steps, following)["time"]  # the module no longer held it then
+        between = [x for x in self.events if start_time < x["time"] < end_time]
         if any(x["type"] == "SIGKILL" for x in between):
             return "SIGKILL"
         for other in () if offers else between:
@@ -111,26 +125,66 @@ class BlockHistory:
         is_pending = previous and previous[-1]["base"] == last["base"]
         if is_pending and previous[-1]["id"] not in self.run.commits:
             return self.explain_refusal(previous[-1], following, times)
+        if not offers and is_pending and self.has_joined_offer(sighting, previous[-1]):
+            offers = previous[-1:]
         return self.explain_hold(offers[-1], following) if offers else None
 
+    def has_counted(self, update):
+        number = self.run.commits.get(update["id"])
+        return bool(self.run.shares.get((number, self.block, self.site)))
+
+    def has_joined_offer(self, sighting, offer):
+        """Return whether a merge has kept a later step together with the held steps of `offer`."""
+        steps = set(offer["steps"].get(self.modality, ()))
+        is_kept = steps and steps <= set(sighting["in_module"][self.modality])
+        return is_kept and sighting["base"] > offer["base"] and not self.has_counted(offer)
+
     def explain_limit(self, event):
-        """The site's earlier steps must suffice for a limit that was set."""
+        """The uncounted steps that the module holds must reach the limit of that moment."""
+        steps = {
+            step
+            for step in event["in_module"][self.modality]
+            if self.counted_versions.get(step, math.inf) > event["base"]
+            if step < event["step"] and self.block not in self.steps.get(step, NO_STEP)["limited"]
+        }
         earlier = [x for x in self.events if x["time"] < event["time"]]
-        steps = [x for x in earlier if x["type"] == "step" and self.block not in x["limited"]]
+        updates = [x for x in earlier if x["type"] == "update"]
         start = [x for x in earlier if x["type"] == "start"][-1]
-        if step_limit := start.get("step_limit"):
-            recent_steps = [x for x in steps if x["base"] >= event["base"] - MAX_STALENESS - 1]
-            updates = [x for x in earlier if x["type"] == "update"]
-            sent_steps = updates[-1]["steps"].get("report", ()) if updates else ()
-            if sum(x["step"] > max(sent_steps, default=-1) for x in recent_steps) >= 2 * step_limit:
-                return "beyond steps_per_round"
-        uncounted_count = sum(
-            self.counted_versions.get(x["step"], math.inf) > event["base"]
-            for x in steps
-            if self.run.count_rounds(x["base"], event["base"]) <= 2 * (MAX_STALENESS + 1)
+        is_pending = updates and self.run.commits.get(updates[-1]["id"], math.inf) > event["base"]
+        step_limit = is_pending and start.get("step_limit")
+        if step_limit and self.count_later_steps(updates[-1], event) >= 2 * step_limit:
+            return "beyond steps_per_round"
+        offers = (x for x in updates if steps.intersection(x["steps"].get(self.modality, ())))
+        first_base = next(offers, event)["base"]
+        round_count = 1 + self.run.count_rounds(first_base, event["base"])
+        if start["loop"] == "continuous":
+            round_count += self.count_missed_rounds(start, event)
+        limit = round_count * self.run.max_epochs * build_example_counts(self.index)[self.modality]
+        return "beyond max_local_epochs" if len(steps) >= limit else None
+
+    def count_later_steps(self, update, event):
+        """Return the steps between `update` and `event` that the module holds, in any block."""
+        return len(
+            {
+                step
+                for modality, steps in event["in_module"].items()
+                for step in steps
+                if max(sum(update["steps"].values(), [-1])) < step < event["step"]
+                if f"{modality}_encoder" not in self.steps.get(step, NO_STEP)["limited"]
+            }
         )
-        limit = self.run.max_epochs * build_example_counts(self.index)[self.modality]
-        return "beyond max_local_epochs" if uncounted_count >= limit else None
+
+    def count_missed_rounds(self, start, event):
+        """Return a lower bound. While the sites are cut off, no reply can move their deadline."""
+        for fault in self.run.faults:
+            is_cut_off = fault["time"] < event["time"] < fault["end_time"]
+            if fault["kind"] == "cut_sites" and is_cut_off:
+                previous = self.steps.get(event["step"] - 1, start)  # its end set the limit
+                steps = [x for x in self.steps.values() if start["time"] < x["time"]]
+                merged_at = next(x["time"] for x in steps if x["base"] == event["base"])
+                seconds = previous["time"] - max(fault["time"] + FAULT_DELAY_SECONDS, merged_at)
+                return min(max(0, int(seconds / self.run.round_seconds) - 1), MAX_STALENESS)
+        return 0
 
     def explain_freeze(self, event):
         """A site learns of an unfreezing with its next version, so a freeze must span a fetch."""

@@ -25,12 +25,19 @@ from blockfed.torch.quantized import UnchangedArrays
 
 STEP_CAPACITY, SITE_COUNT, RARE_SITE_COUNT = 8000, 6, 4
 MASTER_SITES, DDP_SITES, BFLOAT16_SITES = {1, 3}, {2, 3}, {1, 3, 4}
+RECENT_STEP_COUNT = 1000  # over four times the steps of MAX_STALENESS rounds
 MODALITIES = ("report", "pathology")
 
 
 def build_example_counts(index):
     rare_counts = {"pathology": 60 + 10 * index} if index < RARE_SITE_COUNT else {}
     return {"report": 100 + 20 * index, **rare_counts}
+
+
+def list_recent_steps(row, last_step):
+    """Return the steps that `row` holds, whether or not they have counted."""
+    start = max(0, last_step - RECENT_STEP_COUNT)
+    return (row[start:].nonzero()[:, 0] + start).tolist()
 
 
 class Model(nn.ModuleDict):
@@ -84,7 +91,7 @@ class Site(logging.Handler):
         Client.start_update = record_update
 
     def run_job(self, rank_count, is_last):
-        model = Model(self.index).to(
+        model = module = Model(self.index).to(
             torch.bfloat16 if self.index in BFLOAT16_SITES else torch.float32
         )
         parameters = masters = list(model.parameters())
@@ -108,7 +115,9 @@ class Site(logging.Handler):
             for master, parameter in pairs:
                 parameter.data.copy_(master)
             blocks = {"limited": sorted(loop.limited_blocks), "frozen": sorted(loop.frozen_blocks)}
-            self.record_event("step", base=loop.base_version, **blocks)
+            rows = {x: module[x].weight[self.index].detach() for x in MODALITIES}
+            nonzero_steps = {x: list_recent_steps(row, self.step) for x, row in rows.items()}
+            self.record_event("step", base=loop.base_version, in_module=nonzero_steps, **blocks)
             self.step += 1
 
         if is_last:  # offers all remaining progress, so that no step is left without an outcome
