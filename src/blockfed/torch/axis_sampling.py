@@ -25,7 +25,8 @@ class AxisSampler:
         self._lengths: list[int] = []  # of each tensor's part of a sample
         for name, tensor in tensors.items():
             values = get_local_values(get_trained_tensor(tensor))  # the first shard, under FSDP2
-            if type(values) is Tensor and values.numel() and values.itemsize > 1:
+            is_dense = type(values) is Tensor and values.layout == torch.strided
+            if is_dense and not values.is_meta and values.numel() and values.itemsize > 1:
                 self._indexes[name] = indexes = _build_indexes(values.shape)
                 self._lengths.append(sum(values[index].numel() for index in indexes))
         self.names = list(self._indexes)

@@ -67,6 +67,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     def on_train_batch_start(
         self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_index: int, *_: Any
     ) -> None:
+        self._backup = None  # the program may have caught a validation's exception
         if self._count_examples:
             self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
         else:
