@@ -41,12 +41,22 @@ hand-written steps without `step_count` to be added to the progress, which is th
 |---|---|---|
 | `torch.nn.utils.prune` inside a round dropped the progress, which 0.3.0 kept | It renames the parameter. A path that has disappeared is now found again by identity. | `test_each_held_round_counts_once[prune]` |
 | A reload through `.data` after three trial steps dropped it silently | Version counters miss that write. Each step now also reads one element of each restored block. | `test_each_held_round_counts_once[data]` |
-| `backward` raised if a parameter was frozen only for another optimizer's step | It is taken for a teacher. Open: waiting for its own optimizer lost the progress of an encoder that was frozen for a whole round and then pruned, so that fix was undone. | `test_each_held_round_counts_once[toggle]` |
+| `backward` raised if a parameter was frozen only for another optimizer's step | It is taken for a teacher. Waiting for its own optimizer lost the progress of an encoder that was frozen for a whole round and then pruned, so that fix was undone. It now waits for one step, and only if its use count shows that a graph holds it. | `test_each_held_round_counts_once[toggle]` |
 | A held adapter that was merged and zeroed got its progress again: 12 steps for 8 | Its zeros passed for a reload. A reload now also requires that the frozen parameters, and the block's parameters without progress, equal the version. They are read only after such a reset. | `test_held_adapter_counts_once_after_a_merge` |
+| After a validation with a merged adapter, a reload dropped the progress | The base's rounding errors passed for a merge, in that rule. They are now ignored. | `test_held_adapter_returns_after_a_validation_and_a_reload` |
 | The reload of a pruned copy dropped the progress | It does not equal the version. The loop now keeps a digest of each edited tensor that it writes. | `test_progress_returns_after_a_reload_of_a_pruned_copy` |
 | SIGTERM between pruning and the first step replaced it | The exit took the pruning for unobserved training. It now uses the rule of the first step, and so does `submit` after pruning alone. | `test_progress_outlasts_an_edit_without_a_step` |
 | An update below `min_example_count` dropped all kept blocks of a continuous job | It counted as refused, although it never left. It now counts as held. | `test_update_with_too_few_examples_keeps_held_progress` |
 | A float32 job sent a 16-bit job's rounding if the version had changed | The saved snapshot was the unrounded base. It is now rounded like the values. | `test_rounding_of_a_16_bit_job_is_not_carried_to_another_version` |
 
-**Still open.** A reload of a part of a block loses that part's progress. Restoring each tensor that equals the version would count an adapter twice
-after the program has merged it and reset it to zero, which gives the same values.
+## A reload of part of a block
+
+It lost that part's progress silently. Restoring each tensor that equals the version would count an adapter twice after a merge, which gives it the same
+values. But a merge also changes its base between two steps. So in a round with held progress, `ReloadLog` samples every parameter around each step. A tensor gets
+its progress again only if no parameter was edited between steps, other than by such a reload. One edit disables this for the round, because an adapter
+that was merged earlier may be reset again. Every other reset logs a warning.
+
+The tests are `test_reloaded_head_keeps_its_held_progress` and `test_adapter_of_a_trained_base_counts_once`.
+
+**Still open.** A reload beside another edit has the values of a merge. On several ranks, a reload after an optimizer's first two steps is seen only by the
+first rank. A collective in every step would block ranks with uneven inputs, and shards would not agree by value. Neither was built.

@@ -4,19 +4,28 @@
 
 **Cause.** `SystemExit` is raised wherever the program is, and both loops took the module for its progress.
 
-**Fix.** Each step samples 32 elements of every frozen parameter. After SIGTERM, one that equaled the version at the last step, and no longer does, is reset.
+**Fix.** Each step samples every frozen parameter. After SIGTERM, one that equaled the version at the last step, and no longer does, is reset.
 Resetting every frozen parameter would discard the training of an averaged teacher, and version counters miss writes through `.data`.
 
 That rule alone deleted an adapter that was merged permanently and zeroed, as a second independent test found: base plus adapter fell from 15 to 10.
 The trained parameters are now sampled too, and nothing is reset if one has changed by over 10% of its norm since the step. Equality would be too
-strict, because master weights reach the module after the step's sample. Sampling 400 tensors takes 0.17 ms of CPU time.
+strict, because master weights reach the module after the step's sample.
 
 The continuous loop sampled only in `finish_step`, so a validation before that call made its step look like a reset. Both loops now also sample after each
 optimizer step (`test_sigterm_before_finish_step_resets_a_temporary_merge`).
 
-A merge that changes no sampled element is still missed, as for the queries and values of a fused projection.
+The first sample was 32 adjacent elements, and missed a merge into the queries and values of a fused projection. It is now a line along each axis, of
+frozen and trained tensors alike. Comparing the whole base at the exit was not built: it cannot tell when the base changed, and would undo a permanent merge
+from earlier in the round (`test_sigterm_keeps_a_permanent_merge_of_some_rows`).
 
-**Trained parameters: open.** A swapped-in average is still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
+The rule also required exact equality with the version, which the rounding of an earlier validation prevents, so it worked only in a round's first one.
+It now tolerates errors that are within 8 epsilons of the tensor and a quarter of the edit (`test_sigterm_in_a_second_validation_resets_the_merge`).
+
+**Under Lightning,** hooks say when a validation starts and ends, and an edit that it leaves unfinished is temporary. The callback copies the weights at the start
+if any hook may edit them, and restores them in `on_exception`. Calling `WeightAveraging`'s swap again would need no copy, but covers neither a module's own
+hooks nor an interrupted swap. Letting the validation finish could outlast the scheduler's wait. The test is `test_sigterm_undoes_only_the_edit_of_an_unfinished_validation`.
+
+**Trained parameters in other loops: open.** A swapped-in average is still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
 program that will swap back already holds that copy. So a fix sampled each trained tensor after each step, searched the heap after SIGTERM for
 tensors with the same shape and sample, and restored them. It was narrowed several times, and then removed.
 

@@ -19,6 +19,9 @@ optimizers of `torch.optim` are undone, and the search runs once for each optimi
 
 An independent test, by a model, then found that a load hook subtracted each undone step from an average, until the update was negative. With such a hook, no step is undone.
 
-**Still open.** With that hook, any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
+Compiled and hand-written steps are undone too, unless a search of the heap finds another kind of optimizer with the module's parameters.
+
+**Still open.** With that hook or any other optimizer, an edit still sends the excess steps, with a warning. Undoing its steps diverges, as above, and the edit cannot be
+separated afterwards.
 
 **Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.

@@ -319,6 +319,29 @@ def test_every_rank_gets_the_progress_under_fsdp2_and_with_master_weights(federa
     assert federation.fetch_values("common", 3) == [2, 2, 0]
 
 
+def run_rank_with_trial_steps(rank, directory, site_directory, federation_directory):
+    join_process_group(rank, directory)
+    model = nn.parallel.DistributedDataParallel(StepModel())
+    loop = join_federation(model, site_directory, round_count=2, timeout=TIMEOUT)
+    for index, training_round in enumerate(loop):
+        train_after_trial_steps(model, index, 4)
+        training_round.submit(COUNTS)
+        if rank == 0:
+            torch.save(model.module.rare[:3].tolist(), directory / "values.pt")
+            with Operator(federation_directory) as operator:
+                operator.close_round(TIMEOUT)
+    distributed.destroy_process_group()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="ranks agree only on two steps")
+def test_progress_returns_after_a_reload_on_several_ranks(federation, tmp_path):
+    arguments = tmp_path, federation.enroll_site(), federation.cluster.federation_directory
+
+    torch.multiprocessing.spawn(run_rank_with_trial_steps, arguments, nprocs=2)
+
+    assert torch.load(tmp_path / "values.pt") == [1, 1, 0]
+
+
 def set_rare_to_one(federation):
     for _ in range(2):
         with Client(federation.enroll_site()) as client:

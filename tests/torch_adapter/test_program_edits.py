@@ -272,6 +272,22 @@ def test_reloaded_head_keeps_its_held_progress(tmp_path, caplog, optimizer_count
     assert "not added again" not in caplog.text
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the edit may be a merge")
+def test_reloaded_head_keeps_its_held_progress_beside_an_edit(tmp_path):
+    def train_round(is_held):
+        head = model.head.detach().clone()
+        take_module_steps(model, optimizers, 4)
+        if not is_held:
+            model.head.data.copy_(head)
+            model.encoder.data.clamp_(max=0.1)
+            take_module_steps(model, optimizers, 4)
+
+    model = create_layers_model()
+    optimizers = [torch.optim.SGD(model.parameters(), lr=STEP_SIZE)]
+
+    assert run_two_rounds(tmp_path, model, train_round)["head"] == 8
+
+
 @pytest.mark.parametrize("is_adapter_zero", [False, True])
 def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero):
     """After the merge, the adapter returns to the version twice."""
@@ -334,14 +350,26 @@ def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
     assert means == pytest.approx([4, 8], abs=0.05)
 
 
-@pytest.mark.parametrize("later_step_count", [0, 2])
-def test_zeroed_adapter_is_not_stale(tmp_path, later_step_count):
+REPEATED_EDIT = pytest.mark.xfail(
+    raises=StaleWeightsError, strict=True, reason="the base changes repeatedly, as a teacher does"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_validation", "later_step_count"),
+    [(False, 0), (False, 2), pytest.param(True, 2, marks=REPEATED_EDIT)],
+)
+def test_zeroed_adapter_is_not_stale(tmp_path, has_validation, later_step_count):
     model = create_adapter_model(is_adapter_zero=True)
     with (
         EditFederation(tmp_path, create_adapter_model()) as federation,
         enter_round(model, federation.site_directory) as training_round,
     ):
-        take_steps(model.adapter, 6)
+        take_steps(model.adapter, 3)
+        if has_validation:
+            merge_adapter(model, is_permanent=False)
+            model.base.data -= model.adapter.data
+        take_steps(model.adapter, 3)
         merge_adapter(model)
         take_steps(model.adapter, later_step_count)
 

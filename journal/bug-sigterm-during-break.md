@@ -1,0 +1,9 @@
+# SIGTERM during the save after `break` was ignored
+
+**Found by** a model, in the output of `benchmarks.loop_faults` on an overloaded machine: Python reported an ignored `SystemExit: 143`.
+
+**Cause.** The wait of 1 s for a step expired while the loop's generator was being finalized. Python ignores an exception from there, but the signal counted as handled.
+
+**Fix.** A `SystemExit` that interrupts the closing of the generator leaves the signal pending, so it is raised again after the save, as after a shorter one.
+
+**Test.** `test_sigterm_during_break_ends_the_process`.
