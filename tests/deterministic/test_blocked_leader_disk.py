@@ -35,7 +35,6 @@ def test_leader_resigns_only_for_a_long_block_of_its_own_disk(
     run_scenario(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any alert makes a replica unhealthy")
 def test_leader_with_a_blocked_disk_resigns_although_a_follower_has_an_unrelated_alert(monkeypatch):
     blocked_disks, results = [], []
     probe_seconds = property(lambda disk: 31 if disk in blocked_disks else 0)

@@ -71,6 +71,7 @@ class ReplicaStatus(Record):
     alerts: tuple[str, ...]
     is_term_starting: bool = False  # it is the leader, but does not serve yet
     is_ahead_of_etcd: bool = False  # its disk has a version above `latest_version`
+    has_disk_alert: bool | None = None  # None before release 0.3.1
     release: str = RELEASE  # of the replica, which builds this record
     protocol_version: int = PROTOCOL_VERSION
 

@@ -357,7 +357,8 @@ class Replica:
         return bool(self.coordinator.find_loss()) or evidence.blocking_witness is not None
 
     def get_status(self) -> ReplicaStatus:
-        alerts = (*self._alerts.values(), self.disk.find_alert(), self.coordinator.find_loss())
+        disk_alert = self.disk.find_alert()
+        alerts = (*self._alerts.values(), disk_alert, self.coordinator.find_loss())
         disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,
@@ -368,6 +369,7 @@ class Replica:
             and self._version_store.has_retained_versions(self.state)
             and self.history.has_old_records,
             is_ahead_of_etcd=bool(self.state and self._find_version_above(self.state)),
+            has_disk_alert=disk_alert is not None,
             is_term_starting=self.coordinator.is_term_starting,
             free_disk_bytes=disk_usage.free,
             total_disk_bytes=disk_usage.total,
