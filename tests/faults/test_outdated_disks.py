@@ -309,6 +309,37 @@ def test_disk_from_before_a_restore_suspends_the_service(tmp_path):
         assert fetch_trunk_value(sites[0]) == (7, 2)
 
 
+def test_disk_from_an_earlier_restore_with_the_same_number_suspends_the_service(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        (replica,), (worker,) = cluster.replicas, cluster.workers
+        commit_round(cluster, sites)
+        run_command(cluster, "backup", tmp_path / "backup")
+        path = next(worker.data_directory.rglob("attestation.json")).parent
+
+        def wait_for_attestation(number):
+            wait_until(lambda: read_worker_attestation(path).claims.version.number == number, 60)
+
+        for old_name in ("original", "disk-copy"):
+            replica.kill()
+            replica.data_directory.rename(replica.directory / old_name)
+            run_blockfed(
+                "restore", tmp_path / "backup", replica.directory, "--highest-version=1"
+            ).check_returncode()
+            replica.start()
+            run_command(cluster, "health", "--wait=60")
+            wait_for_attestation(3)
+        assert commit_round(cluster, sites) == 4
+        wait_for_attestation(4)
+
+        restore_disk(replica)
+        replica.start()
+
+        wait_until(lambda: "proves that version 4" in read_health(cluster), 60)
+        assert cluster.operator.accept_loss(4, 120) == 6
+        assert commit_round(cluster, sites) == 7
+
+
 def test_member_that_is_absent_during_a_suspension_loses_its_vote(tmp_path):
     with create_cluster(tmp_path) as cluster:
         site, (first, second, absent) = cluster.enroll_site("a"), cluster.replicas

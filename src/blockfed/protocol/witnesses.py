@@ -14,6 +14,11 @@ MAX_ATTESTED_DISK_COUNT = 64
 MAX_ATTESTATION_LENGTH = 16 << 10
 
 
+def get_restore_order(first_valid_number: int, epoch: int) -> tuple[int, int]:
+    """Order clusters by their last restore. `epoch` orders two restores with one highest number."""
+    return first_valid_number, epoch if first_valid_number else 0
+
+
 class AttestationClaims(Record):
     cluster_id: Digest  # new after each restore
     version: VersionId  # committed
@@ -22,6 +27,11 @@ class AttestationClaims(Record):
     action_count: Count = 0  # of the audit log, with the entries that no ledger has yet
     action_digest: Digest | None = None  # of the last one, unless the ledger of `version` has it
     first_valid_number: Count = 0  # above the numbers that a restore or an accepted loss gave up
+    epoch: Count = 0  # of the leader; a restore raises it to the Unix time in microseconds
+
+    @property
+    def restore_order(self) -> tuple[int, int]:
+        return get_restore_order(self.first_valid_number, self.epoch)
 
     @property
     def position(self) -> tuple[int, int]:
@@ -42,7 +52,7 @@ class Attestation(SignedRecord):
         """Return whether a witness that holds `other` should keep this one instead."""
         if other is None or other.claims.position <= self.claims.position:
             return True
-        is_before_restore = self.claims.first_valid_number < other.claims.first_valid_number
+        is_before_restore = self.claims.restore_order < other.claims.restore_order
         return other.claims.cluster_id != self.claims.cluster_id and not is_before_restore
 
 

@@ -108,6 +108,7 @@ class StateStore:
         self._multipliers: dict[str, MultiplierHistory] = {}  # by site, with secure aggregation
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
+        self.epoch = leadership.epoch
         self._leadership = leadership
         self._secure_aggregation = secure_aggregation
 

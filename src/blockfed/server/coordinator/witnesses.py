@@ -8,7 +8,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Role
-from blockfed.protocol.witnesses import Attestation, AttestationClaims
+from blockfed.protocol.witnesses import Attestation, AttestationClaims, get_restore_order
 from blockfed.server.coordinator.history import read_unless_lost
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.coordinator.state_store import StateStore
@@ -40,7 +40,9 @@ class WitnessTable:
         """Attest the latest version and the audit log."""
         state, actions = state_store.state, state_store.actions
         digest = _compute_action_digest(actions[-1]) if actions else None
-        return self.issue_attestation(state, state.latest, state_store.action_count, digest)
+        return self.issue_attestation(
+            state, state.latest, state_store.action_count, digest, state_store.epoch
+        )
 
     def issue_attestation(
         self,
@@ -48,6 +50,7 @@ class WitnessTable:
         version: VersionId,
         action_count: int = 0,
         action_digest: Digest | None = None,
+        epoch: int = 0,
     ) -> Attestation:
         claims = AttestationClaims.model_construct(
             cluster_id=_compute_cluster_id(state),
@@ -56,6 +59,7 @@ class WitnessTable:
             action_count=action_count,
             action_digest=action_digest,
             first_valid_number=state.first_valid_number,
+            epoch=epoch,
         )
         return Attestation.sign_claims(claims, self._keys[0])
 
@@ -92,7 +96,7 @@ class WitnessTable:
         }
         numbers = {witness: a.claims.version.number for witness, a in self._attestations.items()}
         for witness, claims in self._lost_actions.values():
-            if _is_binding(claims, state_store.state):
+            if _is_binding(claims, state_store):
                 numbers[witness] = max(claims.version.number, numbers.get(witness, 0))
         return numbers
 
@@ -102,7 +106,7 @@ class WitnessTable:
         After a loss, the log may have grown to the attested length with other actions.
         """
         for digest, (witness, claims) in list(self._unverified_actions.items()):
-            if _is_binding(claims, state_store.state):
+            if _is_binding(claims, state_store):
                 try:
                     action = await _find_action(claims, state_store)
                 except RequestError:
@@ -140,14 +144,15 @@ def _is_missing(claims: AttestationClaims, state_store: StateStore) -> bool:
         and claims.action_count <= state_store.action_count
     ):
         return False
-    return _is_binding(claims, state)
+    return _is_binding(claims, state_store)
 
 
-def _is_binding(claims: AttestationClaims, state: ClusterState) -> bool:
+def _is_binding(claims: AttestationClaims, state_store: StateStore) -> bool:
     """Return whether `claims` is from after the last restore and the last accepted loss."""
+    state = state_store.state
     return not state.is_loss_accepted(claims.version.number) and (
         claims.cluster_id == _compute_cluster_id(state)
-        or claims.first_valid_number > state.first_valid_number  # `state` precedes a restore
+        or claims.restore_order > get_restore_order(state.first_valid_number, state_store.epoch)
     )
 
 
