@@ -152,6 +152,28 @@ def test_group_is_reused_only_if_it_is_idle_on_every_rank(tmp_path):
     torch.multiprocessing.spawn(start_rank, (acquire_unusable_groups, tmp_path), nprocs=2)
 
 
+def join_after_a_restart(rank, model, node_count):
+    """As under `torchrun`, the store has the keys of an attempt in which only rank 0 arrived."""
+    group = distributed.group.WORLD
+    os.environ.update(GROUP_WORLD_SIZE=str(node_count), TORCHELASTIC_RESTART_COUNT="0")
+    if rank == 0:
+        with patch.object(rendezvous, "RENDEZVOUS_SECONDS", 0):
+            assert not rendezvous.wait_for_ranks(group, "site")
+    distributed.barrier()
+    os.environ["TORCHELASTIC_RESTART_COUNT"] = "1"
+
+    with patch.object(rendezvous, "RENDEZVOUS_SECONDS", TIMEOUT):
+        assert rendezvous.wait_for_ranks(group, "site")
+
+
+@pytest.mark.parametrize(
+    "node_count",
+    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md"))],
+)
+def test_ranks_join_after_a_restart_that_only_one_rank_has_counted(tmp_path, node_count):
+    torch.multiprocessing.spawn(start_rank, (join_after_a_restart, tmp_path, node_count), nprocs=2)
+
+
 def reuse_exit_store(rank, model):
     """As after a restart by `torchrun`, a new group gets the keys of an earlier one."""
     first_barrier = exit_barrier.ExitBarrier()

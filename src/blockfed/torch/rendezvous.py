@@ -1,6 +1,7 @@
 """Whether every rank runs `join_federation`, and the check for a rank that runs it alone."""
 
 import logging
+import os
 import time
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -28,8 +29,12 @@ def wait_for_ranks(group: "distributed.ProcessGroup", site_directory: str | Path
     It uses the group's store, because a collective would pair with an absent rank's next one.
     """
     store = get_store(group)
-    call_index = store.add(f"blockfed/call_count/{group.rank()}", 1)
-    directory_key, mode_key = (f"blockfed/{call_index}/{key}" for key in ("directory", "mode"))
+    # `torchrun` keeps the store in a restart. On several nodes, each agent has its own count.
+    is_single_node = os.environ.get("GROUP_WORLD_SIZE") == "1"
+    restart_count = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0") if is_single_node else "0"
+    prefix = f"blockfed/attempt-{restart_count}"
+    call_index = store.add(f"{prefix}/call_count/{group.rank()}", 1)
+    directory_key, mode_key = (f"{prefix}/{call_index}/{key}" for key in ("directory", "mode"))
     directory = str(Path(site_directory))
     if group.rank() > 0:
         if store.get(directory_key).decode() != directory:
