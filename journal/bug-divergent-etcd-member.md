@@ -10,7 +10,7 @@
 - Rejoining whenever a peer has a raised generation: a crash of all replicas after only one has raised it would leave no quorum to join.
 - Marking the absent disks as abandoned: a member that was cut off, not stopped, could vote before its next exchange of identities.
 
-**Cost.** A healthy replica that is absent during the command rejoins too. With two of five members removed, etcd's quorum is two until one has rejoined. Below feature level 3, every member that answers is kept.
+**Cost.** A healthy replica that is absent during the command rejoins too. Below feature level 3, every member that answers is kept.
 
 **Test.** `test_member_that_misses_an_accepted_loss_loses_its_vote`. The two cases as found pass, but take four minutes each and are not in the suite.
 
@@ -19,8 +19,31 @@
 **A return before the witness.** A third independent test, by a model, started the absent replica before the witness. It answered, so it kept its vote, led beside the suspended leader and confirmed a `config set` that was lost. At feature level 3, the leader now also compares states (`/v1/etcd/hash`): the peer commits a write, and hashes each key with the revision of its last change. A member with another hash is removed at once, and one that cannot reply after 10 s. Values are not hashed, so two histories that changed the same keys at the same revisions look equal. Test: `test_member_that_returns_before_a_suspension_loses_its_vote`.
 - The first attempt used etcd's HashKV, for which the JSON gateway of 3.4.16 answers 404.
 - With the comparison alone, the case as found still failed: the leader that had stored the loss deferred to the others, and the divergent one confirmed a change before the next term. That leader now starts the next term at once. The case then passed twice of two. It takes over two minutes and is not in the suite, so no test there covers this step.
-- Still open: until a witness reports and the removal commits, that member can lead. A comparison at each member's start would end that, but would discard the only current etcd data before an operator knows of a loss. We did not try it. Test: `test_divergent_member_rejoins_without_a_witness`.
 
-**Open,** from the second test, with expected failures in `tests/metadata/test_divergence.py`. No fix was attempted.
-- The smaller quorum with five replicas lets two confirm an operator's change. It is a cost of the removal, and we kept that because a divergent voter loses confirmed changes.
-- A replica that had rejoined since the snapshot has a member ID that the others do not know, so nothing tells it of a removal.
+## A return without any witness
+
+Until a witness reported, that member could still lead. The cause is that a generation is a counter: the old disks count past what the absent replica has seen, and nothing then shows the fork.
+
+**Fix.** A disk that starts without some peer stores a random marker with its next generation (`start_markers.py`). Markers travel with the generations, so whoever has seen a later generation without the marker has seen another copy. Two such identities are never merged. A member that has a divergent peer, and no majority of agreeing ones, runs no etcd, and rejoins only through a peer that proves a quorum. That also covers a member whose ID the old disks do not know. The markers are keys of the existing `seen_generations`, because the check precedes etcd, which holds the feature level, and 0.3.0 refuses a new field.
+
+A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two runs. Neither lost a change, but a replica now also withholds etcd's replies after 10 s without an agreeing majority, until it has asked its peers again.
+
+**Rejected, by reasoning.**
+- Letting a leader prove that a majority reads its election record: two histories from one snapshot can reach the same record, and a divergent follower would still acknowledge entries.
+- Refusing etcd's replies while no majority of supervisors answers: an exchange syncs a file, so slow disks would stop a working cluster.
+
+**Cost.** A replica that returns before the old disks have passed its generations used to stop them; now it rejoins too, and its etcd data moves to `discarded/`. Its later versions still suspend the service, but a lost setting needs a witness. If the side with the old disk is a majority only by an empty disk, neither side gets a quorum, and the operator must restore.
+
+**Open,** by the code. Nothing is compared while only etcd's peer ports connect, which has an expected failure. A replica of 0.3.0 writes no marker, only the last 32 of each disk are kept, and a suspended virtual machine's clock may not count the 10 s. The leader's comparison of states remains for those cases.
+
+**Tests.** `tests/metadata/test_start_markers.py` and `test_divergence.py`. The helper of `test_divergent_member_rejoins_without_a_witness` raised the old disks' generations before their start, which no process does; it now raises them afterwards.
+
+## The quorum of five
+
+With two of five members removed, two replicas confirmed an operator's change. Two simultaneous rejoins had the same effect, also in 0.3.0, because an admission removed the second member before etcd refused its learner.
+
+**Fix.** Before a removal from an even number of voters, a missing member gets a placeholder: a voter that never starts (`voters.py`). That addition never raises the quorum. An admission removes nothing while another learner stays.
+
+The leader also counted answering supervisors as the remaining majority, so below feature level 3 it could remove a voter that the quorum needed. Each must now commit a write.
+
+**Tests.** The two `test_quorum_of_five_replicas_stays_three` tests, and `test_supervisor_without_a_running_voter_permits_no_removal`.

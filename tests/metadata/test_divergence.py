@@ -1,13 +1,18 @@
-"""The removal of etcd members after a loss, and what it does not cover."""
+"""Members whose etcd histories diverge, because a majority has run from old disks."""
 
 import asyncio
-import contextlib
+from collections import Counter
 
 import pytest
 
-from blockfed.server.metadata import gateway, startup
+from blockfed.concurrency import cancel_tasks
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.rpc import Peer, Role
+from blockfed.server.metadata import divergence, gateway, peers, startup
+from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.identity import IdentityFile
-from blockfed.server.metadata.store import Transaction
+from blockfed.server.metadata.member import MemberSupervisor
+from blockfed.server.metadata.store import StoreUnavailableError, Transaction
 from tests.metadata.harness import retry_until_available, run_scenario
 from tests.metadata.test_member import list_voters
 from tests.support import wait_until_async
@@ -21,7 +26,6 @@ async def accept_loss(cluster, names):
     await retry_until_available(lambda: cluster.supervisors["a"].remove_divergent_members(1, 3))
 
 
-@known_issue
 def test_quorum_of_five_replicas_stays_three(tmp_path):
     async def scenario(cluster):
         await cluster.kill("de")
@@ -29,11 +33,69 @@ def test_quorum_of_five_replicas_stays_three(tmp_path):
         await accept_loss(cluster, "abc")
 
         assert startup.compute_majority(len(await list_voters(cluster, "a"))) == 3
+        await accept_loss(cluster, "abc")
+        assert await get_quorum_size(cluster) == 3
+        cluster.start("de")
+        await wait_for_rejoin(cluster, "de")
+        assert (await list_voters(cluster, "a")).keys() == set("abcde")
 
     run_scenario(tmp_path, "abcde", scenario)
 
 
-@known_issue
+@pytest.mark.parametrize("is_learner_absent", [False, True])
+def test_quorum_of_five_replicas_stays_three_during_two_rejoins(
+    tmp_path, monkeypatch, is_learner_absent
+):
+    async def scenario(cluster):
+        await cluster.kill("de")
+        group, urls = cluster.supervisors["a"]._peers, {n: cluster.specs[n].peer_url for n in "de"}
+        monkeypatch.setattr(peers, "LEARNER_TIMEOUT_SECONDS", 3600)
+        absent_names = {"d"} if is_learner_absent else set()
+        attribute = property(lambda _: absent_names, lambda _, names: None)
+        monkeypatch.setattr(peers.PeerGroup, "absent_names", attribute, raising=False)
+
+        async def request_admission(name):
+            request = peers.AdmissionRequest(peer_url=urls[name])
+            try:
+                await group._handle_admission(Peer(Role.REPLICA, name, name), request)
+            except RequestError as error:
+                if not any(text in error.detail for text in ("too many learner", "already exists")):
+                    raise StoreUnavailableError(error.detail) from error
+
+        for name in urls:
+            await retry_until_available(lambda name=name: request_admission(name))
+
+        async with cluster.open_gateway("a") as member:
+            learner_urls = [m.peer_urls for m in await member.list_members() if m.is_learner]
+        assert learner_urls == [[urls["e" if is_learner_absent else "d"]]]
+        assert await get_quorum_size(cluster) == 3
+
+    run_scenario(tmp_path, "abcde", scenario)
+
+
+def test_supervisor_without_a_running_voter_permits_no_removal(tmp_path, monkeypatch):
+    monkeypatch.setattr(divergence, "CONFIRMATION_TIMEOUT_SECONDS", 0)
+
+    async def scenario(cluster):
+        supervisor, old_ids = cluster.supervisors["a"], await list_member_ids(cluster)
+        exchange_counts = Counter()
+
+        async def exchange_without_b(name, exchange=supervisor._peers._exchange_identity):
+            exchange_counts[name] += 1
+            return None if name == "b" else await exchange(name)
+
+        monkeypatch.setattr(supervisor._peers, "_exchange_identity", exchange_without_b)
+        cluster.supervisors["c"]._peers.gateway = None  # as while its etcd is stopped
+
+        removal = asyncio.create_task(supervisor.remove_divergent_members(None, 2))
+        await wait_until_async(lambda: removal.done() or exchange_counts["b"] > 10)
+        await cancel_tasks([removal])
+
+        assert await list_member_ids(cluster) == old_ids
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
 def test_member_that_the_old_disks_do_not_know_rejoins(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
 
@@ -54,10 +116,8 @@ def test_member_that_the_old_disks_do_not_know_rejoins(tmp_path, monkeypatch):
 
         cluster.start("c")
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(10):
-                await cluster.wait_for_state("c", "rejoining")
-        assert cluster.get_state("c").startswith("rejoining")
+        await wait_for_rejoin(cluster, "c")
+        assert await cluster.read_values("abc") == {b"v1"}
 
     run_scenario(tmp_path, "abc", scenario)
 
@@ -67,7 +127,7 @@ def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkey
     monkeypatch.setattr(gateway, "HASH_PAGE_KEY_COUNT", 1)
 
     async def scenario(cluster):
-        await start_on_old_disks(cluster)
+        await start_on_old_disks(cluster, is_marker_effective=False)
         cluster.start("c")
         await wait_until_async(lambda: cluster.find_etcd_processes("c"))
 
@@ -81,7 +141,6 @@ def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkey
     run_scenario(tmp_path, "abc", scenario)
 
 
-@known_issue
 def test_divergent_member_rejoins_without_a_witness(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
 
@@ -90,12 +149,123 @@ def test_divergent_member_rejoins_without_a_witness(tmp_path, monkeypatch):
 
         cluster.start("c")
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(5):
-                await cluster.wait_for_state("c", "rejoining")
-        assert cluster.get_state("c").startswith("rejoining")
+        await wait_for_rejoin(cluster, "c")
+        assert await cluster.read_values("abc") == {b"v2"}
+        async with cluster.open_store("c") as store:
+            assert await retry_until_available(lambda: store.get("lost")) is None
 
     run_scenario(tmp_path, "abc", scenario)
+
+
+def test_divergent_member_forms_no_quorum_with_a_member_of_the_other_history(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        await cluster.kill("b")
+
+        cluster.start("c")
+
+        await cluster.wait_for_state("ac", "rejoining: waiting for a quorum")
+        assert not cluster.find_etcd_processes("a") + cluster.find_etcd_processes("c")
+        cluster.start("b")
+        await wait_for_rejoin(cluster, "c")
+        assert await cluster.read_values("abc") == {b"v2"}
+        assert not any((tmp_path / name / "discarded").exists() for name in "ab")
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+@pytest.mark.parametrize("is_reachable", [True, pytest.param(False, marks=known_issue)])
+def test_member_with_a_divergent_history_confirms_no_reply(tmp_path, monkeypatch, is_reachable):
+    """As after a pause, `c` has not stopped or rejoined yet. Any member's reply will do."""
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def read_value(cluster, name):
+        urls, confirm_reply = (
+            [cluster.get_client_url("a")],
+            cluster.supervisors[name].confirm_history,
+        )
+        async with EtcdStore(urls, tmp_path / "a-etcd", confirm_reply=confirm_reply) as store:
+            try:
+                return await store.get("key")
+            except StoreUnavailableError as error:
+                if "this member's history" not in str(error):
+                    raise
+                return "refused"
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        monkeypatch.setattr(MemberSupervisor, "_wait_until_startable", lambda *_: asyncio.Future())
+        if not is_reachable:
+            monkeypatch.setattr(peers.PeerGroup, "_exchange_identity", lambda *_: asyncio.sleep(0))
+
+        cluster.start("c")
+
+        await wait_until_async(lambda: "c" in cluster.supervisors)
+        group = cluster.supervisors["c"]._peers
+        await wait_until_async(
+            lambda: group.divergent_names if is_reachable else group.identity_file
+        )
+        assert await retry_until_available(lambda: read_value(cluster, "c")) == "refused"
+        assert await retry_until_available(lambda: read_value(cluster, "a")) == b"v2"
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_reply_is_confirmed_if_no_supervisor_answers(tmp_path, monkeypatch):
+    monkeypatch.setattr(peers, "AGREEMENT_SECONDS", 0)
+
+    async def scenario(cluster):
+        await cluster.kill("bc")
+
+        assert await cluster.supervisors["a"].confirm_history() is None
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_two_divergent_members_of_five_rejoin(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster, old_names="cde", current_names="ab")
+
+        cluster.start("ab")
+
+        await wait_for_rejoin(cluster, "ab")
+        assert await cluster.read_values("abcde") == {b"v2"}
+
+    run_scenario(tmp_path, "abcde", scenario)
+
+
+def test_member_that_misses_restarts_of_the_others_keeps_its_data(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        for names in ("ab", "ab", "bc"):
+            await cluster.kill()
+            cluster.start(names)
+            await cluster.write_value("b", names.encode())
+
+        cluster.start("a")
+
+        assert await cluster.read_values("abc") == {b"bc"}
+        assert not list(tmp_path.glob("*/discarded"))
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+async def get_quorum_size(cluster):
+    async with cluster.open_gateway("a") as member:
+        members = await retry_until_available(member.list_members)
+    return startup.compute_majority(sum(not member.is_learner for member in members))
+
+
+async def wait_for_rejoin(cluster, names):
+    await wait_until_async(
+        lambda: all((cluster.directory / name / "discarded").exists() for name in names)
+    )
+    await cluster.wait_for_state(names)
 
 
 async def list_member_ids(cluster):
@@ -103,20 +273,29 @@ async def list_member_ids(cluster):
         return {m.name: m.member_id for m in await retry_until_available(member.list_members)}
 
 
-async def start_on_old_disks(cluster):
-    """Run `a` and `b` without a write that `c` has, at generations that `c` cannot expose."""
+async def start_on_old_disks(cluster, old_names="ab", current_names="c", is_marker_effective=True):
+    """Run `old_names` without a write of `current_names`, at generations that those cannot expose.
+
+    Without `is_marker_effective`, the generations rise before the start, so no marker conflicts.
+    """
     await cluster.kill()
-    for name in "ab":
+    for name in old_names:
         cluster.copy_disk(name)
-    cluster.start("abc")
-    async with cluster.open_store("c") as store:
+    cluster.start(old_names + current_names)
+    await cluster.wait_for_state(old_names + current_names)
+    async with cluster.open_store(current_names) as store:
         await retry_until_available(lambda: store.transact(Transaction(puts={"lost": b""})))
-    await cluster.stop("c")
+    await cluster.stop(current_names)
     await cluster.kill()
-    for name in "ab":
+    for name in old_names:
         cluster.restore_disk(name)
-        identity_file = IdentityFile(cluster.directory / name, has_log=True)
+        if not is_marker_effective:
+            identity_file = IdentityFile(cluster.directory / name, has_log=True)
+            await identity_file.commit_change(lambda own: own.advance_generation(10_000))
+    cluster.start(old_names)
+    for _ in range(20):  # beyond the last index of `current_names`
+        await cluster.write_value(old_names[0], b"v2")
+    for name in old_names:
+        await cluster.wait_for_state(name)
+        identity_file = cluster.supervisors[name]._peers.identity_file
         await identity_file.commit_change(lambda own: own.advance_generation(10_000))
-    cluster.start("ab")
-    for _ in range(20):  # beyond the last index of `c`
-        await cluster.write_value("a", b"v2")

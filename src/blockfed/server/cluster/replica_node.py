@@ -79,7 +79,11 @@ async def _serve_replica(
         is_single_member = bool(supervisor) and len(config.members) == 1
         store: MetadataStore = await stack.enter_async_context(
             EtcdStore(
-                endpoints, etcd_credentials_directory, is_single_member, is_external=not supervisor
+                endpoints,
+                etcd_credentials_directory,
+                is_single_member,
+                is_external=not supervisor,
+                confirm_reply=supervisor.confirm_history if supervisor else None,
             )
         )
         if not supervisor:

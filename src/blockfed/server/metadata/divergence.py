@@ -7,10 +7,11 @@ entries that it does not store. A removed member rejoins as an empty learner.
 import asyncio
 import logging
 
-from blockfed.concurrency import get_monotonic_time
+from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.server.metadata.peers import PeerGroup
 from blockfed.server.metadata.startup import compute_majority
 from blockfed.server.metadata.store import StoreUnavailableError
+from blockfed.server.metadata.voters import remove_member
 
 CONFIRMATION_TIMEOUT_SECONDS = 10  # for a member that answers, but is not confirmed yet
 POLL_INTERVAL_SECONDS = 0.25
@@ -24,7 +25,7 @@ async def remove_unconfirmed_members(
     """Keep the member `name`, and each peer that answers with at least `min_generation`.
 
     With `must_compare_state`, a peer also needs the same etcd state as `name`.
-    Waits until those are a majority of the replicas.
+    Waits until those are running voters, and a majority of the replicas.
     """
     deadline = get_monotonic_time() + CONFIRMATION_TIMEOUT_SECONDS
     while True:
@@ -39,10 +40,12 @@ async def remove_unconfirmed_members(
             elif is_equal and disk.generation >= min_generation:
                 names.add(peer_name)
         is_final = identities.keys() <= names | divergent_names or get_monotonic_time() > deadline
-        if is_final and len(names) >= compute_majority(peers.member_count):
-            break
+        if is_final:
+            voter_count = 1 + sum(await run_all(map(peers.can_commit, names - {name})))
+            if voter_count >= compute_majority(peers.member_count):
+                break
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
     for member in await gateway.list_members():
-        if member.name not in names and not member.is_learner:
+        if member.name not in (*names, "") and not member.is_learner:  # "" is a placeholder
             logger.warning("etcd member %s must rejoin: its log may diverge", member.name)
-            await gateway.remove_member(member.member_id)
+            await remove_member(gateway, member, peers.peer_urls)

@@ -43,13 +43,16 @@ class EtcdStore:
         is_single_member: bool = False,
         *,
         is_external: bool = False,
+        confirm_reply: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        """`confirm_reply` runs after each reply, and may raise `StoreUnavailableError`."""
         if not endpoints or not all(url.startswith("https://") for url in endpoints):
             raise ValueError(f"etcd {endpoints=} must be one or more https URLs")
         self._endpoints = endpoints
         self._credentials_directory = credentials_directory
         self._is_single_member = is_single_member
         self._is_external = is_external
+        self._confirm_reply = confirm_reply
         self._needs_barrier = is_single_member
         self._logged_version = ""
         self._endpoint_index = 0
@@ -127,6 +130,8 @@ class EtcdStore:
             if (revision := reply.header.revision) < min_revision:
                 detail = f"reply has {revision=}, but revision {min_revision} was seen before"
                 raise StoreUnavailableError(f"{gateway.url}: {detail}")
+            if self._confirm_reply:
+                await self._confirm_reply()
         except StoreUnavailableError as error:
             if not (self._is_single_member or isinstance(error, ReplyTooLargeError)):
                 self._failed_at = get_monotonic_time()

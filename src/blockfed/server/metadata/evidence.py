@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from blockfed.protocol.witnesses import MAX_ATTESTED_DISK_COUNT
 from blockfed.server.metadata.identity import ABANDONED_GENERATION, DiskIdentity
+from blockfed.server.metadata.start_markers import select_disks
 
 GENERATIONS_PER_LOST_NUMBER = 1 << 28  # four years of a running disk
 
@@ -18,7 +19,8 @@ class DiskEvidence:
 
     def update_members(self, own: DiskIdentity, peers: Iterable[DiskIdentity]) -> None:
         """Attest these disks, and the newest other ones: they may belong to absent members."""
-        generations = list(own.seen_generations.items())[-MAX_ATTESTED_DISK_COUNT // 2 :]
+        seen_generations = select_disks(own.seen_generations)
+        generations = list(seen_generations.items())[-MAX_ATTESTED_DISK_COUNT // 2 :]
         generations += [(disk.disk_id, disk.generation) for disk in (*peers, own)]
         self.member_generations = dict(sorted(generations))  # the highest one of each disk
 
@@ -49,7 +51,8 @@ class DiskEvidence:
 
     def list_disk_ids(self, own: DiskIdentity) -> set[str]:
         """Return every disk that `own` or a witness knows."""
-        return {own.disk_id, *own.founder_disk_ids, *own.seen_generations, *self._attested}
+        attested = dict.fromkeys(self._attested, 0)  # a leader of 0.3.0 attests markers too
+        return {*own.founder_disk_ids, *select_disks(own.known_generations | attested)}
 
     def accept_outdated_disk(self) -> None:
         """Let etcd start without the absent members, if only a witness prevents that."""

@@ -87,6 +87,9 @@ class EtcdGateway:
         request = {"peerURLs": [peer_url], "isLearner": True}
         return (await self._post_request("cluster/member/add", request, MembersReply)).members
 
+    async def add_voter(self, peer_url: str) -> None:
+        await self._post_request("cluster/member/add", {"peerURLs": [peer_url]}, GatewayReply)
+
     async def promote_learner(self, member_id: int) -> None:
         await self._post_request("cluster/member/promote", {"ID": str(member_id)}, GatewayReply)
 

@@ -11,6 +11,7 @@ from typing import Self
 from pydantic import Field, ValidationError
 
 from blockfed.model.record import Record
+from blockfed.server.metadata.start_markers import create_marker, has_conflict, prune_markers
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
 
 ABANDONED_GENERATION = 1 << 52  # above any that a disk reaches
@@ -29,7 +30,7 @@ class DiskIdentity(Record):
     founder_disk_ids: tuple[str, ...] = ()  # identifies the cluster; empty before bootstrap
     has_started: bool = False  # etcd may have voted, so it must never start as a founder again
     is_invalid: bool = False  # the Raft log is known to be incomplete or of unknown origin
-    # The highest generation that any member has seen, by disk ID.
+    # The highest generation that any member has seen, by disk ID. Also has the start markers.
     seen_generations: dict[str, int] = Field(default_factory=dict)
 
     @property
@@ -40,27 +41,46 @@ class DiskIdentity(Record):
     def is_unstarted_founder(self) -> bool:
         return self.disk_id in self.founder_disk_ids and not (self.has_started or self.must_rejoin)
 
+    @property
+    def known_generations(self) -> dict[str, int]:
+        generation = max(self.generation, self.seen_generations.get(self.disk_id, 0))
+        return self.seen_generations | {self.disk_id: generation}
+
+    def is_divergent_from(self, peer: "DiskIdentity") -> bool:
+        """Return whether the two have run with different copies of some disk."""
+        return has_conflict(self.known_generations, peer.known_generations)
+
     def merge_peer(self, peer: "DiskIdentity") -> Self:
-        """Return this identity with everything that `peer` knows."""
+        """Return this identity with everything that `peer` knows, unless `peer` is divergent."""
+        if self.is_divergent_from(peer):
+            return self  # a merge would hide the conflict
         generations = dict(self.seen_generations)
-        for disk_id, generation in [
-            *peer.seen_generations.items(),
-            (peer.disk_id, peer.generation),
-        ]:
+        for disk_id, generation in peer.known_generations.items():
             if generation > generations.get(disk_id, 0):
                 generations[disk_id] = generation
-        founder_disk_ids = self.founder_disk_ids or peer.founder_disk_ids
-        return self.replace(seen_generations=generations, founder_disk_ids=founder_disk_ids)
+        return self.replace(
+            seen_generations=prune_markers(generations),
+            founder_disk_ids=self.founder_disk_ids or peer.founder_disk_ids,
+        )
 
-    def join_cluster(self, founder_disk_ids: tuple[str, ...]) -> Self:
-        """Return the identity of this disk after its data was discarded."""
+    def join_cluster(self, founder_disk_ids: tuple[str, ...], peer: "DiskIdentity") -> Self:
+        """Return the identity of this disk after `peer` admitted it and its data was discarded."""
         disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self
+        if self.is_divergent_from(peer):
+            disk = type(self)(seen_generations=peer.known_generations)
         return disk.replace(founder_disk_ids=founder_disk_ids, has_started=True)
 
     def abandon_disks(self, disk_ids: Iterable[str]) -> Self:
         """Return this outdated disk under a new ID, as one that exposes each of `disk_ids`."""
         generations = self.seen_generations | dict.fromkeys(sorted(disk_ids), ABANDONED_GENERATION)
         return self.replace(disk_id=DiskIdentity().disk_id, seen_generations=generations)
+
+    def mark_start(self) -> Self:
+        """Return the next generation, with a marker that absent peers compare on their return."""
+        if self.must_rejoin:
+            return self
+        generations = self.seen_generations | {create_marker(self.disk_id, self.generation): 1}
+        return self.replace(seen_generations=prune_markers(generations)).advance_generation()
 
     def advance_generation(self, min_generation: int = 0) -> Self:
         # An outdated disk must not overtake the generation that exposes it.

@@ -20,7 +20,6 @@ from blockfed.server.metadata.maintenance import is_higher_quota_due, reclaim_sp
 from blockfed.server.metadata.messages import StatusReply
 from blockfed.server.metadata.output import ExitCause
 from blockfed.server.metadata.peers import (
-    ADMIT_LEARNER,
     PROBE_QUORUM,
     PROMOTE_LEARNER,
     AdmissionRequest,
@@ -77,7 +76,6 @@ class MemberSupervisor:
         self.disk_evidence = DiskEvidence()
         self._name = name
         self._requires_verified_disk = requires_verified_disk
-        self._peer_urls = {member.address.node: member.peer_url for member in members}
         self._peers = PeerGroup(name, members, network)
         self._launcher = EtcdLauncher(
             binary=binary,
@@ -97,6 +95,9 @@ class MemberSupervisor:
 
     def add_routes(self, router: Router) -> None:
         self._peers.add_routes(router)
+
+    async def confirm_history(self) -> None:
+        await self._peers.confirm_history()
 
     def describe_state(self) -> str:
         """Return a phase such as `running` or `rejoining`, and any detail after a colon."""
@@ -163,7 +164,10 @@ class MemberSupervisor:
         self._peers.identity_file = identity_file
         cluster = await self._wait_until_startable(identity_file)
         # From here on, the peers recognize every earlier copy of this disk as outdated.
-        await identity_file.commit_change(DiskIdentity.advance_generation)
+        needs_marker = self._peers.absent_names and not self._has_run
+        await identity_file.commit_change(
+            DiskIdentity.mark_start if needs_marker else DiskIdentity.advance_generation
+        )
         await self._publish_identity(identity_file)
         if self._must_stop(identity_file):
             return
@@ -189,13 +193,15 @@ class MemberSupervisor:
             await identity_file.record_observation(lambda own: own.replace(is_invalid=True))
 
     def _must_stop(self, identity_file: IdentityFile) -> bool:
-        return identity_file.identity.must_rejoin and len(self._peer_urls) > 1
+        if self._peers.is_divergent and self._peers.divergent_names - self._peers.absent_names:
+            return True
+        return identity_file.identity.must_rejoin and len(self._peers.peer_urls) > 1
 
     async def _wait_until_startable(self, identity_file: IdentityFile) -> InitialCluster:
         is_crashing = self._unexplained_crash_count >= CORRUPT_DATA_CRASH_COUNT
         if is_crashing and (cluster := await self._replace_corrupt_data(identity_file)):
             return cluster
-        member_count = len(self._peer_urls)
+        member_count = len(self._peers.peer_urls)
         start_time = get_monotonic_time()
         majority_start_time: float | None = None
         while True:
@@ -214,6 +220,7 @@ class MemberSupervisor:
                 is_absence_confirmed=self._peers.is_absence_confirmed,
                 witness=self.disk_evidence.find_witness(identity_file.identity),
                 requires_verified_disk=self._requires_verified_disk,
+                is_divergent=self._peers.is_divergent,
             )
             if cluster := await self._perform_startup_action(view, identity_file):
                 return cluster
@@ -260,11 +267,11 @@ class MemberSupervisor:
                 self._set_state("waiting for quorum")
                 if view.has_log:
                     await self._abandon_absent_disks(view, identity_file)
-                    return InitialCluster(self._peer_urls, None)
+                    return InitialCluster(self._peers.peer_urls, None)
                 await asyncio.to_thread(self._launcher.discard_data)  # of an interrupted start
                 founders = ",".join(view.identity.founder_disk_ids)
                 return InitialCluster(
-                    self._peer_urls, hashlib.sha256(founders.encode()).hexdigest()
+                    self._peers.peer_urls, hashlib.sha256(founders.encode()).hexdigest()
                 )
         return None
 
@@ -286,7 +293,7 @@ class MemberSupervisor:
             peer_url=self._launcher.peer_url, required_version=required_version
         )
         try:
-            admission = await self._peers.call_any_peer(ADMIT_LEARNER, request)
+            admission, peer = await self._peers.request_admission(request)
         except RequestError as error:
             logger.debug("etcd member %s was not admitted: %s", self._name, error.detail)
             if not required_version:
@@ -294,12 +301,14 @@ class MemberSupervisor:
             return None
         self._set_state("rejoining: copying the data as a learner", logging.WARNING)
         await asyncio.to_thread(self._launcher.discard_data)
-        await identity_file.commit_change(lambda own: own.join_cluster(admission.founder_disk_ids))
+        await identity_file.commit_change(
+            lambda own: own.join_cluster(admission.founder_disk_ids, peer)
+        )
         self._unexplained_crash_count = 0
         return InitialCluster(admission.peer_urls)
 
     async def _publish_generations(self, identity_file: IdentityFile) -> ExitCause:
-        """Advance the generation for ever. Return only if a peer exposes the disk as outdated."""
+        """Advance the generation for ever. Return only if the disk is outdated or divergent."""
         while not self._launcher.has_log():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         await identity_file.record_observation(lambda own: own.replace(has_started=True))
@@ -311,7 +320,8 @@ class MemberSupervisor:
                     lambda own: own.advance_generation(self.disk_evidence.min_generation)
                 )
             await self._publish_identity(identity_file)
-        return ExitCause.INVALID_LOG
+        # A divergent member keeps its log, because a majority with the same history may return.
+        return ExitCause.INVALID_LOG if identity_file.identity.must_rejoin else ExitCause.HOST_FAULT
 
     async def _publish_identity(self, identity_file: IdentityFile) -> None:
         await self._peers.exchange_identities()
@@ -354,6 +364,6 @@ class MemberSupervisor:
         for member in await gateway.list_members():
             if member.member_id == status.header.member_id and member.peer_urls != [peer_url]:
                 await gateway.update_peer_url(member.member_id, peer_url)  # the disk has moved
-        names = sorted(self._peer_urls)
+        names = sorted(self._peers.peer_urls)
         directory = self._launcher.directory
         await reclaim_space(gateway, status, directory, names.index(self._name), len(names))

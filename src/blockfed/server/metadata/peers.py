@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Annotated
 
 from pydantic import Field
@@ -17,11 +18,15 @@ from blockfed.server.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGatewa
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.server.metadata.messages import Member, build_transaction_request
 from blockfed.server.metadata.process import format_url
+from blockfed.server.metadata.startup import compute_majority
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
+from blockfed.server.metadata.voters import remove_member
 
 logger = logging.getLogger(__name__)
 
 EXCHANGE_TIMEOUT_SECONDS = 1.0
+# For which a majority's agreement holds. It is well below the grace period that precedes a fork.
+AGREEMENT_SECONDS = 10
 MEMBERSHIP_TIMEOUT_SECONDS = 6 * REQUEST_TIMEOUT_SECONDS
 # For which a learner may block another rejoin. It doubles, so that slow ones finish too.
 LEARNER_TIMEOUT_SECONDS = 20
@@ -81,7 +86,7 @@ class PeerGroup:
     """Both sides of the calls between this supervisor and the others."""
 
     def __init__(self, name: str, members: Sequence[MemberSpec], network: Network) -> None:
-        self._members = members
+        self.peer_urls = {member.address.node: member.peer_url for member in members}
         self._addresses = {m.address.node: m.address for m in members if m.address.node != name}
         self._network = network
         self._admission_lock = asyncio.Lock()
@@ -90,13 +95,44 @@ class PeerGroup:
         self.absent_names = set(self._addresses)  # no answer to the latest exchange
         self.is_absence_confirmed = False  # each of those is in a reply's `earlier_absent_names`
         self.latest_identities: dict[str, DiskIdentity] = {}  # by name
+        self.divergent_names: set[str] = set()  # as of each peer's latest contact
         self._earlier_absent_names: dict[str, set[str]] = {name: set() for name in self._addresses}
         self._learner_deadlines: dict[int, float] = {}  # by member ID
         self._error_codes: dict[str, ErrorCode] = {}
+        self._agreement_expires_at = -math.inf
 
     @property
     def member_count(self) -> int:
-        return len(self._members)
+        return len(self.peer_urls)
+
+    @property
+    def is_divergent(self) -> bool:
+        """Whether a peer has another history, and no majority that answers has this member's."""
+        return bool(self.divergent_names) and not self._has_agreeing_majority()
+
+    def _has_agreeing_majority(self) -> bool:
+        agreeing_names = self._addresses.keys() - self.absent_names - self.divergent_names
+        return len(agreeing_names) + 1 >= compute_majority(self.member_count)
+
+    async def confirm_history(self) -> None:
+        """Raise if a reply that the local member has just given may be from a divergent history.
+
+        A member that was paused or cut off can reach the others' etcd before their supervisors.
+        Peers that do not answer only delay the reply, because a slow disk has the same effect.
+        """
+        if get_monotonic_time() < self._agreement_expires_at:
+            return
+        identity_file = self._get_identity_file()
+        disk_id = identity_file.identity.disk_id
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(EXCHANGE_TIMEOUT_SECONDS):
+                await self.exchange_identities()
+                while get_monotonic_time() >= self._agreement_expires_at:
+                    await asyncio.sleep(EXCHANGE_TIMEOUT_SECONDS / 10)
+                    await self.exchange_identities()
+        is_expired = get_monotonic_time() >= self._agreement_expires_at
+        if (is_expired and self.divergent_names) or identity_file.identity.disk_id != disk_id:
+            raise StoreUnavailableError("no majority of the replicas has this member's history")
 
     def add_routes(self, router: Router) -> None:
         router.add_call(EXCHANGE_IDENTITY, self._handle_exchange)
@@ -107,11 +143,14 @@ class PeerGroup:
 
     async def exchange_identities(self) -> dict[str, DiskIdentity]:
         """Send our identity to every peer, merge the answers into it, and return them by name."""
+        expires_at = get_monotonic_time() + AGREEMENT_SECONDS
         results = await run_all(map(self._exchange_identity, self._addresses))
         replies = {name: r for name, r in zip(self._addresses, results, strict=True) if r}
         self.absent_names = self._addresses.keys() - replies
         confirmed_names = {name for r in replies.values() for name in r.earlier_absent_names}
         self.is_absence_confirmed = self.absent_names <= confirmed_names
+        if self._has_agreeing_majority():
+            self._agreement_expires_at = max(self._agreement_expires_at, expires_at)
         return {name: reply.identity for name, reply in replies.items()}
 
     async def _exchange_identity(self, name: str) -> ExchangeReply | None:
@@ -138,19 +177,47 @@ class PeerGroup:
             self._earlier_absent_names[name] = set() if has_gap else set(self.absent_names)
         for absent_names in self._earlier_absent_names.values():
             absent_names.discard(name)
-        await self._get_identity_file().record_observation(lambda own: own.merge_peer(peer))
+        identity_file = self._get_identity_file()
+        await identity_file.record_observation(lambda own: own.merge_peer(peer))
+        if not identity_file.identity.is_divergent_from(peer):
+            self.divergent_names.discard(name)
+        elif name not in self.divergent_names:
+            self.divergent_names.add(name)
+            logger.error("the etcd history of %s diverges: a disk has run from an old copy", name)
+
+    async def request_admission(self, request: AdmissionRequest) -> tuple[Admission, DiskIdentity]:
+        """Return the admission, and the identity of the peer that has proven a quorum."""
+        names = self.divergent_names
+        names = names if self.is_divergent else self._addresses.keys() - names
+        name, admission = await self._call_in_order(names, ADMIT_LEARNER, request)
+        return admission, self.latest_identities[name]
 
     async def call_any_peer(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
-        """Return the first successful reply of the peers that answered the latest exchange."""
+        """Return the first successful reply of the peers that are not divergent."""
+        names = self._addresses.keys() - self.divergent_names
+        return (await self._call_in_order(names, endpoint, request))[1]
+
+    async def _call_in_order(
+        self, names: Iterable[str], endpoint: Call[Request, Reply], request: Request
+    ) -> tuple[str, Reply]:
+        """Return the first success among the `names` that answered the latest exchange."""
         errors = []
-        for name in sorted(self._addresses.keys() - self.absent_names):
+        for name in sorted(set(names) - self.absent_names):
             try:
-                return await self._network.call(
+                return name, await self._network.call(
                     self._addresses[name], endpoint, request, MEMBERSHIP_TIMEOUT_SECONDS
                 )
             except RequestError as error:
                 errors.append(f"{name}: {error.detail}")
         raise RequestError(ErrorCode.NO_QUORUM, "; ".join(errors) or "no peer answers")
+
+    async def can_commit(self, name: str) -> bool:
+        """Return whether the member `name` commits a write, which only a running voter can."""
+        try:
+            await self._call_in_order([name], PROBE_QUORUM, Empty())
+        except RequestError:
+            return False
+        return True
 
     async def compare_state(self, name: str, gateway: EtcdGateway) -> bool | None:
         """Return whether the member `name` has the state of `gateway`, or None if undecided."""
@@ -178,12 +245,18 @@ class PeerGroup:
         async with self._admission_lock:
             with self._use_gateway(caller) as gateway:
                 await _probe_quorum(gateway)
+                if self.is_divergent:
+                    detail = f"no majority has its history; {sorted(self.divergent_names)} diverge"
+                    raise RequestError(ErrorCode.NO_QUORUM, detail)
                 if request.required_version:
                     await _check_release(gateway, request.required_version)
-                for member in (old_members := await gateway.list_members()):
+                old_members = await gateway.list_members()
+                for member in sorted(old_members, key=lambda member: not member.is_learner):
                     is_obsolete = self._is_obsolete(member, caller.name, request.peer_url)
                     if is_obsolete or (member.is_learner and self._is_overdue(member)):
-                        await gateway.remove_member(member.member_id)
+                        await remove_member(gateway, member, self.peer_urls)
+                    elif member.is_learner:
+                        break  # etcd refuses a second learner, so the caller's member stays
                 members = await gateway.add_learner(request.peer_url)
                 if not any(member.is_learner for member in old_members):
                     self._learner_deadlines.clear()
@@ -196,12 +269,12 @@ class PeerGroup:
         )
 
     def _is_obsolete(self, member: Member, joining_name: str, joining_url: str) -> bool:
-        names_by_url = {spec.peer_url: spec.address.node for spec in self._members}
+        names_by_url = {url: name for name, url in self.peer_urls.items()}
         name = member.name or names_by_url.get(member.peer_urls[0])
-        if name == joining_name or joining_url in member.peer_urls:
+        if name in (joining_name, None) or joining_url in member.peer_urls:
             return True
         # etcd allows one learner, so one whose machine is gone would block every other rejoin.
-        return member.is_learner and (name is None or name in self.absent_names)
+        return member.is_learner and name in self.absent_names
 
     def _is_overdue(self, learner: Member) -> bool:
         """Return whether `learner` has blocked another rejoin for too long."""

@@ -35,6 +35,7 @@ class StartupView:
     is_absence_confirmed: bool = False  # peers saw this disk run while the absent peers were down
     witness: str | None = None  # a worker or site that has seen a newer generation of this disk
     requires_verified_disk: bool = False  # as in `MemberSupervisor`
+    is_divergent: bool = False  # as in `PeerGroup`
 
 
 def compute_majority(member_count: int) -> int:
@@ -45,7 +46,7 @@ def choose_startup_action(view: StartupView) -> StartupAction:
     identity = view.identity
     if view.member_count == 1 and view.has_log:
         return StartupAction.START  # no other copy exists
-    if identity.must_rejoin or _belongs_to_other_cluster(view):
+    if identity.must_rejoin or view.is_divergent or _belongs_to_other_cluster(view):
         return StartupAction.REJOIN
     if not identity.founder_disk_ids:
         is_founding = _may_record_founders(view)

@@ -1,0 +1,49 @@
+"""Start markers expose two copies of a disk, and never a single history."""
+
+import random
+
+import pytest
+
+from blockfed.server.metadata import start_markers
+from blockfed.server.metadata.evidence import DiskEvidence
+from blockfed.server.metadata.identity import DiskIdentity
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_one_history_has_no_conflict_with_any_of_its_earlier_identities(monkeypatch, seed):
+    monkeypatch.setattr(start_markers, "MAX_MARKER_COUNT", 2)
+    generator, disks, history = random.Random(seed), [DiskIdentity() for _ in range(5)], []
+
+    for _ in range(500):
+        index = generator.randrange(len(disks))
+        disk, peer = disks[index], generator.choice(generator.choice([disks, history or disks]))
+        assert not disk.is_divergent_from(peer)
+        changes = disk.mark_start(), disk.advance_generation(), disk.merge_peer(peer)
+        disks[index] = generator.choice(changes)
+        history.append(disks[index])
+
+    assert max(len(disk.seen_generations) for disk in disks) <= len(disks) * (1 + 2)
+
+
+@pytest.mark.parametrize("change", [DiskIdentity.advance_generation, DiskIdentity.mark_start])
+@pytest.mark.parametrize("min_generation", [0, 10_000])
+def test_conflict_outlasts_gossip_and_later_starts(change, min_generation):
+    snapshot = DiskIdentity().mark_start()
+    absent = DiskIdentity().merge_peer(change(snapshot).advance_generation())
+    restored = snapshot.mark_start().advance_generation(min_generation).mark_start()
+
+    for disk in (restored, DiskIdentity().merge_peer(restored)):
+        assert disk.merge_peer(absent).is_divergent_from(absent.merge_peer(disk))
+        assert absent.merge_peer(disk).is_divergent_from(disk.merge_peer(absent))
+    rejoined = absent.join_cluster(("founder",), restored)
+    assert not rejoined.is_divergent_from(restored)
+    assert rejoined.is_divergent_from(absent)
+
+
+def test_markers_are_not_attested():
+    disk, evidence = DiskIdentity().mark_start(), DiskEvidence()
+
+    evidence.update_members(disk, [])
+
+    assert evidence.member_generations == {disk.disk_id: 1}
+    assert evidence.list_disk_ids(disk) == {disk.disk_id}
