@@ -25,7 +25,8 @@ survive. Rank 1 now waits until the first timeout has passed, and the test also 
 shards to rank 0, which saves them when it leaves the loop, also if it was the blocked rank. A shard may be in the middle of a write, or hold an average for a validation, so each rank records a
 checksum after each private step, and all shards must match the checksums of the same step. A layer's buffers are those of rank 0.
 The continuous loop gathered nothing after an exception, even on every rank; it now takes this path, which leaves the shared blocks out.
-Tests: `test_sharded_private_block_is_saved_if_only_one_rank_leaves` and the later ones. None of this has run on a GPU, where a blocked rank copies on another
+Tests: `test_sharded_private_block_is_saved_if_only_one_rank_leaves` and the later ones. Under `torchrun` with three ranks and uneven or empty shards, an exception on the first or the
+last rank saved the exact values in both loops. The checksums of 20 tensors with 0.7 million values took 0.38, 0.37 and 0.38 ms of CPU time. None of this has run on a GPU, where a blocked rank copies on another
 stream, and NCCL may not release a blocked rank 0 before the launcher kills it.
 
 **Still open.** If the ranks are at different steps, or a shard was edited since, no consistent value exists on them. Keeping the previous step's shards would cost
