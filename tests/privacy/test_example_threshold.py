@@ -151,18 +151,26 @@ def test_accepted_update_keeps_its_reports_after_its_site_has_lost_the_modality(
     assert ("trunk" in find_smallest_cohorts(schema, Settings(), updates, sites)) is expected
 
 
-def test_removal_of_a_modality_keeps_the_threshold_for_updates_from_earlier_bases(tmp_path):
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_removal_of_a_modality_keeps_the_threshold_for_updates_from_earlier_bases(
+    tmp_path, is_frozen
+):
     config_path, model_path = tmp_path / "federation.toml", tmp_path / "model.safetensors"
     config_path.write_text(CONFIG + "rounds = { min_contributors = 1, duration_seconds = 50 }")
     save_file({name: np.ones(shape, np.float32) for name, shape in SHAPES.items()}, model_path)
     held_blocks = []
     with LocalCluster(config_path, model_path, tmp_path / "cluster", 1, 1) as cluster:
         cluster.operator.pause_rounds(120)
+        cluster.operator.change_settings({"frozen.slide": is_frozen}, 120)
         with Client(cluster.enroll_site("site", ["pathology", "report"])) as client:
             for _ in range(2):
-                base = client.fetch_version(timeout=120)
-                tensors = {"trunk.weight": base.tensors["trunk.weight"] + 1}
-                submission = client.submit_update(base, tensors, {"trunk": 10}, timeout=120)
+                base, counts = client.fetch_version(timeout=120), {"trunk": 10}
+                if is_frozen:  # the client infers `trained_counts`, without the removed modality
+                    cluster.operator.update_site("site", modalities=["pathology"], timeout=120)
+                    client.fetch_version(timeout=120)
+                    counts["slide"] = 10
+                tensors = {n: base.tensors[n] + 1 for n in SHAPES if n.split(".")[0] in counts}
+                submission = client.submit_update(base, tensors, counts, timeout=120)
                 cluster.operator.update_site("site", modalities=["pathology"], timeout=120)
                 cluster.close_round(120)
                 held_blocks.append(list(submission.wait(120).blocks_below_threshold))

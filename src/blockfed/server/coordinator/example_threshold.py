@@ -85,6 +85,10 @@ def _complete_counts(schema: Schema, update: AcceptedUpdate, sites: Sites) -> di
     if not any(map(update.trained_counts.get, modalities)):  # any frozen encoder may have run
         names = site.list_usable_modalities(update.base_version) if site else modalities
         inferred = dict.fromkeys(names, min(counts.values()))
+    elif site and any(b.name in counts.keys() - update.example_counts for b in schema.blocks):
+        # A client that omits a frozen block infers these counts from its current modalities.
+        removed_names = set(site.list_usable_modalities(update.base_version)) - {*site.modalities}
+        inferred = dict.fromkeys(removed_names, min(filter(None, counts.values())))
     # Of the declared blocks that need a modality, the one with the fewest others has its count.
     blocks = [block for block in schema.blocks if block.name in update.example_counts]
     for block in sorted(blocks, key=lambda b: (-len(b.modalities), -counts.get(b.name, 0))):
