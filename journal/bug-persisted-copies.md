@@ -17,7 +17,8 @@ independent test, by a model, lost an update that way. Such a worker now gets ea
 the link between the two was broken, that attempt delayed `close()`: by 12 s in one run with six processes on each. Across a link that
 has failed, the wait now ends after 2 s plus the model's size at 20 MB/s, and the check continues in the background. Omitting the
 attempt would confirm one copy although the link may have been repaired for most of a suspension. So a model of over 200 MB
-still waits for the timeouts.
+still waits for the timeouts. A short probe with one chunk was not built: beside other sites' copies it could time out on a repaired link,
+and `close()` would confirm one copy.
 
 **Test.** `tests/deterministic/test_partial_faults.py`: the three tests of persisted copies;
 `tests/deterministic/test_persistence.py`: `test_second_close_replaces_corrupt_copies_during_an_upgrade`.

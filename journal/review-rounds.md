@@ -20,8 +20,8 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 
 | Suspicion | Result |
 |---|---|
-| A shard does not fit in a worker's memory | A watchdog killed and restarted each worker at 40 MiB above its idle size, with a model of 192 MiB. With one such worker of three, the round committed after 4 s. With all three, 41 kills in 46 s accepted nothing; the update counted, with the right values, once the watchdog ended. No placement fits then, and a refusal by the estimate in `docs/sizing.md` would also stop clusters that just fit. `status` now has an alert that names memory as a likely cause: `test_crash_loop_of_every_worker_raises_an_alert_until_it_ends`. |
-| A healthy machine with slow backups is suspended whole | Shown on the worker pool alone, with mock latencies. Both machines' folds are slow, so the time of reconciles decides, and it may be noise. Preferring the suspects of the previous suspension was not built: it would blame a healthy machine whose next backup is slow. |
+| A shard does not fit in a worker's memory | A watchdog killed and restarted each worker at 40 MiB above its idle size, with a model of 192 MiB. With one such worker of three, the round committed after 4 s. With all three, 41 kills in 46 s accepted nothing; the update counted, with the right values, once the watchdog ended. No placement fits then, and a refusal by the estimate in `docs/sizing.md` would also stop clusters that just fit. `status` now has an alert that names memory as a likely cause: `test_crash_loop_of_every_worker_raises_an_alert_until_it_ends`. `test_workers_that_all_crash_in_each_upload_stop_getting_uploads` shows the loop. |
+| A healthy machine with slow backups is suspended whole | Shown on the worker pool alone, with mock latencies. Both machines' folds are slow, so the time of reconciles decides, and it may be noise. Preferring the suspects of the previous suspension was not built: it would blame a healthy machine whose next backup is slow. The placement does not tell them apart either, because two machines back each other up. |
 
 ## Not reproduced, or no fault
 

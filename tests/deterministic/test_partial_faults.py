@@ -7,7 +7,8 @@ import pytest
 
 from blockfed.protocol import operators, workers
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, UpdateState
+from blockfed.protocol.sites import POLL_SECONDS, STAGE_CHUNKS, SubmitRequest, UpdateState
+from blockfed.server.coordinator.api import persistence
 from blockfed.server.coordinator.api.updates import _advance_upload
 from blockfed.server.coordinator.uploads import PendingUpload
 from tests.deterministic import cluster
@@ -428,7 +429,40 @@ def test_crash_loop_of_every_worker_raises_an_alert_until_it_ends():
     run_until_checked(scenario, worker_count=2)
 
 
-def test_sites_do_not_wait_for_a_copy_over_a_broken_link():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no placement fits in memory")
+def test_workers_that_all_crash_in_each_upload_stop_getting_uploads():
+    crash_times = []
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        started_at = simulation.scheduler.now
+
+        def crash_workers(step, *_):
+            for node in simulation.cluster.workers if step == STAGE_CHUNKS.path else ():
+                if node.is_running and simulation.scheduler.now < started_at + 90:
+                    crash_times.append(simulation.scheduler.now - started_at)
+                    simulation.auditor.is_void_justified = True
+                    simulation.injector.crash_node(node, 1)
+
+        simulation.cluster.fabric.step_observers.append(crash_workers)
+        await asyncio.sleep(100)
+        await simulation.wait_for_progress()
+
+    run_until_checked(scenario, worker_count=2)
+
+    assert max(crash_times) < 60
+
+
+LARGE_MODEL_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a repaired link would need as long"
+)
+
+
+@pytest.mark.parametrize("is_large", [False, pytest.param(True, marks=LARGE_MODEL_MARK)])
+def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
+    if is_large:  # as if the model took minutes to copy
+        monkeypatch.setattr(persistence, "MIN_COMMAND_BYTES_PER_SECOND", 1)
+
     async def scenario(simulation):
         await simulation.wait_for_progress()
         nodes, context = simulation.cluster.workers, get_context(simulation)
