@@ -5,6 +5,7 @@ import dataclasses
 import secrets
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from unittest import mock
 
@@ -194,10 +195,14 @@ def test_site_that_keeps_holding_a_block_sits_out_one_round(
 
         with pytest.raises(UpdateRefusedError, match="this round runs without it"):
             submit_updates()
+        base = masked.clients[3].fetch_version(timeout=TIMEOUT)
+        assert masked.close_round() == [None, None]
+
+        arguments = base, add_noise(base, 3), dict.fromkeys(BLOCKS, count)
+        with pytest.raises(UpdateRefusedError, match="this round runs without it"):  # a retry
+            masked.clients[3].submit_update(*arguments, timeout=TIMEOUT)
     finally:
         policy_path.write_text(policy)
-
-    assert masked.close_round() == [None, None]
 
 
 def commit_counts(masked, counts):
@@ -382,7 +387,6 @@ def test_retry_that_overlaps_the_promotion_of_its_fallback_counts_once(unshared_
     assert member.update_id == retry.update_id
 
 
-@pytest.mark.xfail(strict=True, raises=UpdateRefusedError, reason="docs/known-issues.md")
 def test_refused_update_can_be_submitted_after_its_scale_has_returned(unshared_federation):
     masked = unshared_federation
     base, client = masked.fetch_version(), masked.clients[0]
@@ -403,7 +407,31 @@ def test_refused_update_can_be_submitted_after_its_scale_has_returned(unshared_f
 
     retry = client.submit_update(*arguments, timeout=TIMEOUT)
 
+    assert client.submit_update(*arguments, timeout=TIMEOUT).update_id == retry.update_id
     assert masked.cluster.close_round(TIMEOUT) == retry.wait(TIMEOUT).version_number
+
+
+def test_running_upload_is_masked_again_once_its_round_has_another_scale(unshared_federation):
+    masked = unshared_federation
+    masked.cluster.operator.pause_rounds(TIMEOUT)
+    has_started, may_continue = threading.Event(), threading.Event()
+
+    def delay_upload(*_):
+        has_started.set()
+        may_continue.wait(TIMEOUT)
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(masked.submit_update, 3, on_progress=delay_upload)
+        assert has_started.wait(TIMEOUT)
+        register_site(masked, 2 * masked.parameters.weight_limit)
+        base = masked.fetch_version()
+        for index in range(2):
+            masked.submit_update(index)
+        may_continue.set()
+        future.result()
+
+    assert masked.close_round() == [None, None]
+    assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in (0, 1, 3)])
 
 
 def test_promotion_keeps_an_already_promoted_mask(unshared_federation):

@@ -116,6 +116,10 @@ class Grant(SignedRecord):
         return self.claims.declaration
 
 
+# Starts the detail of the refusal after which the same content gets a new ID, in every release.
+CAPACITY_FAULT_PREFIX = "the update has weight_capacity"
+
+
 class Refusal(Record):
     reason: RefusalReason
     detail: Annotated[str, StringConstraints(max_length=MAX_DETAIL_LENGTH)]

@@ -20,6 +20,7 @@ from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import (
+    CAPACITY_FAULT_PREFIX,
     POLL_SECONDS,
     SUBMIT_UPDATE,
     Declaration,
@@ -34,6 +35,7 @@ from blockfed.site.egress_log import EgressLogError
 from blockfed.site.masked_update_ids import (
     is_update_id_assigned,
     release_update_id,
+    renew_update_id,
     replace_update_id,
 )
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry, derive_fallback_id
@@ -223,7 +225,10 @@ class UpdateDelivery:
                 await asyncio.to_thread(record_refused_update, self._directory, update_id)
             else:  # the leader may still expect a resend
                 await asyncio.to_thread(self._record_dropped_update, update_id)
-            if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
+            detail = error.detail if isinstance(error, UpdateRefusedError) else ""
+            if detail.startswith(CAPACITY_FAULT_PREFIX):
+                await asyncio.to_thread(renew_update_id, self._directory, update_id)
+            elif update.declaration.envelope and not isinstance(error, CorruptOutboxError):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._outbox.remove_entry(
                 update.entry, is_corrupt=isinstance(error, CorruptOutboxError)

@@ -10,7 +10,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import EnvelopeHeader, list_masked_sections
 from blockfed.protocol.membership import SiteRecord
-from blockfed.protocol.sites import Declaration, Refusal, build_refusal
+from blockfed.protocol.sites import CAPACITY_FAULT_PREFIX, Declaration, Refusal, build_refusal
 
 
 def compute_scales(config: SecureAggregationConfig, capacity: float) -> dict[TensorKind, float]:
@@ -25,7 +25,7 @@ def find_capacity_faults(
 ) -> dict[str, str]:
     """Return, by site, the faults of the updates whose scales differ from the current ones."""
     return {
-        site: f"the update has weight_capacity {capacity:g}, but the mask service's roster has "
+        site: f"{CAPACITY_FAULT_PREFIX} {capacity:g}, but the mask service's roster has "
         f"changed it to {current_capacity:g}; submit the update again"
         for site, capacity in capacities.items()
         if capacity != current_capacity

@@ -105,6 +105,11 @@ class PendingUpload:
             return UpdateState.WAITING
         return UpdateState.COMPLETE if self.completion else UpdateState.UPLOADING
 
+    @property
+    def weight_capacity(self) -> float | None:
+        envelope = self.declaration.envelope
+        return envelope.header.weight_capacity if envelope else None
+
     def set_grant(self, grant: Grant, now: float, *, is_resumed: bool) -> None:
         self.grant, self.is_resumed = grant, is_resumed
         self.granted_at = self.progressed_at = now
@@ -188,6 +193,8 @@ class UploadTable:
             if not (upload.is_claimed or upload.is_slow or upload.group)
             and self._ungroupable_ids.get(upload.site) != upload.declaration.update_id
         ]
+        # A batch takes a whole group, and a round has one scale.
+        uploads = [u for u in uploads if u.weight_capacity == uploads[0].weight_capacity]
         if len(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
             return uploads
         groups = (

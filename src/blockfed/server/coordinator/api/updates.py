@@ -75,11 +75,17 @@ async def advance_update(
 ) -> UpdateStatus:
     state_store, declaration = context.state_store, request.declaration
     fault, is_envelope_checked = request.fault, declaration.envelope is None
+    is_capacity_checked = False
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
         state_store.refusals.check_limit(site.name)
         if not (fault or state_store.check_declaration(site, declaration)):
             upload = context.uploads.by_site.get(site.name)
             if upload and upload.declaration == declaration:
+                # Another update may have fixed the round's scales since this upload started.
+                if state_store.round.has_other_scales(declaration) and not is_capacity_checked:
+                    fault = await find_capacity_fault(context, site.name, declaration)
+                    is_capacity_checked = True
+                    continue
                 return _advance_upload(context, upload, request)
             if not _can_start_upload(context, site, declaration):
                 if fault := await find_capacity_fault(context, site.name, declaration):
@@ -96,7 +102,8 @@ async def advance_update(
             fault, is_envelope_checked = faults.get(site.name), True
             continue
         if upload := _find_upload(context, site.name, declaration.update_id):
-            if upload.completion:  # its batch decides: a refusal now would discard the whole fold
+            has_batch = upload.is_claimed or not state_store.round.has_other_scales(declaration)
+            if upload.completion and has_batch:  # a refusal now would discard the whole fold
                 return UpdateStatus(state=UpdateState.COMPLETE)
             context.uploads.remove_upload(upload)
         await state_store.refuse_declaration(site, declaration, fault)
