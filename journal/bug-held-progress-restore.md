@@ -44,6 +44,7 @@ hand-written steps without `step_count` to be added to the progress, which is th
 | `backward` raised if a parameter was frozen only for another optimizer's step | It is taken for a teacher. Waiting for its own optimizer lost the progress of an encoder that was frozen for a whole round and then pruned, so that fix was undone. It now waits for one step, and only if its use count shows that a graph holds it. | `test_each_held_round_counts_once[toggle]` |
 | A held adapter that was merged and zeroed got its progress again: 12 steps for 8 | Its zeros passed for a reload. A reload now also requires that the frozen parameters, and the block's parameters without progress, equal the version. They are read only after such a reset. | `test_held_adapter_counts_once_after_a_merge` |
 | After a validation with a merged adapter, a reload dropped the progress | The base's rounding errors passed for a merge, in that rule. They are now ignored. | `test_held_adapter_returns_after_a_validation_and_a_reload` |
+| So did a reload beside a momentum encoder | Its update precedes the step, and passed for a merge. Frozen parameters that were edited before the first restore now have a digest. | `test_held_student_returns_after_a_reload_beside_a_momentum_encoder` |
 | The reload of a pruned copy dropped the progress | It does not equal the version. The loop now keeps a digest of each edited tensor that it writes. | `test_progress_returns_after_a_reload_of_a_pruned_copy` |
 | SIGTERM between pruning and the first step replaced it | The exit took the pruning for unobserved training. It now uses the rule of the first step, and so does `submit` after pruning alone. | `test_progress_outlasts_an_edit_without_a_step` |
 | An update below `min_example_count` dropped all kept blocks of a continuous job | It counted as refused, although it never left. It now counts as held. | `test_update_with_too_few_examples_keeps_held_progress` |

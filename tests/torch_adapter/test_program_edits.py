@@ -330,6 +330,27 @@ def test_held_adapter_returns_after_a_validation_and_a_reload(tmp_path, blocks, 
     assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.1)
 
 
+def test_held_student_returns_after_a_reload_beside_a_momentum_encoder(tmp_path):
+    def take_momentum_steps(step_count):
+        for _ in range(step_count):
+            model.base.data.lerp_(model.adapter.data, 0.001)
+            take_steps(model.adapter, 1)
+
+    with EditFederation(tmp_path, model := create_adapter_model(), 2, TWO_BLOCKS) as federation:
+        for is_held in (True, False):
+            with enter_round(model, federation.site_directory) as training_round:
+                state = copy.deepcopy(model.state_dict())
+                take_momentum_steps(3)
+                model.load_state_dict(state)
+                take_momentum_steps(4)
+                training_round.submit(COUNTS)
+            if not is_held:
+                federation.submit_peer_update()
+            steps = federation.commit_steps()
+
+    assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.05)
+
+
 def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
     model = create_model(encoder=(16, 16), head=(16, 16))
     model.encoder.data[0, 0] = 1  # its pruning is a change away from the progress

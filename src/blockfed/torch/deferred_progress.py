@@ -126,6 +126,7 @@ class DeferredProgress:
         self._blocks = {name: binding.schema.tensors[name].block for name in self._values}
         self._restored_names: set[str] = set()
         self._edit_digests: dict[str, bytes] = {}  # if edited before their restore
+        self._frozen_digests: dict[str, bytes] = {}  # if edited before the first restore
         self._probes: dict[str, _Probe] = {}  # by block
         self._schedule: RestoreSchedule | None = None
         self.is_ignoring_steps = False
@@ -338,6 +339,8 @@ class DeferredProgress:
                 continue
             if name in self._values and torch.equal(live, self._values[name].to(live)):
                 continue
+            if name in self._frozen_digests and self._frozen_digests[name] == _compute_digest(live):
+                continue
             if not _has_only_drifted(live, convert_to_tensor(self._version_arrays[name])):
                 return True
         return False
@@ -433,12 +436,20 @@ class DeferredProgress:
             if not torch.equal(live[name], self._base[name].to(live[name])):
                 self._edit_digests[name] = _compute_digest(live[name])
         assert self._reloads is not None
-        self._reloads.record_start()
+        self._record_frozen_edits(self._reloads.record_start())
         copy_tensors(results, live, self._session.binding.model)
         self._reloads.record_write()
         self._reloads.reset_paths.difference_update(self._loaded_paths[name] for name in names)
         self._session.revert_check.record_progress({self._blocks[name] for name in names})
         return {self._paths[name] for name in names}
+
+    def _record_frozen_edits(self, paths: Collection[str]) -> None:
+        """An edit before the first write, such as a momentum encoder's update, has no progress."""
+        parameters = dict(self._session.binding.model.named_parameters()) if paths else {}
+        ids = {id(parameters[path]) for path in paths if path in parameters}
+        for name, tensor in self._session.binding.shared_tensors.items():
+            if id(tensor) in ids and not tensor.requires_grad:
+                self._frozen_digests[name] = _compute_digest(tensor)
 
     def _discard_blocks(self, blocks: Collection[str]) -> None:
         self._values = {k: v for k, v in self._values.items() if self._blocks[k] not in blocks}

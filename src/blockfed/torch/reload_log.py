@@ -27,10 +27,16 @@ class ReloadLog:
         observe_step_starts(self)
         observe_steps(self)
 
-    def record_start(self) -> None:
-        """Call it before each write. A copy from before the first one lacks all progress."""
-        if self._last_sample is None and (sample := self._sampler.read_sample()) is not None:
-            self._start_samples.append(sample.cpu())
+    def record_start(self) -> list[str]:
+        """Call it before each write. A copy from before the first one lacks all progress.
+
+        Before that one, it returns the paths that the program has edited since the load.
+        """
+        if self._last_sample is not None or (sample := self._sampler.read_sample()) is None:
+            return []
+        self._start_samples.append(sample := sample.cpu())
+        is_edited = self._sampler.reduce_mask(sample != self._start_samples[0])
+        return self._sampler.select_names(is_edited)
 
     def record_write(self) -> None:
         self._last_sample = self._sampler.read_sample()
