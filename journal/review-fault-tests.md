@@ -22,3 +22,18 @@ the registration that follows. The wait is at the end instead.
 
 **Still not checked.** The checker permits the refusal of a site that keeps holding a block, but does not require it. Any time
 offline between the faults and the commit justifies a lost sealed update, because a resend has no time bound on a loaded machine.
+
+**Runs.** None showed a violation, on a machine with a load of 30 to 95.
+
+| Options | Seed | Faults, with nested ones | Updates |
+|---|---|---|---|
+| `--combined --extended` | 4 | 31 | 590 |
+| `--combined --extended --mixed` | 1 | 34 | 1,308 |
+| `--combined --extended --secure-aggregation` | 3 | 30 | 996 |
+| `fault_torch_loop.py` | 1 | 12, without nested ones | 343 |
+
+To exclude false reports, two masked runs had an altered workload, and faults aimed at the seal. One with a dominant site had 14 envelope
+refusals, and one whose sites stayed offline for 15 to 30 s had 9 lost sealed updates. The checker accepted all of them.
+
+**The masked guard test keeps its own cluster.** On the shared one, four of five sites report tiny norms, and the guard then refuses an
+ordinary update of a later test. `tests/coordinator/test_sample_expiry.py` covers the norms of absent sites.
