@@ -34,9 +34,9 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 
 **Cost.** A replica that returns before the old disks have passed its generations used to stop them; now it rejoins too, and its etcd data moves to `discarded/`. Its later versions still suspend the service, but a lost setting needs a witness. If the side with the old disk is a majority only by an empty disk, neither side gets a quorum, and the operator must restore.
 
-**Open,** by the code. Nothing is compared while only etcd's peer ports connect, which has an expected failure. A replica of 0.3.0 writes no marker, only the last 32 of each disk are kept, and a suspended virtual machine's clock may not count the 10 s. The leader's comparison of states remains for those cases.
+**Open,** by the code. Nothing is compared while only etcd's peer ports connect, which has an expected failure. A replica of 0.3.0 writes no marker, only the last 32 of each disk are kept, and a suspended virtual machine's clock may not count the 10 s. The leader's comparison of states remains for those cases. It needs a quorum, which a divergent member with a higher Raft term prevents until it is stopped.
 
-**Tests.** `tests/metadata/test_start_markers.py` and `test_divergence.py`. The helper of `test_divergent_member_rejoins_without_a_witness` raised the old disks' generations before their start, which no process does; it now raises them afterwards.
+**Tests.** `tests/metadata/test_start_markers.py` and `test_divergence.py`. The helper of `test_divergent_member_rejoins_without_a_witness` raised the old disks' generations before their start, which no process does; it now raises them afterwards. The test of the comparison still disables the markers that way, and failed 3 of 20 runs in an independent test, by a model, when the lost history had the higher term. Its old disks now restart until they have reached that term, and it passed 24 of 24.
 
 ## The quorum of five
 

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 import pytest
+from pydantic import Field
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.protocol.errors import RequestError
@@ -12,6 +13,7 @@ from blockfed.server.metadata import divergence, gateway, peers, startup
 from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.identity import IdentityFile
 from blockfed.server.metadata.member import MemberSupervisor
+from blockfed.server.metadata.messages import GatewayReply
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
 from tests.metadata.harness import retry_until_available, run_scenario
 from tests.metadata.test_member import list_voters
@@ -261,6 +263,19 @@ async def get_quorum_size(cluster):
     return startup.compute_majority(sum(not member.is_learner for member in members))
 
 
+class RaftStatus(GatewayReply):
+    term: int = Field(alias="raftTerm")
+
+
+async def get_raft_term(cluster, name):
+    await cluster.read_values(name)  # so an election has ended
+    async with cluster.open_gateway(name) as member:
+        status = await retry_until_available(
+            lambda: member._post_request("maintenance/status", {}, RaftStatus)
+        )
+    return status.term
+
+
 async def wait_for_rejoin(cluster, names):
     await wait_until_async(
         lambda: all((cluster.directory / name / "discarded").exists() for name in names)
@@ -286,6 +301,7 @@ async def start_on_old_disks(cluster, old_names="ab", current_names="c", is_mark
     async with cluster.open_store(current_names) as store:
         await retry_until_available(lambda: store.transact(Transaction(puts={"lost": b""})))
     await cluster.stop(current_names)
+    lost_term = await get_raft_term(cluster, old_names[0])
     await cluster.kill()
     for name in old_names:
         cluster.restore_disk(name)
@@ -293,6 +309,10 @@ async def start_on_old_disks(cluster, old_names="ab", current_names="c", is_mark
             identity_file = IdentityFile(cluster.directory / name, has_log=True)
             await identity_file.commit_change(lambda own: own.advance_generation(10_000))
     cluster.start(old_names)
+    # Without a marker, a member with a higher term would win etcd's election, and commit nothing.
+    while not is_marker_effective and await get_raft_term(cluster, old_names[0]) < lost_term:
+        await cluster.kill()
+        cluster.start(old_names)
     for _ in range(20):  # beyond the last index of `current_names`
         await cluster.write_value(old_names[0], b"v2")
     for name in old_names:
