@@ -38,6 +38,8 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 
 **Tests.** `tests/metadata/test_start_markers.py` and `test_divergence.py`. The helper of `test_divergent_member_rejoins_without_a_witness` raised the old disks' generations before their start, which no process does; it now raises them afterwards. The test of the comparison still disables the markers that way, and failed 3 of 20 runs in an independent test, by a model, when the lost history had the higher term. Its old disks now restart until they have reached that term, and it passed 24 of 24.
 
+**A healthy member's pause,** found by the same independent test. A replica that paused for 5 s as a suspension started was removed, and the loss of another then ended the quorum. With the markers, the leader can wait 10 s for an absent member at feature level 3: `test_member_that_is_briefly_absent_during_a_suspension_keeps_its_vote`. A longer absence still costs the vote.
+
 ## The quorum of five
 
 With two of five members removed, two replicas confirmed an operator's change. Two simultaneous rejoins had the same effect, also in 0.3.0, because an admission removed the second member before etcd refused its learner.

@@ -30,4 +30,8 @@ One replica ran rounds of three short-lived clients. We compared `tracemalloc` s
 | An unexpected exception in a replay ends the process | Read: true, but no trigger was found. |
 | Host names are resolved in the disk's threads | Not run. A leader with a blocked disk now resigns. |
 | A fork during a direct read, before Linux 5.9 | Not run |
-| Single slow commits and first votes in earlier benchmarks | Not examined |
+| An erased replica's first vote takes 2.6 to 13.5 s | Partly reproduced. In 14 rejoins of an etcd member alone, it took 0.3 to 0.6 s unless it had led etcd, and 2.3 to 4.5 s if it had. The 8 s timeout in `etcd-membership.md` would explain the rest, but did not occur. |
+| One commit of 12.9 s, one slow catch-up, and download timeouts on separate machines | Not run. Each was seen once, and needs an idle host or several machines. |
+| The removal of members counts supervisors instead of voters | Reproduced and [fixed](bug-divergent-etcd-member.md) |
+| Two restores with the same `--highest-version` | Reproduced and [fixed](bug-disks-before-restore.md) |
+| The ranks' call counts survive a restart by `torchrun` | Reproduced, and [fixed on one node](bug-rendezvous-after-restart.md) |

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 from pydantic import Field
@@ -92,6 +93,28 @@ def test_supervisor_without_a_running_voter_permits_no_removal(tmp_path, monkeyp
         removal = asyncio.create_task(supervisor.remove_divergent_members(None, 2))
         await wait_until_async(lambda: removal.done() or exchange_counts["b"] > 10)
         await cancel_tasks([removal])
+
+        assert await list_member_ids(cluster) == old_ids
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_member_that_is_briefly_absent_during_a_suspension_keeps_its_vote(tmp_path, monkeypatch):
+    monkeypatch.setattr(divergence, "CONFIRMATION_TIMEOUT_SECONDS", 3600)
+
+    async def scenario(cluster):
+        supervisor, old_ids = cluster.supervisors["a"], await list_member_ids(cluster)
+        await cluster.kill("c")
+        await cluster.write_value("a", b"v2")
+        compare_state = AsyncMock(wraps=supervisor._peers.compare_state)
+        monkeypatch.setattr(supervisor._peers, "compare_state", compare_state)
+
+        removal = asyncio.create_task(
+            retry_until_available(lambda: supervisor.remove_divergent_members(None, 3))
+        )
+        await wait_until_async(lambda: removal.done() or compare_state.await_count > 2)
+        cluster.start("c")
+        await removal
 
         assert await list_member_ids(cluster) == old_ids
 

@@ -13,19 +13,24 @@ from blockfed.server.metadata.startup import compute_majority
 from blockfed.server.metadata.store import StoreUnavailableError
 from blockfed.server.metadata.voters import remove_member
 
-CONFIRMATION_TIMEOUT_SECONDS = 10  # for a member that answers, but is not confirmed yet
+CONFIRMATION_TIMEOUT_SECONDS = 10  # for a member that is not confirmed yet
 POLL_INTERVAL_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
 
 async def remove_unconfirmed_members(
-    name: str, peers: PeerGroup, min_generation: int, must_compare_state: bool
+    name: str,
+    peers: PeerGroup,
+    min_generation: int,
+    must_compare_state: bool,
+    must_wait_for_absent: bool,
 ) -> None:
     """Keep the member `name`, and each peer that answers with at least `min_generation`.
 
     With `must_compare_state`, a peer also needs the same etcd state as `name`.
-    Waits until those are running voters, and a majority of the replicas.
+    Waits until those are running voters, and a majority of the replicas. An absent voter is removed
+    at once, or with `must_wait_for_absent` after the timeout, unless another one is divergent.
     """
     deadline = get_monotonic_time() + CONFIRMATION_TIMEOUT_SECONDS
     while True:
@@ -39,8 +44,10 @@ async def remove_unconfirmed_members(
                 divergent_names.add(peer_name)
             elif is_equal and disk.generation >= min_generation:
                 names.add(peer_name)
-        is_final = identities.keys() <= names | divergent_names or get_monotonic_time() > deadline
-        if is_final:
+        expected_names = set(identities)
+        if must_wait_for_absent and not divergent_names:
+            expected_names |= {m.name for m in await gateway.list_members() if not m.is_learner}
+        if expected_names <= {*names, *divergent_names, ""} or get_monotonic_time() > deadline:
             voter_count = 1 + sum(await run_all(map(peers.can_commit, names - {name})))
             if voter_count >= compute_majority(peers.member_count):
                 break

@@ -124,7 +124,12 @@ class MemberSupervisor:
             self.disk_evidence.record_accepted_loss(highest_number)
             min_generation = self.disk_evidence.min_generation if feature_level >= 3 else 0
         await remove_unconfirmed_members(
-            self._name, self._peers, min_generation, must_compare_state=feature_level >= 3
+            self._name,
+            self._peers,
+            min_generation,
+            must_compare_state=feature_level >= 3,
+            # From level 3, the start markers keep out a divergent member that returns meanwhile.
+            must_wait_for_absent=feature_level >= 3 and highest_number is None,
         )
 
     def _read_trust(self) -> bytes:
