@@ -61,6 +61,11 @@ class Group:
     def is_claimed(self) -> bool:
         return any(upload.is_claimed for upload in self.members)
 
+    @property
+    def has_mixed_scales(self) -> bool:
+        """A leader of release 0.3.0 may have formed such a group, which no round can accept."""
+        return len({upload.weight_capacity for upload in self.members}) > 1
+
     def add_member(self, upload: "PendingUpload", weights: dict[str, float] | None) -> None:
         upload.group, self.members[upload] = self, weights
 
