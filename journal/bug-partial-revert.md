@@ -44,6 +44,10 @@ version did, so no distance shows it. But the result is an exact scaling or shif
 none of the 100 runs is missed. The rule needs 32 distinct elements and an observed step of that tensor, and any later edit other than a scaling or shift cancels it
 (`test_constrained_checkpoint_that_the_program_reverts_is_not_stale`). It runs only at a tensor's first other edit after a load.
 
+An independent test, by a model, then found that it refused early stopping under AdamW. In rows without a gradient, all states are scalings of each other, but rounding hides
+that for states that are many steps apart. The rule now skips values within the range since the load, and states that are nearly a scaling of the loaded values
+(`test_checkpoint_of_the_round_is_not_stale_in_rows_that_only_decay`).
+
 **What remains is undecidable.** Take any earlier checkpoint C, and a constraint set whose nearest point to the loaded version is C.
 A program that restores C and one that projects onto that set write the same values at the same time, and may continue with the same
 edits. The check must answer both alike. For a single tensor, it raises if at most one such edit follows, and accepts otherwise.

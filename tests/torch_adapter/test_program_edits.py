@@ -312,6 +312,7 @@ def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero
 @pytest.mark.parametrize("blocks", [ONE_BLOCK, TWO_BLOCKS], ids=["one-block", "two-blocks"])
 def test_held_adapter_returns_after_a_validation_and_a_reload(tmp_path, blocks, dtype):
     model = create_adapter_model()
+    model.base.data[0] /= 1000  # its rounding errors are large for these elements
     model.adapter.data /= 20
     with EditFederation(tmp_path, model, 2, blocks) as federation:
         for is_held in (True, False):

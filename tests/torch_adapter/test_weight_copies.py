@@ -470,6 +470,29 @@ def test_constrained_checkpoint_that_the_program_reverts_is_not_stale(constraint
     site.verify()
 
 
+def test_checkpoint_of_the_round_is_not_stale_in_rows_that_only_decay():
+    """Rounding keeps those rows from being an exact scaling of values many steps away."""
+    torch.manual_seed(0)
+    site = Site(False, nn.Sequential(nn.Linear(16, 16)))
+    optimizer, weight = torch.optim.AdamW(site.model.parameters()), site.model[0].weight
+
+    def compute_loss():
+        return weight[0].sum()
+
+    site.load_version()
+    site.train(optimizer, 200, compute_loss)
+    version = site.copy_state()  # other sites take fewer steps
+    site.train(optimizer, 200, compute_loss)
+    site.verify()
+    site.load_state(version | {"0.bias": version["0.bias"] + 1})
+    site.train(optimizer, 203, compute_loss)  # near the first round's result
+    checkpoint = weight.detach().clone()
+    site.train(optimizer, 400, compute_loss)
+    weight.data.copy_(checkpoint)
+
+    site.verify()
+
+
 SINGLE_PROJECTION = pytest.mark.xfail(
     raises=StaleWeightsError, strict=True, reason="a checkpoint can have the same values"
 )

@@ -203,10 +203,15 @@ class TensorJumpCheck:
                 self._find_jumps(previous, self._current)
                 self._count_edits(previous, self._current)
                 self._record_merge(previous, self._current)
-                self._constraints.record_edit(previous, self._current)
+                self._constraints.record_edit(
+                    previous, self._current, self._is_outside_range(self._current)
+                )
             self._minimum.clamp_max_(self._current)
             self._maximum.clamp_min_(self._current)
         self._pending = []
+
+    def _is_outside_range(self, sample: Tensor) -> Tensor:
+        return ((sample < self._minimum) | (sample > self._maximum)).any(1)
 
     def _record_merge(self, previous: Tensor, sample: Tensor) -> None:
         is_edited, is_zero = (sample != previous).any(1), ~sample.any(1)
@@ -232,7 +237,7 @@ class TensorJumpCheck:
         """A checkpoint or an average of the steps since the load stays within their range."""
         step_norms = (self._step_end - self._step_start).norm(dim=1)
         is_candidate = (sample - previous).norm(dim=1) > MIN_JUMP_FACTOR * step_norms
-        is_candidate &= ((sample < self._minimum) | (sample > self._maximum)).any(1)
+        is_candidate &= self._is_outside_range(sample)
         magnitudes = sample.abs()
         is_candidate &= (magnitudes != magnitudes[:, :1]).any(1)  # unlike a reset or a sign
         if not len(indexes := is_candidate.nonzero()[:, 0]):
