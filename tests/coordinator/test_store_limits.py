@@ -38,7 +38,7 @@ class CheckedLeadership:
     """Applies each transaction that etcd would accept."""
 
     def __init__(self):
-        self.keys = set()
+        self.keys, self.epoch = set(), 1
 
     async def write_transaction(self, transaction):
         build_transaction_request(transaction)
@@ -195,7 +195,7 @@ def test_round_of_the_most_sites_is_voided_after_their_renewals(key_count):
 
 
 def test_site_renews_only_while_its_replaced_key_fits_the_state():
-    state, now = create_state_store(None).state, int(time.time())
+    state, now = create_state_store(CheckedLeadership()).state, int(time.time())
     site, worker = (
         Peer(role, "a", "", key_id="old", expires_at=now) for role in (Role.SITE, Role.WORKER)
     )
@@ -211,7 +211,7 @@ def test_site_renews_only_while_its_replaced_key_fits_the_state():
 @pytest.mark.xfail(strict=True, raises=RequestError, reason="docs/known-issues.md")
 def test_keys_of_a_retired_authority_do_not_stop_the_next_rotation():
     """10,000 sites renewed in the first rotation, and 2,000 have in the second."""
-    state, expires_at = create_state_store(None).state, int(time.time()) + 86_400
+    state, expires_at = create_state_store(CheckedLeadership()).state, int(time.time()) + 86_400
     state = add_replaced_keys(state, MAX_REPLACED_KEY_COUNT, expires_at)
     authorities = Authorities(generation=2, certificate_pems=("second", "first"))
     state = state.replace(announcement=Announcement(authorities=authorities))
